@@ -1,0 +1,35 @@
+package machine
+
+import "time"
+
+// RateLimit holds the parameters of a TokenBucket.
+type RateLimit struct {
+	// PerSecond is the refill rate in tokens per second. It must be positive.
+	PerSecond float64
+	// Burst is the capacity in tokens.
+	Burst float64
+}
+
+func (l RateLimit) getRefillDuration(tokens float64) time.Duration {
+	return time.Duration(tokens / l.PerSecond * float64(time.Second))
+}
+
+// TokenBucket is a rate limiter in machine time. It occupies one word and takes
+// no lock, so sessions and attachments can embed several. The zero value is full.
+type TokenBucket struct {
+	fullAt Time
+}
+
+// GetAvailableTime returns the earliest time at which Take grants tokens.
+func (b *TokenBucket) GetAvailableTime(limit RateLimit, tokens float64) Time {
+	return b.fullAt.Add(limit.getRefillDuration(tokens - limit.Burst))
+}
+
+// Take removes tokens if that many are available, and reports whether they were.
+func (b *TokenBucket) Take(now Time, limit RateLimit, tokens float64) bool {
+	if now < b.GetAvailableTime(limit, tokens) {
+		return false
+	}
+	b.fullAt = max(b.fullAt, now).Add(limit.getRefillDuration(tokens))
+	return true
+}

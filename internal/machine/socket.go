@@ -1,0 +1,53 @@
+package machine
+
+import "errors"
+
+// ErrWouldBlock reports that a Socket call can make no progress until the next event.
+var ErrWouldBlock = errors.New("socket operation would block")
+
+// SocketEvents is a set of edge-triggered readiness notifications.
+type SocketEvents uint8
+
+// The socket events. Spurious Readable and Writable events are allowed.
+const (
+	// Readable follows the arrival of data or EOF.
+	Readable SocketEvents = 1 << iota
+	// Writable follows a short write once the socket has room again.
+	Writable
+	// PeerClosed accompanies Readable once the peer's FIN has arrived.
+	PeerClosed
+	// Failed reports a reset or another fatal error.
+	Failed
+)
+
+// SocketHandler receives a Socket's events on the event loop, never from
+// inside a call of one of that Socket's methods.
+type SocketHandler interface {
+	HandleSocketEvents(now Time, events SocketEvents)
+}
+
+// Socket is a non-blocking byte stream to an application or an origin. One
+// event loop makes all calls. The first fatal error is sticky: every later call
+// returns it, so Read never returns io.EOF after a reset.
+type Socket interface {
+	// SetHandler starts event delivery. The caller assumes that the socket is
+	// writable; data or EOF that has already arrived produces an event.
+	SetHandler(handler SocketHandler)
+	// Read fills buffers in order. It returns either a positive count or one of
+	// ErrWouldBlock, io.EOF and a fatal error. After a short read the caller
+	// waits for the next Readable event, unless it has seen PeerClosed.
+	Read(buffers [][]byte) (int, error)
+	// Write consumes buffers in order. After a short count or ErrWouldBlock the
+	// caller waits for a Writable event.
+	Write(buffers [][]byte) (int, error)
+	// CloseWrite sends a FIN after the written bytes.
+	CloseWrite() error
+	// GetUnacknowledgedBytes returns how many written bytes, not counting the
+	// FIN, the peer's TCP has not acknowledged.
+	GetUnacknowledgedBytes() (int, error)
+	// Close releases a socket whose flow has finished cleanly.
+	Close()
+	// Reset releases the socket and makes the peer see a connection reset. The
+	// death of the process has the same effect at any time before Close.
+	Reset()
+}

@@ -1,0 +1,106 @@
+package wire
+
+import "net/netip"
+
+type (
+	// AttachToken is a secret that a sender draws for one attachment. Only that
+	// relay learns it, so it authenticates signals against off-path forgery.
+	AttachToken uint64
+	// Cookie proves to a relay that a sender receives datagrams at its address.
+	Cookie uint64
+)
+
+// DetachCause tells a sender why a relay refused or ended an attachment.
+type DetachCause uint8
+
+// The detach causes.
+const (
+	// DetachUnknown answers a token for which the relay has no attachment.
+	DetachUnknown DetachCause = iota
+	// DetachFull reports the relay's admission limit.
+	DetachFull
+	// DetachLeaving reports an exit, a pause, a data cap or a move to another cell.
+	DetachLeaving
+	// DetachWrongGateway reports that the relay does not serve the requested gateway.
+	DetachWrongGateway
+)
+
+// signalRequestSize is the padded size of the signals that a node answers
+// without having verified their source address. No answer is larger.
+const signalRequestSize = 32
+
+// Signal is an unencrypted datagram between a sender and a relay or directory.
+// Every type carries Token; the comment on each other field lists its types.
+type Signal struct {
+	Type  Type
+	Token AttachToken
+	// Gateway (Attach) is the gateway that the sender wants to reach.
+	Gateway GatewayID
+	// Cookie (Challenge, Attach) is zero in a first Attach.
+	Cookie Cookie
+	// Attachment (Attached) goes into the Route of forwarded datagrams.
+	Attachment AttachmentID
+	// ObservedAddress (Attached, AddressResponse) is the request's source address.
+	ObservedAddress netip.AddrPort
+	// Cause (Detached) explains the detachment.
+	Cause DetachCause
+	// ReceivedBytes (Receipt) counts the UDP payload bytes that the relay has
+	// received for forwarding on this attachment, in both directions.
+	ReceivedBytes uint64
+}
+
+func (t Type) isPaddedRequest() bool {
+	return t == TypeAttach || t == TypeReceiptRequest || t == TypeAddressRequest
+}
+
+// Append encodes s after buffer.
+func (s Signal) Append(buffer []byte) []byte {
+	start := len(buffer)
+	buffer = AppendUint(append(buffer, byte(s.Type)), uint64(s.Token), 8)
+	switch s.Type {
+	case TypeAttach:
+		buffer = AppendUint(AppendUint(buffer, uint64(s.Gateway), 4), uint64(s.Cookie), 8)
+	case TypeChallenge:
+		buffer = AppendUint(buffer, uint64(s.Cookie), 8)
+	case TypeAttached:
+		buffer = AppendAddress(AppendUint(buffer, uint64(s.Attachment), 2), s.ObservedAddress)
+	case TypeDetached:
+		buffer = append(buffer, byte(s.Cause))
+	case TypeReceipt:
+		buffer = AppendUint(buffer, s.ReceivedBytes, 8)
+	case TypeAddressResponse:
+		buffer = AppendAddress(buffer, s.ObservedAddress)
+	default:
+	}
+	if s.Type.isPaddedRequest() {
+		buffer = append(buffer, make([]byte, start+signalRequestSize-len(buffer))...)
+	}
+	return buffer
+}
+
+// ParseSignal decodes a Signal.
+func ParseSignal(datagram []byte) (Signal, error) {
+	reader := NewReader(datagram)
+	s := Signal{Type: Type(reader.ReadUint(1)), Token: AttachToken(reader.ReadUint(8))}
+	switch s.Type {
+	case TypeAttach:
+		s.Gateway, s.Cookie = GatewayID(reader.ReadUint(4)), Cookie(reader.ReadUint(8))
+	case TypeChallenge:
+		s.Cookie = Cookie(reader.ReadUint(8))
+	case TypeAttached:
+		s.Attachment, s.ObservedAddress = AttachmentID(reader.ReadUint(2)), reader.ReadAddress()
+	case TypeDetached:
+		s.Cause = DetachCause(reader.ReadUint(1))
+	case TypeReceipt:
+		s.ReceivedBytes = reader.ReadUint(8)
+	case TypeAddressResponse:
+		s.ObservedAddress = reader.ReadAddress()
+	case TypeDetach, TypeReceiptRequest, TypeAddressRequest:
+	default:
+		reader.Fail()
+	}
+	if s.Type.isPaddedRequest() && len(datagram) < signalRequestSize {
+		reader.Fail()
+	}
+	return s, reader.Err()
+}
