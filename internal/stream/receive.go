@@ -1,0 +1,119 @@
+package stream
+
+import (
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// MaxDisjointRanges bounds the out-of-order ranges of a ReceiveBuffer.
+const MaxDisjointRanges = 4096
+
+// ReceiveBuffer reassembles one direction of a flow. Drained bytes stay available
+// for repair until Release. The zero value is empty.
+type ReceiveBuffer struct {
+	table                                    chunkTable
+	drainedOffset, contiguousEnd, highestEnd wire.Offset
+	// outOfOrder holds the received ranges that start above contiguousEnd.
+	outOfOrder RangeSet
+	// pending is a linked list of the incomplete blocks that have repair symbols.
+	pending *RepairSymbols
+	cleared bool
+}
+
+// GetContiguousEnd returns the offset of the first byte that has not arrived.
+func (b *ReceiveBuffer) GetContiguousEnd() wire.Offset { return b.contiguousEnd }
+
+// GetHighestEnd returns the end of the highest received or reconstructed range.
+func (b *ReceiveBuffer) GetHighestEnd() wire.Offset { return b.highestEnd }
+
+// GetDrainedOffset returns the number of bytes written to the socket.
+func (b *ReceiveBuffer) GetDrainedOffset() wire.Offset { return b.drainedOffset }
+
+// GetReleasedOffset returns the highest offset passed to Release.
+func (b *ReceiveBuffer) GetReleasedOffset() wire.Offset { return min(b.table.start, b.drainedOffset) }
+
+// GetHeldBytes returns the size of the buffer's chunks and repair symbols.
+func (b *ReceiveBuffer) GetHeldBytes() int {
+	size := b.table.chunkCount * ChunkSize
+	for set := b.pending; set != nil; set = set.next {
+		size += set.count * SymbolSize
+	}
+	return size
+}
+
+// Contains reports whether every byte of r has arrived, released or not.
+func (b *ReceiveBuffer) Contains(r Range) bool {
+	return r.End <= b.contiguousEnd || b.outOfOrder.Contains(r)
+}
+
+// Insert stores data at offset, ignoring bytes below the contiguous end, and
+// reconstructs the blocks that this makes decodable. It stores nothing and returns
+// false if that would exceed MaxDisjointRanges. The caller bounds offset.
+func (b *ReceiveBuffer) Insert(pool *Pool, offset wire.Offset, data []byte) bool {
+	if !b.store(pool, offset, data) {
+		return false
+	}
+	if b.pending != nil {
+		b.repairBlocks(pool, Range{offset, offset + wire.Offset(len(data))})
+	}
+	return true
+}
+
+func (b *ReceiveBuffer) store(pool *Pool, offset wire.Offset, data []byte) bool {
+	r := Range{max(offset, b.contiguousEnd), offset + wire.Offset(len(data))}
+	switch {
+	case r.Start >= r.End || b.cleared:
+		return true
+	case r.Start == b.contiguousEnd:
+		b.advanceContiguousEnd(r)
+	case b.outOfOrder.Len() >= MaxDisjointRanges && !b.outOfOrder.canMerge(r):
+		return false
+	default:
+		b.outOfOrder.Add(r)
+	}
+	b.table.write(pool, r.Start, data[r.Start-offset:])
+	b.highestEnd = max(b.highestEnd, r.End)
+	return true
+}
+
+func (b *ReceiveBuffer) advanceContiguousEnd(r Range) {
+	if !b.outOfOrder.IsEmpty() && b.outOfOrder.First().Start <= r.End {
+		b.outOfOrder.Add(r)
+		r = b.outOfOrder.First()
+		b.outOfOrder.Remove(r)
+	}
+	b.contiguousEnd = r.End
+}
+
+// Drain passes the contiguous undrained bytes, up to 1,024 chunks, to one vectored
+// socket.Write and returns its result. It does not write if there are none.
+func (b *ReceiveBuffer) Drain(pool *Pool, socket machine.Socket) (int, error) {
+	if b.drainedOffset == b.contiguousEnd || b.cleared {
+		return 0, nil
+	}
+	vector := pool.vector
+	for offset := b.drainedOffset; offset < b.contiguousEnd && len(vector) < maxVectorLength; {
+		slice := b.table.getSlice(offset, b.contiguousEnd)
+		vector, offset = append(vector, slice), offset+wire.Offset(len(slice))
+	}
+	count, err := socket.Write(vector)
+	pool.recycleVector(vector)
+	b.drainedOffset += wire.Offset(max(count, 0))
+	return count, err
+}
+
+// Release discards the bytes below upTo, which is clamped to the drained offset,
+// and the repair symbols of blocks that start below it.
+func (b *ReceiveBuffer) Release(pool *Pool, upTo wire.Offset) {
+	upTo = min(upTo, b.drainedOffset)
+	b.table.release(pool, upTo, b.highestEnd)
+	b.discardBlocks(pool, upTo)
+}
+
+// Clear frees all memory. The offsets stay readable; later calls of Insert,
+// InsertRepair and Drain do nothing.
+func (b *ReceiveBuffer) Clear(pool *Pool) {
+	b.table.release(pool, b.highestEnd, b.highestEnd)
+	b.discardBlocks(pool, ^wire.Offset(0))
+	b.outOfOrder, b.cleared = RangeSet{}, true
+}
