@@ -79,8 +79,8 @@ func (t *chunkTable) write(pool *Pool, offset wire.Offset, data []byte) {
 	}
 }
 
-// release advances start to upTo. If end, the end of all stored bytes, is not
-// above upTo, it also frees the chunk that contains upTo.
+// release advances start to upTo. The chunk that contains upTo has no byte at or
+// above end, and is freed too unless end is above upTo.
 func (t *chunkTable) release(pool *Pool, upTo, end wire.Offset) {
 	if upTo <= t.start {
 		return

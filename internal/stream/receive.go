@@ -106,7 +106,11 @@ func (b *ReceiveBuffer) Drain(pool *Pool, socket machine.Socket) (int, error) {
 // and the repair symbols of blocks that start below it.
 func (b *ReceiveBuffer) Release(pool *Pool, upTo wire.Offset) {
 	upTo = min(upTo, b.drainedOffset)
-	b.table.release(pool, upTo, b.highestEnd)
+	end := b.contiguousEnd
+	if next := b.outOfOrder.First(); next.Start/ChunkSize == upTo/ChunkSize {
+		end = max(end, next.End)
+	}
+	b.table.release(pool, upTo, end)
 	b.discardBlocks(pool, upTo)
 }
 
