@@ -1,0 +1,154 @@
+//go:build !portable
+
+package netio
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+const (
+	// listenBacklog is an upper bound. The kernel limits it to net.core.somaxconn.
+	listenBacklog      = 65535
+	maxAcceptsPerEvent = 64
+)
+
+func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
+	defer conn.Close()
+	rawConn, err := conn.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	var duplicate int
+	controlError := rawConn.Control(func(fd uintptr) {
+		if err = configureTCP(int(fd)); err == nil {
+			duplicate, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
+		}
+	})
+	if err := errors.Join(controlError, err); err != nil {
+		return nil, err
+	}
+	socket, err := l.registerTCP(duplicate)
+	if err != nil {
+		return nil, err
+	}
+	// A write by the previous owner may have consumed a reset, which read would report as EOF.
+	if _, err := unix.Getpeername(duplicate); err != nil {
+		socket.err = unix.ECONNRESET
+	}
+	return socket, nil
+}
+
+// startConnect calls finish on the loop when the connection is established or has failed.
+func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish func(machine.Socket, error)) (abort func(), err error) {
+	fd, family, err := openSocket(address.Addr(), unix.SOCK_STREAM)
+	if err != nil {
+		return nil, err
+	}
+	if err := connectSocket(fd, family, address, source); err != nil {
+		_ = unix.Close(fd)
+		return nil, err
+	}
+	socket, err := l.registerTCP(fd)
+	if err != nil {
+		return nil, err
+	}
+	socket.finishDial = func(err error) {
+		socket.finishDial = nil
+		if err != nil {
+			finish(nil, err)
+		} else {
+			finish(socket, nil)
+		}
+	}
+	return socket.Reset, nil
+}
+
+func connectSocket(fd, family int, address netip.AddrPort, source netip.Addr) error {
+	if err := configureTCP(fd); err != nil {
+		return err
+	}
+	if source.IsValid() {
+		// Selecting the port at connect lets connections to different destinations share it.
+		_ = setOption(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, int32(1))
+		if errno := callWithAddress(unix.SYS_BIND, fd, family, netip.AddrPortFrom(source, 0)); errno != 0 {
+			return os.NewSyscallError("bind", errno)
+		}
+	}
+	if errno := callWithAddress(unix.SYS_CONNECT, fd, family, address); errno != unix.EINPROGRESS {
+		return convertErrno("connect", errno)
+	}
+	return nil
+}
+
+// tcpListener is a level-triggered listening socket. Accepted sockets inherit its options.
+type tcpListener struct {
+	descriptor
+	loop   *Loop
+	accept acceptFunc
+	closed bool
+}
+
+func (l *Loop) startListener(address netip.AddrPort, accept acceptFunc) (*Listener, error) {
+	fd, family, err := openSocket(address.Addr(), unix.SOCK_STREAM)
+	if err != nil {
+		return nil, err
+	}
+	if err = errors.Join(configureTCP(fd), setOption(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, int32(1))); err == nil {
+		address, err = bindSocket(fd, family, address)
+	}
+	if err == nil {
+		err = os.NewSyscallError("listen", unix.Listen(fd, listenBacklog))
+	}
+	if err != nil {
+		_ = unix.Close(fd)
+		return nil, err
+	}
+	listener := &tcpListener{loop: l, accept: accept}
+	if listener.descriptor, err = l.poller.register(fd, unix.EPOLLIN, listener); err != nil {
+		return nil, err
+	}
+	return &Listener{address, listener.release}, nil
+}
+
+func (t *tcpListener) handleEvents(uint32) {
+	for count := 0; count < maxAcceptsPerEvent && !t.closed; count++ {
+		var remote socketAddress
+		size := uint32(len(remote))
+		fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(t.fd), uintptr(unsafe.Pointer(&remote)),
+			uintptr(unsafe.Pointer(&size)), unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0, 0)
+		switch errno {
+		case 0:
+			if socket, err := t.loop.registerTCP(int(fd)); err == nil {
+				t.accept(t.loop.now, socket, remote.decode())
+			}
+		case unix.ECONNABORTED, unix.EINTR:
+		case unix.EAGAIN:
+			return
+		default:
+			t.setMask(0)
+			t.loop.Schedule(acceptRetryDelay, func(machine.Time) { t.setMask(unix.EPOLLIN) })
+			return
+		}
+	}
+}
+
+func (t *tcpListener) setMask(mask uint32) {
+	if !t.closed {
+		_ = t.loop.poller.controlEpoll(unix.EPOLL_CTL_MOD, t.descriptor, mask)
+	}
+}
+
+func (t *tcpListener) release() {
+	if !t.closed {
+		t.closed = true
+		t.loop.poller.closeDescriptor(t.descriptor)
+	}
+}

@@ -1,0 +1,182 @@
+//go:build !linux || portable
+
+package netio
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+// closeTimeout bounds the time for which a closed socket keeps writing buffered bytes.
+const closeTimeout = time.Minute
+
+// tcpSocket implements machine.Socket with a pipe, and one goroutine per direction
+// that copies between the pipe and the connection.
+type tcpSocket struct {
+	*PipeSocket
+	loop     *Loop
+	pipeConn *PipeConn
+	conn     *net.TCPConn
+	rawConn  syscall.RawConn
+	// unwrittenBytes were accepted by Write and have not yet reached the kernel.
+	unwrittenBytes atomic.Int64
+	writeClosed    atomic.Bool
+	writerDone     chan struct{}
+	// writeMutex is held during each write to conn, and guards writeError.
+	writeMutex sync.Mutex
+	writeError error
+	released   bool
+}
+
+func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
+	rawConn, err := conn.SyscallConn()
+	if err = errors.Join(err, conn.SetLinger(0)); err == nil && l.poller.isClosed() {
+		err = net.ErrClosed
+	}
+	if err != nil {
+		_ = conn.Close()
+		return nil, removeAddresses(err)
+	}
+	_ = conn.SetDeadline(time.Time{})
+	socket := &tcpSocket{loop: l, conn: conn, rawConn: rawConn, writerDone: make(chan struct{})}
+	socket.PipeSocket, socket.pipeConn = NewPipe(l.Post)
+	l.poller.releasers[socket] = socket.Reset
+	go socket.copyFromConn()
+	go socket.copyToConn()
+	return socket, nil
+}
+
+func (s *tcpSocket) fail(err error) { _ = s.pipeConn.closeWithError(removeAddresses(err)) }
+
+func (s *tcpSocket) copyFromConn() {
+	buffer := make([]byte, chunkSize)
+	for {
+		count, err := s.conn.Read(buffer)
+		if errors.Is(err, io.EOF) {
+			if err = s.getWriteError(); err == nil {
+				_ = s.pipeConn.CloseWrite()
+				return
+			}
+		}
+		if err != nil {
+			s.fail(err)
+			return
+		}
+		if _, err := s.pipeConn.Write(buffer[:count]); err != nil {
+			return
+		}
+	}
+}
+
+// getWriteError waits for a concurrent write, which it interrupts, and returns the
+// first error of any write. If a write has consumed a reset, read returns a false EOF.
+func (s *tcpSocket) getWriteError() error {
+	_ = s.conn.SetWriteDeadline(time.Unix(1, 0))
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	_ = s.conn.SetWriteDeadline(time.Time{})
+	return s.writeError
+}
+
+func (s *tcpSocket) copyToConn() {
+	defer close(s.writerDone)
+	var err error
+	for err == nil {
+		err = s.copyChunkToConn()
+	}
+	if errors.Is(err, io.EOF) {
+		err = s.conn.CloseWrite()
+		s.writeClosed.Store(err == nil)
+	}
+	if err != nil {
+		s.fail(err)
+	}
+}
+
+// copyChunkToConn holds a buffer only while there are bytes to write.
+func (s *tcpSocket) copyChunkToConn() error {
+	s.pipe.mutex.Lock()
+	err := s.pipeConn.waitUntilReadable(true)
+	s.pipe.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	buffer := chunkPool.Get().(*chunk)
+	defer chunkPool.Put(buffer)
+	count, err := s.pipeConn.Read(buffer[:])
+	for data := buffer[:count]; len(data) > 0 && err == nil; data = data[count:] {
+		s.writeMutex.Lock()
+		if count, err = s.conn.Write(data); errors.Is(err, os.ErrDeadlineExceeded) {
+			err = nil
+		}
+		s.writeError = err
+		s.writeMutex.Unlock()
+		s.unwrittenBytes.Add(-int64(count))
+	}
+	return err
+}
+
+// Write implements machine.Socket.
+func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
+	count, err := s.PipeSocket.Write(buffers)
+	s.unwrittenBytes.Add(int64(count))
+	return count, err
+}
+
+// GetUnacknowledgedBytes implements machine.Socket. It reads the counts in the order
+// in which bytes move, so a concurrent write can only make the result too large.
+func (s *tcpSocket) GetUnacknowledgedBytes() (int, error) {
+	_, err := s.PipeSocket.GetUnacknowledgedBytes()
+	if err != nil {
+		return 0, err
+	}
+	count, kernelCount := int(s.unwrittenBytes.Load()), 0
+	controlError := s.rawConn.Control(func(fd uintptr) { kernelCount, err = getKernelSendQueueBytes(fd, s.writeClosed.Load()) })
+	if err := errors.Join(controlError, err); err != nil {
+		s.fail(err)
+		return s.PipeSocket.GetUnacknowledgedBytes()
+	}
+	return count + kernelCount, nil
+}
+
+// markReleased reports whether this is the first call of Close or Reset.
+func (s *tcpSocket) markReleased() bool {
+	wasReleased := s.released
+	s.released = true
+	delete(s.loop.poller.releasers, s)
+	return !wasReleased
+}
+
+// Close implements machine.Socket. The linger time stays zero until the kernel has every byte.
+func (s *tcpSocket) Close() {
+	if !s.markReleased() {
+		return
+	}
+	s.PipeSocket.Close()
+	go func() {
+		select {
+		case <-s.writerDone:
+		case <-time.After(closeTimeout):
+		}
+		if s.writeClosed.Load() {
+			_ = s.conn.SetLinger(-1)
+		}
+		_ = s.conn.Close()
+	}()
+}
+
+// Reset implements machine.Socket.
+func (s *tcpSocket) Reset() {
+	if s.markReleased() {
+		_ = s.conn.Close()
+		s.PipeSocket.Reset()
+	}
+}

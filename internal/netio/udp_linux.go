@@ -1,0 +1,200 @@
+//go:build !portable
+
+package netio
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	receiveBatchSize = 32
+	// receiveSlotSize holds the largest GRO message. It is not a multiple of the
+	// page size, so that the slots' first cache lines fall into different cache sets.
+	receiveSlotSize = 1<<16 + 19*64
+	// maxBatchesPerEvent and maxDatagramsPerEvent bound one socket's share of a loop iteration.
+	maxBatchesPerEvent   = 8
+	maxDatagramsPerEvent = maxBatchesPerEvent * receiveBatchSize
+	// maxDatagramsPerDrain exceeds the capacity of the default receive buffer.
+	maxDatagramsPerDrain = 1 << 15
+)
+
+// messageHeader is struct mmsghdr.
+type messageHeader struct {
+	unix.Msghdr
+	size uint32
+}
+
+// segmentControl is the control message UDP_SEGMENT or UDP_GRO.
+type segmentControl struct {
+	header unix.Cmsghdr
+	value  [4]byte
+}
+
+// receiveBatch holds the arguments of recvmmsg for all sockets of a loop.
+type receiveBatch struct {
+	headers  [receiveBatchSize]messageHeader
+	vectors  [receiveBatchSize]unix.Iovec
+	controls [receiveBatchSize]segmentControl
+	sources  [receiveBatchSize]socketAddress
+	slots    *[receiveBatchSize][receiveSlotSize]byte
+}
+
+func newReceiveBatch() *receiveBatch {
+	batch := &receiveBatch{slots: new([receiveBatchSize][receiveSlotSize]byte)}
+	for index := range batch.headers {
+		batch.vectors[index] = makeVector(batch.slots[index][:])
+		header := &batch.headers[index]
+		header.Name, header.Iov, header.Iovlen = &batch.sources[index][0], &batch.vectors[index], 1
+		header.Control = (*byte)(unsafe.Pointer(&batch.controls[index]))
+		header.resetReceiveSizes()
+	}
+	return batch
+}
+
+// resetReceiveSizes restores the fields that recvmmsg overwrites.
+func (h *messageHeader) resetReceiveSizes() {
+	h.Namelen = uint32(len(socketAddress{}))
+	h.SetControllen(int(unsafe.Sizeof(segmentControl{})))
+}
+
+type udpSocket struct {
+	descriptor
+	endpoint *Endpoint
+	family   int
+	hasGSO   bool
+	// firstMessage and lastMessage delimit the socket's list in the loop's sendQueue.
+	firstMessage, lastMessage *sendMessage
+}
+
+// bindUDPSockets gives each endpoint a socket. Several sockets form an SO_REUSEPORT group.
+func bindUDPSockets(endpoints []*Endpoint, address netip.AddrPort, config ListenConfig) error {
+	for index, endpoint := range endpoints {
+		fd, family, err := openSocket(address.Addr(), unix.SOCK_DGRAM)
+		if err != nil {
+			return err
+		}
+		socket := &udpSocket{endpoint: endpoint, family: family}
+		if socket.descriptor, err = endpoint.loop.poller.register(fd, unix.EPOLLIN, socket); err != nil {
+			return err
+		}
+		endpoint.socket = socket
+		socket.configure(config)
+		// The first socket binds without SO_REUSEPORT, so it cannot join another process's group.
+		if index > 0 {
+			for _, member := range []int{endpoints[0].socket.fd, fd} {
+				if err := setOption(member, unix.SOL_SOCKET, unix.SO_REUSEPORT, int32(1)); err != nil {
+					return err
+				}
+			}
+		}
+		if address, err = bindSocket(fd, family, address); err != nil {
+			return err
+		}
+		endpoint.localAddress = address
+	}
+	if len(endpoints) > 1 {
+		// Without the program the kernel steers by source address, and the inboxes correct that.
+		program := buildSteeringProgram(len(endpoints))
+		_ = setOption(endpoints[0].socket.fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF,
+			unix.SockFprog{Len: uint16(len(program)), Filter: &program[0]})
+	}
+	return nil
+}
+
+// buildSteeringProgram returns Endpoint.findShard as classic BPF. A load past the
+// end of a short datagram ends the program with result 0.
+func buildSteeringProgram(shardCount int) []unix.SockFilter {
+	const loadByte = unix.BPF_LD | unix.BPF_B | unix.BPF_ABS
+	return []unix.SockFilter{
+		{Code: loadByte, K: 0},
+		{Code: unix.BPF_JMP | unix.BPF_JGE | unix.BPF_K, K: uint32(wire.TypeData), Jf: 4},
+		{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: uint32(wire.TypeStatelessReset), Jt: 3},
+		{Code: loadByte, K: wire.ShardByteIndex},
+		{Code: unix.BPF_ALU | unix.BPF_MOD | unix.BPF_K, K: uint32(shardCount)},
+		{Code: unix.BPF_RET | unix.BPF_A},
+		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
+	}
+}
+
+// configure sets the options that only affect performance, so it ignores failures.
+func (s *udpSocket) configure(config ListenConfig) {
+	size := int32(config.getBufferBytes())
+	for _, names := range [][2]int{{unix.SO_RCVBUFFORCE, unix.SO_RCVBUF}, {unix.SO_SNDBUFFORCE, unix.SO_SNDBUF}} {
+		if setOption(s.fd, unix.SOL_SOCKET, names[0], size) != nil {
+			_ = setOption(s.fd, unix.SOL_SOCKET, names[1], size)
+		}
+	}
+	_ = setOption(s.fd, unix.IPPROTO_UDP, unix.UDP_GRO, int32(1))
+	s.hasGSO = setOption(s.fd, unix.IPPROTO_UDP, unix.UDP_SEGMENT, int32(0)) == nil
+}
+
+func (s *udpSocket) send(destination netip.AddrPort, datagram []byte) {
+	s.endpoint.loop.poller.sendQueue.enqueue(s, destination, datagram)
+}
+
+func (s *udpSocket) handleEvents(uint32) { s.receiveDatagrams(maxDatagramsPerEvent) }
+
+func (s *udpSocket) drain() { s.receiveDatagrams(maxDatagramsPerDrain) }
+
+// receiveDatagrams reads batches until one is short or about limit datagrams are
+// delivered. The registration is level-triggered, so the rest causes another event.
+func (s *udpSocket) receiveDatagrams(limit int) {
+	loop := s.endpoint.loop
+	batch := loop.poller.receiveBatch
+	for limit > 0 && s.endpoint.socket == s {
+		messageCount, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd),
+			uintptr(unsafe.Pointer(&batch.headers)), receiveBatchSize, unix.MSG_DONTWAIT, 0, 0)
+		if errno != 0 {
+			return
+		}
+		loop.counters.ReceivedMessages += uint64(messageCount)
+		for index := range int(messageCount) {
+			limit -= s.deliverMessage(batch, index)
+		}
+		if messageCount < receiveBatchSize {
+			return
+		}
+		loop.readClock()
+	}
+	loop.poller.backlogged = true
+}
+
+// deliverMessage splits the message at index into datagrams and returns their count.
+// The kernel steers a GRO message as a whole, so some may belong to other shards.
+func (s *udpSocket) deliverMessage(batch *receiveBatch, index int) int {
+	header, control := &batch.headers[index], &batch.controls[index]
+	message, source := batch.slots[index][:header.size], batch.sources[index].decode()
+	segmentSize := len(message)
+	if header.Controllen > 0 && control.header.Level == unix.IPPROTO_UDP && control.header.Type == unix.UDP_GRO {
+		segmentSize = max(1, int(binary.NativeEndian.Uint32(control.value[:])))
+	}
+	header.resetReceiveSizes()
+	for datagramCount := 1; ; datagramCount++ {
+		size := min(segmentSize, len(message))
+		datagram := message[:size:size]
+		if shard := s.endpoint.findShard(datagram); shard == s.endpoint {
+			shard.deliverDatagram(source, datagram)
+		} else if !shard.enqueueDatagram(source, datagram) {
+			s.endpoint.loop.counters.DroppedDatagrams++
+		}
+		if message = message[size:]; len(message) == 0 {
+			return datagramCount
+		}
+	}
+}
+
+func (s *udpSocket) release() { s.endpoint.Close() }
+
+func (s *udpSocket) close() {
+	poller := &s.endpoint.loop.poller
+	if s.firstMessage != nil {
+		poller.flushSends()
+	}
+	poller.closeDescriptor(s.descriptor)
+}

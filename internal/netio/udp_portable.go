@@ -1,0 +1,98 @@
+//go:build !linux || portable
+
+package netio
+
+import (
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+)
+
+const (
+	// drainInterval is the time that reader goroutines get to catch up after a pause.
+	drainInterval = 5 * time.Millisecond
+	maxDrainCount = 20
+)
+
+// udpSocket is an endpoint's reference to a connection, which all shards share.
+type udpSocket struct {
+	endpoint *Endpoint
+	conn     *net.UDPConn
+}
+
+// getNetworkName keeps package net from opening a dual-stack socket for 0.0.0.0.
+func getNetworkName(protocol string, address netip.AddrPort) string {
+	if address.Addr().Is4() {
+		return protocol + "4"
+	}
+	return protocol
+}
+
+// removeAddresses returns the cause of a net.OpError, whose text contains addresses.
+func removeAddresses(err error) error {
+	if operationError, found := errors.AsType[*net.OpError](err); found {
+		return operationError.Err
+	}
+	return err
+}
+
+// bindUDPSockets opens one connection and a goroutine that fills the endpoints' inboxes.
+func bindUDPSockets(endpoints []*Endpoint, address netip.AddrPort, config ListenConfig) error {
+	conn, err := net.ListenUDP(getNetworkName("udp", address), net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return removeAddresses(err)
+	}
+	_ = conn.SetReadBuffer(config.getBufferBytes())
+	_ = conn.SetWriteBuffer(config.getBufferBytes())
+	for _, endpoint := range endpoints {
+		if endpoint.loop.poller.isClosed() {
+			return errors.Join(net.ErrClosed, conn.Close())
+		}
+		endpoint.socket = &udpSocket{endpoint, conn}
+		endpoint.localAddress = unmapAddress(conn.LocalAddr().(*net.UDPAddr).AddrPort())
+		endpoint.loop.poller.releasers[endpoint.socket] = endpoint.Close
+	}
+	go endpoints[0].socket.readDatagrams()
+	return nil
+}
+
+func (s *udpSocket) readDatagrams() {
+	buffer := make([]byte, maxUDPPayloadSize)
+	for {
+		// Other errors concern one datagram, such as an ICMP report on Windows.
+		size, source, err := s.conn.ReadFromUDPAddrPort(buffer)
+		if err == nil {
+			s.endpoint.findShard(buffer[:size]).enqueueDatagram(unmapAddress(source), buffer[:size])
+		} else if errors.Is(err, net.ErrClosed) {
+			return
+		}
+	}
+}
+
+func (s *udpSocket) send(destination netip.AddrPort, datagram []byte) {
+	counters := &s.endpoint.loop.counters
+	if _, err := s.conn.WriteToUDPAddrPort(datagram, unmapAddress(destination)); err != nil {
+		counters.DroppedDatagrams++
+		return
+	}
+	counters.SentMessages++
+	counters.SentDatagrams++
+}
+
+// drain delivers datagrams until the reader has produced none for drainInterval.
+func (s *udpSocket) drain() {
+	time.Sleep(s.endpoint.loop.resumeTime.Add(drainInterval).Sub(Now()))
+	for count := 0; count < maxDrainCount && s.endpoint.drainInbox() > 0; count++ {
+		time.Sleep(drainInterval)
+	}
+	// The time spent here is not another pause.
+	s.endpoint.loop.now = Now()
+}
+
+func (s *udpSocket) close() {
+	delete(s.endpoint.loop.poller.releasers, s)
+	if shards := s.endpoint.shards; shards == nil || shards[0] == s.endpoint {
+		_ = s.conn.Close()
+	}
+}
