@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+// Group runs several worlds in parallel, in lockstep. Datagrams, also those within
+// one world, and calls between worlds take effect at the start of the next step,
+// so an execution does not depend on thread scheduling. Latency is ignored.
+type Group struct {
+	// Worlds are the members. Each step starts them in this order.
+	Worlds []*World
+
+	step   time.Duration
+	locate func(address netip.Addr) int
+	// parity selects the mailboxes that the current step writes.
+	parity int
+}
+
+type remoteCall struct {
+	process  *Process
+	deadline machine.Time
+	callback func(now machine.Time)
+}
+
+type mailbox struct {
+	datagrams datagramBatch
+	calls     []remoteCall
+	// The padding keeps different threads' mailboxes in different cache lines.
+	_ [56]byte
+}
+
+type groupMember struct {
+	group *Group
+	index int
+	// outboxes is indexed by parity and by the destination world.
+	outboxes [2][]mailbox
+}
+
+// NewGroup returns worldCount worlds that synchronize every step. locate returns
+// the index of the world that owns an address, and must be safe for concurrent use.
+func NewGroup(worldCount int, step time.Duration, locate func(address netip.Addr) int) *Group {
+	g := &Group{step: step, locate: locate}
+	for index := range worldCount {
+		w := NewWorld()
+		w.member = &groupMember{g, index, [2][]mailbox{make([]mailbox, worldCount), make([]mailbox, worldCount)}}
+		g.Worlds = append(g.Worlds, w)
+	}
+	return g
+}
+
+func (m *groupMember) getDatagramBatch(destination netip.Addr) *datagramBatch {
+	return &m.outboxes[m.group.parity][m.group.locate(destination)].datagrams
+}
+
+// Call is target.Schedule for a caller in w, where target may be in another world of w's Group.
+func (w *World) Call(target *Process, delay time.Duration, callback func(now machine.Time)) {
+	if target.world == w {
+		target.Schedule(delay, callback)
+		return
+	}
+	outbox := &w.member.outboxes[w.member.group.parity][target.world.member.index]
+	outbox.calls = append(outbox.calls, remoteCall{target, w.now.Add(delay), callback})
+}
+
+// RunFor executes every world for duration, rounded up to whole steps, on
+// threadCount goroutines. Between calls the caller may access all worlds.
+func (g *Group) RunFor(duration time.Duration, threadCount int) {
+	worldCount := int64(len(g.Worlds))
+	jobCount := int64((duration+g.step-1)/g.step) * worldCount
+	// A job is one step of one world. Jobs below limit may start.
+	var started, finished, limit atomic.Int64
+	limit.Store(worldCount)
+	g.parity ^= 1
+	var threads sync.WaitGroup
+	for range threadCount {
+		threads.Go(func() {
+			for job := started.Load(); job < jobCount; job = started.Load() {
+				if job >= limit.Load() || !started.CompareAndSwap(job, job+1) {
+					// A step is shorter than the latency of waking a blocked thread.
+					runtime.Gosched()
+					continue
+				}
+				g.runStep(g.Worlds[job%worldCount])
+				if count := finished.Add(1); count%worldCount == 0 && count < jobCount {
+					g.parity ^= 1
+					limit.Add(worldCount)
+				}
+			}
+		})
+	}
+	threads.Wait()
+}
+
+func (g *Group) runStep(w *World) {
+	for _, source := range g.Worlds {
+		inbox := &source.member.outboxes[g.parity^1][w.member.index]
+		for index := range inbox.datagrams.headers {
+			w.deliver(&inbox.datagrams, index)
+		}
+		for _, call := range inbox.calls {
+			call.process.Schedule(call.deadline.Sub(w.now), call.callback)
+		}
+		inbox.datagrams.reset()
+		clear(inbox.calls)
+		inbox.calls = inbox.calls[:0]
+	}
+	w.RunFor(g.step)
+}
