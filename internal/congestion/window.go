@@ -1,0 +1,97 @@
+package congestion
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	minLimit       = 2 * PacketSize
+	initialLimit   = 4 * PacketSize
+	maxWarmLimit   = 96 * PacketSize
+	maxLimit       = 16 << 20
+	delayTarget    = 50 * time.Millisecond
+	congestionLoss = 0.15
+	// warmHeadroom covers the acknowledgment delay and the queue that a burst builds.
+	warmHeadroom = 80 * time.Millisecond
+)
+
+// Window limits the unconfirmed bytes of one path. It grows only with far-end
+// confirmations, and only while it is the constraint.
+type Window struct {
+	limit int
+	// reducedUntil suppresses changes until a reduction has taken effect.
+	reducedUntil machine.Time
+	// previousExcess filters single delay spikes.
+	previousExcess time.Duration
+	// LossFraction is a moving average over about 64 packets.
+	LossFraction float32
+	slowStart    bool
+}
+
+// NewWindow returns the window of a new path.
+func NewWindow() Window { return Window{limit: initialLimit, slowStart: true} }
+
+// GetLimit returns the limit in bytes.
+func (w *Window) GetLimit() int { return w.limit }
+
+// Restart prepares an idle path for a burst. A known relay rate gives a limit
+// that fills the path at once; otherwise the old limit decays.
+func (w *Window) Restart(relayRate wire.Rate, rtt time.Duration) {
+	w.slowStart, w.previousExcess = true, 0
+	if relayRate == 0 {
+		w.limit = max(w.limit/2, initialLimit)
+		return
+	}
+	w.limit = min(max(relayRate.GetByteCount(rtt+warmHeadroom), minLimit), maxWarmLimit)
+}
+
+// RecordOutcome adds one confirmed or lost packet to LossFraction.
+func (w *Window) RecordOutcome(lost bool) {
+	w.LossFraction -= w.LossFraction / 64
+	if lost {
+		w.LossFraction += 1.0 / 64
+	}
+}
+
+// Feedback summarizes one acknowledgment of a path.
+type Feedback struct {
+	// LimitedBytes counts the confirmed bytes that were sent while the window was at least half full.
+	LimitedBytes int
+	HasLoss      bool
+	// Excess is the queueing delay that no Pacer predicted.
+	Excess time.Duration
+	RTT    time.Duration
+}
+
+// Update grows or shrinks the limit.
+func (w *Window) Update(now machine.Time, feedback Feedback) {
+	excess := min(feedback.Excess, w.previousExcess)
+	w.previousExcess = feedback.Excess
+	switch {
+	case now < w.reducedUntil:
+	case feedback.HasLoss && w.LossFraction > congestionLoss:
+		w.Reduce(now, 0.7, feedback.RTT)
+	case excess > delayTarget:
+		factor := 1 - float64(excess-delayTarget/2)/float64(feedback.RTT+excess)
+		w.Reduce(now, min(max(factor, 0.5), 0.9), feedback.RTT+excess)
+	case w.slowStart && excess < delayTarget/2:
+		w.limit = min(w.limit+feedback.LimitedBytes, maxLimit)
+	default:
+		// The gain per round trip falls from 25% on an empty queue to one packet at the target.
+		headroom := 1 - float64(max(excess, 0))/float64(delayTarget)
+		gain := max(0.25*headroom*headroom, PacketSize/float64(w.limit))
+		w.limit = min(w.limit+int(gain*float64(feedback.LimitedBytes)), maxLimit)
+	}
+}
+
+// Reduce multiplies the limit by factor, at most once per holdDuration.
+func (w *Window) Reduce(now machine.Time, factor float64, holdDuration time.Duration) {
+	if now < w.reducedUntil {
+		return
+	}
+	w.limit = max(int(float64(w.limit)*factor), minLimit)
+	w.slowStart, w.reducedUntil = false, now.Add(holdDuration)
+}

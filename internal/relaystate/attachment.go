@@ -1,0 +1,73 @@
+package relaystate
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+const (
+	// lossSamplePackets and lossSampleInterval are the least that one loss report covers.
+	lossSamplePackets  = 4
+	lossSampleInterval = 300 * time.Millisecond
+	// pauseMemory is how long after a relay's silence its failures are attributed to that silence.
+	pauseMemory = 4 * time.Second
+)
+
+// Attachment connects one path of one session to the pooled state of its relay.
+// It belongs to that session's event loop.
+type Attachment struct {
+	*Relay
+	user       *User
+	activeSlot activitySlot
+
+	reportedAt                machine.Time
+	confirmedCount, lostCount int32
+}
+
+// Attach counts a new path of user through the relay.
+func (r *Relay) Attach(user *User) Attachment {
+	r.attachmentCount.Add(1)
+	return Attachment{Relay: r, user: user}
+}
+
+// Detach undoes Attach.
+func (a *Attachment) Detach() { a.attachmentCount.Add(-1) }
+
+// IsAdmitted reports whether the relay's limit on active users lets this user send data.
+func (a *Attachment) IsAdmitted(now machine.Time) bool {
+	return !a.crowded.Load() || a.activeSlot > getActivitySlot(now)-activitySlotCount
+}
+
+// MarkActive counts the user as active on the relay.
+func (a *Attachment) MarkActive(now machine.Time) {
+	if a.activeSlot < getActivitySlot(now) {
+		a.activeSlot = a.moveActiveUser(now, a.activeSlot)
+	}
+}
+
+// RecordDelivery adds the outcomes of data packets to the relay's evidence.
+func (a *Attachment) RecordDelivery(now machine.Time, confirmedCount, lostCount int) {
+	a.confirmedCount += int32(confirmedCount)
+	a.lostCount += int32(lostCount)
+	total := a.confirmedCount + a.lostCount
+	if total < lossSamplePackets || now.Sub(a.reportedAt) < lossSampleInterval {
+		return
+	}
+	if a.lostCount == 0 || !a.wasSilent(now) {
+		a.reportLoss(now, a.user.ID, float32(a.lostCount)/float32(total))
+	}
+	a.reportedAt, a.confirmedCount, a.lostCount = now, 0, 0
+}
+
+// RecordFailure adds a failed path to the relay's evidence, unless a pause explains it.
+func (a *Attachment) RecordFailure(now machine.Time) {
+	if !a.wasSilent(now) {
+		a.accuse(now, a.user)
+	}
+}
+
+// wasSilent reports whether a heartbeat is missing now or the relay recently resumed.
+func (r *Relay) wasSilent(now machine.Time) bool {
+	return r.IsSilent(now.Add(silenceTimeout/2)) || now.Sub(machine.Time(r.resumedAt.Load())) < pauseMemory
+}

@@ -1,0 +1,74 @@
+// Package relaystate pools a gateway's measurements of each relay across all
+// sessions: rate, liveness, active users and evidence of misbehavior. Its types
+// are safe for concurrent use unless their comment says otherwise.
+package relaystate
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// UpdateInterval is the period at which the gateway calls Cell.Update.
+const UpdateInterval = 250 * time.Millisecond
+
+// Cell is the set of relays of one gateway.
+type Cell struct {
+	mutex  sync.Mutex
+	relays []*Relay
+
+	// capacityPerAttachment is the cell's mean, which defines each relay's fair share.
+	capacityPerAttachment atomic.Int64
+	// exclusionQuota is the number of further relays that evidence may exclude.
+	exclusionQuota atomic.Int64
+	exclusionCount atomic.Uint64
+}
+
+// Totals sums the usable relays of a cell.
+type Totals struct {
+	Capacity, Load wire.Rate
+}
+
+// NewCell returns an empty cell.
+func NewCell() *Cell { return &Cell{} }
+
+// AddRelay starts measuring a relay. A configuredRate of zero means none.
+func (c *Cell) AddRelay(now machine.Time, configuredRate wire.Rate) *Relay {
+	relay := newRelay(now, c, configuredRate)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.relays = append(c.relays, relay)
+	return relay
+}
+
+// RemoveRelay marks a relay as gone. Sessions stop using it at once.
+func (c *Cell) RemoveRelay(relay *Relay) { relay.removed.Store(true) }
+
+// GetExclusionCount returns how often pooled evidence has excluded a relay.
+func (c *Cell) GetExclusionCount() uint64 { return c.exclusionCount.Load() }
+
+// Update ages every relay's measurements and returns the cell's totals.
+func (c *Cell) Update(now machine.Time) Totals {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.relays = slices.DeleteFunc(c.relays, func(relay *Relay) bool { return relay.removed.Load() })
+	var totals Totals
+	var attachmentCount, excludedCount int
+	for _, relay := range c.relays {
+		snapshot := relay.update(now)
+		if snapshot.Excluded {
+			excludedCount++
+		} else if !snapshot.Silent {
+			totals.Capacity += snapshot.Capacity
+			totals.Load += snapshot.Load
+			attachmentCount += snapshot.AttachmentCount
+		}
+	}
+	c.capacityPerAttachment.Store(int64(totals.Capacity) / int64(max(attachmentCount, 1)))
+	c.exclusionQuota.Store(int64(len(c.relays)/3 - excludedCount))
+	return totals
+}

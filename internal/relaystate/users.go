@@ -1,0 +1,102 @@
+package relaystate
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	activitySlotShift = 28 // 268 ms per slot
+	// activitySlotCount makes a user active for a little over one second after its last data.
+	activitySlotCount = 5
+	initialUserLimit  = 64
+	minUserLimit      = 12
+	// collapseRecovery is the time after a collapse at which the rate is probed quickly again.
+	collapseRecovery = 7 * time.Second
+)
+
+// activitySlot numbers the intervals in which activeUsers counts.
+type activitySlot int64
+
+func getActivitySlot(now machine.Time) activitySlot { return activitySlot(now >> activitySlotShift) }
+
+// activeUsers limits how many users move data through a relay at once. Some
+// relays lose most of their rate when crowded, and only that loss reveals their limit.
+type activeUsers struct {
+	// counts holds the number of users whose latest data falls into each slot.
+	counts     [activitySlotCount]int32
+	newestSlot activitySlot
+	limit      float32
+	// peakCount and peakRate are maxima that decay within a few seconds.
+	peakCount    float32
+	peakRate     wire.Rate
+	recoveryTime machine.Time
+	hasCollapsed bool
+}
+
+func (u *activeUsers) advanceTo(slot activitySlot) {
+	u.newestSlot = max(u.newestSlot, slot-activitySlotCount)
+	for u.newestSlot < slot {
+		u.newestSlot++
+		u.counts[u.newestSlot%activitySlotCount] = 0
+	}
+}
+
+func (u *activeUsers) getCount() float32 {
+	var total int32
+	for _, count := range u.counts {
+		total += count
+	}
+	return float32(total)
+}
+
+// moveActiveUser counts a user in the current slot instead of previousSlot, and returns that slot.
+func (r *Relay) moveActiveUser(now machine.Time, previousSlot activitySlot) activitySlot {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	users := &r.users
+	users.advanceTo(getActivitySlot(now))
+	if previousSlot > users.newestSlot-activitySlotCount {
+		users.counts[previousSlot%activitySlotCount]--
+	}
+	users.counts[users.newestSlot%activitySlotCount]++
+	r.crowded.Store(users.getCount() >= users.limit)
+	return users.newestSlot
+}
+
+// GetUserShare returns the relay's rate divided among the users that are sending now.
+func (r *Relay) GetUserShare() wire.Rate {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	users, rate := &r.users, r.Pacer.GetRate()
+	count := users.counts[users.newestSlot%activitySlotCount] + users.counts[(users.newestSlot+activitySlotCount-1)%activitySlotCount]
+	equalShare := rate / wire.Rate(max(count, 1))
+	return min(equalShare+max(rate-r.load, 0)/2, rate)
+}
+
+func (r *Relay) updateUserLimit(now machine.Time) {
+	users, rate := &r.users, r.Pacer.GetRate()
+	wasCrowded := r.crowded.Load()
+	users.peakCount = max(users.peakCount*0.98, users.getCount())
+	users.peakRate = max(users.peakRate.Scale(0.97), rate)
+	users.advanceTo(getActivitySlot(now))
+	switch {
+	case users.recoveryTime != 0:
+		if now >= users.recoveryTime {
+			users.recoveryTime, users.peakRate = 0, rate
+			r.uplink.controller.Restart()
+		}
+	case rate < users.peakRate.Scale(0.45) && users.peakCount > minUserLimit:
+		users.limit = max(min(users.limit, users.peakCount)*0.7, minUserLimit)
+		users.recoveryTime, users.hasCollapsed = now.Add(collapseRecovery), true
+	case wasCrowded && r.load < rate.Scale(0.7):
+		if users.hasCollapsed {
+			users.limit *= 1.0003
+		} else {
+			users.limit *= 1.005
+		}
+	}
+	r.crowded.Store(users.getCount() >= users.limit)
+}

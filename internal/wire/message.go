@@ -1,0 +1,86 @@
+package wire
+
+import "encoding/binary"
+
+// MessageKind selects the meaning of a Message's fields.
+type MessageKind uint8
+
+// The message kinds.
+const (
+	// MessageClosePath retires the path Subject with the Verdict in Value.
+	MessageClosePath MessageKind = iota
+	// MessageIntroduce asks the gateway to pass Payload to the relay Subject.
+	MessageIntroduce
+	// MessageDecline reports that the relay Subject cannot be introduced.
+	MessageDecline
+	// MessageRedirect asks the sender to open new flows at the gateway Subject,
+	// or at any other gateway if Subject is zero.
+	MessageRedirect
+	// MessageSaturated asks the sender not to grow its window for a while.
+	MessageSaturated
+	// MessageCloseSession ends the session with the Reason in Value.
+	MessageCloseSession
+	// MessagePreference sets the Preference in Value for the path Subject.
+	MessagePreference
+)
+
+// Message is a session-level frame that is delivered at least once, in any order.
+type Message struct {
+	Kind    MessageKind
+	Subject uint64
+	Value   uint64
+	Payload []byte
+}
+
+// Append encodes m after buffer.
+func (m Message) Append(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(append(buffer, byte(FrameMessage), byte(m.Kind)), m.Subject)
+	return AppendShortBytes(binary.AppendUvarint(buffer, m.Value), m.Payload)
+}
+
+// ReadMessage decodes a message frame after its type byte.
+func (r *Reader) ReadMessage() Message {
+	return Message{Kind: MessageKind(r.ReadUint(1)), Subject: r.ReadVarint(), Value: r.ReadVarint(), Payload: r.ReadShortBytes()}
+}
+
+// Verdict says why a relay left a window.
+type Verdict uint8
+
+// The verdicts.
+const (
+	// VerdictNone keeps the relay.
+	VerdictNone Verdict = iota
+	// VerdictRetired removes a working relay.
+	VerdictRetired
+	// VerdictDetached marks a relay that ended the attachment or left the cell.
+	VerdictDetached
+	// VerdictDead marks a relay that neither delivers nor sends receipts.
+	VerdictDead
+	// VerdictBlackhole marks a relay that sends receipts but does not deliver.
+	VerdictBlackhole
+	// VerdictExcluded marks a relay that the gateway's pooled evidence rejects.
+	VerdictExcluded
+)
+
+func (v Verdict) String() string {
+	return getEnumName(v, "none", "retired", "detached", "dead", "blackhole", "excluded")
+}
+
+// Preference overrides the scheduler for one path of the sender's own session.
+// The zero value leaves the path to measured delivery.
+type Preference uint32
+
+// NewPreference returns a fixed selection weight, from 1 to 2^31-1. A trusted
+// path receives data whether or not it is confirmed.
+func NewPreference(weight uint32, trusted bool) Preference {
+	if trusted {
+		return Preference(weight<<1 | 1)
+	}
+	return Preference(weight << 1)
+}
+
+// GetWeight returns the fixed selection weight, or zero.
+func (p Preference) GetWeight() uint32 { return uint32(p >> 1) }
+
+// IsTrusted reports whether the path is used without confirmations.
+func (p Preference) IsTrusted() bool { return p&1 != 0 }
