@@ -1,0 +1,220 @@
+package egress
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+var errNoResponse = errors.New("the mock origin does not respond")
+
+// fixture is a Dialer whose resolver, interfaces and sockets are mocks, so no test sends a packet.
+type fixture struct {
+	*Dialer
+	t *testing.T
+	// outcomes maps an IP address to its connect error. Other addresses accept.
+	outcomes           map[string]error
+	attempts, canceled []string
+	lastSource         netip.Addr
+}
+
+// LookupNetIP resolves "name/A/B" to the addresses A and B.
+func (*fixture) LookupNetIP(ctx context.Context, _, host string) ([]netip.Addr, error) {
+	switch host {
+	case "slow":
+		<-ctx.Done()
+		return nil, ctx.Err()
+	case "unknown":
+		return nil, &net.DNSError{Err: "no such host", IsNotFound: true}
+	case "no-descriptors":
+		return nil, &net.DNSError{Err: os.NewSyscallError("socket", syscall.EMFILE).Error()}
+	}
+	var addresses []netip.Addr
+	for _, text := range strings.Split(host, "/")[1:] {
+		addresses = append(addresses, netip.MustParseAddr(text))
+	}
+	return addresses, nil
+}
+
+func (f *fixture) connectMock(address netip.AddrPort, source netip.Addr, _ time.Duration, done func(machine.Time, machine.Socket, error)) func() {
+	ip, pending := address.Addr().String(), true
+	f.attempts, f.lastSource = append(f.attempts, ip), source
+	if err := f.outcomes[ip]; !errors.Is(err, errNoResponse) {
+		f.loop.Post(func(now machine.Time) {
+			if socket, _ := netio.NewPipe(f.loop.Post); pending {
+				pending = false
+				done(now, socket, err)
+			}
+		})
+	}
+	return func() {
+		if pending {
+			pending, f.canceled = false, append(f.canceled, ip)
+		}
+	}
+}
+
+func newFixture(t *testing.T, config Config) *fixture {
+	loop, err := netio.NewLoop(netio.LoopConfig{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{t: t}
+	config.Resolver = f
+	f.Dialer = NewDialer(loop, config)
+	f.connect = f.connectMock
+	f.listenUDP = func(netip.Addr) (packetConn, error) { return nil, syscall.EMFILE }
+	f.policy.listInterfaceAddresses = func() ([]net.Addr, error) {
+		return []net.Addr{&net.IPNet{IP: net.ParseIP("203.0.113.1"), Mask: net.CIDRMask(24, 32)}}, nil
+	}
+	result := make(chan error)
+	go func() { result <- loop.Run(t.Context()) }()
+	t.Cleanup(func() {
+		if err := <-result; err != nil {
+			t.Error(err)
+		}
+	})
+	return f
+}
+
+type dialResult struct {
+	socket machine.Socket
+	reason wire.Reason
+}
+
+func (f *fixture) dialTarget(target wire.Target) dialResult {
+	results := make(chan dialResult, 1)
+	f.loop.Post(func(now machine.Time) {
+		callAllowed := false
+		f.attempts = nil
+		f.Dial(now, target, func(_ machine.Time, socket machine.Socket, reason wire.Reason) {
+			if !callAllowed {
+				f.t.Error("done ran inside Dial, or twice")
+				return
+			}
+			callAllowed = false
+			results <- dialResult{socket, reason}
+		})
+		callAllowed = true
+	})
+	return receiveValue(f.t, results)
+}
+
+func receiveValue[T any](t *testing.T, channel chan T) (value T) {
+	t.Helper()
+	select {
+	case value = <-channel:
+	case <-time.After(20 * time.Second):
+		t.Fatal("no value arrived within 20 s")
+	}
+	return value
+}
+
+func (f *fixture) checkDial(host string, port uint16, expectedReason wire.Reason, expectedAttempts ...string) {
+	f.t.Helper()
+	result := f.dialTarget(wire.Target{Host: host, Port: port})
+	if result.reason != expectedReason || (result.socket != nil) != (expectedReason == wire.ReasonNone) || !slices.Equal(f.attempts, expectedAttempts) {
+		f.t.Errorf("dial %s port %d: %+v after attempts %v, expected %q after %v", host, port, result, f.attempts, expectedReason, expectedAttempts)
+	}
+}
+
+func TestDefaultPolicy(t *testing.T) {
+	f := newFixture(t, Config{OwnAddresses: []netip.Addr{netip.MustParseAddr("::ffff:203.0.113.2")}})
+	for _, address := range strings.Fields(`0.0.0.0 0.1.2.3 127.0.0.1 127.9.9.9 10.0.0.1 172.31.0.1 192.168.0.1 169.254.1.1
+		100.64.0.1 100.127.255.255 192.0.0.8 198.19.0.1 224.0.0.1 240.0.0.1 255.255.255.255 203.0.113.1 203.0.113.2
+		:: ::1 fe80::1 fe80::1%eth0 2001:db8::1%eth0 fc00::1 fd00::1 fec0::1 ff0e::1 ::ffff:127.0.0.1 ::ffff:203.0.113.1 ::10.0.0.1
+		::ffff:0:10.0.0.1 64:ff9b::10.0.0.1 64:ff9b::203.0.113.1 64:ff9b:1::1 2002:a00:1:: 2001::1`) {
+		f.checkDial(address, 80, wire.ReasonEgressDenied)
+		f.checkDial("name/"+address, 80, wire.ReasonEgressDenied)
+	}
+	for _, address := range []string{"192.0.2.1", "203.0.113.3", "2001:db8::1", "64:ff9b::c000:201"} {
+		f.checkDial(address, 443, wire.ReasonNone, address)
+		f.checkDial(address, 25, wire.ReasonEgressDenied)
+		f.checkDial(address, 0, wire.ReasonEgressDenied)
+	}
+	f.checkDial("name/10.0.0.1/::ffff:192.0.2.1", 80, wire.ReasonNone, "192.0.2.1")
+}
+
+func TestAllowListAndSource(t *testing.T) {
+	source := netip.MustParseAddr("192.0.2.9")
+	f := newFixture(t, Config{Source: source, Allow: []netip.Prefix{netip.MustParsePrefix("10.1.0.0/16")}})
+	f.checkDial("::ffff:10.1.2.3", 80, wire.ReasonNone, "10.1.2.3")
+	if f.lastSource != source {
+		t.Errorf("source is %v, expected %v", f.lastSource, source)
+	}
+	f.checkDial("10.1.2.3", 25, wire.ReasonEgressDenied)
+	f.checkDial("10.2.0.1", 80, wire.ReasonEgressDenied)
+	f.checkDial("192.0.2.9", 80, wire.ReasonEgressDenied)
+	f.checkDial("2001:db8::1", 80, wire.ReasonNetworkUnreachable)
+	f.checkDial("name/2001:db8::1/192.0.2.1", 80, wire.ReasonNone, "192.0.2.1")
+}
+
+func TestFailureReasons(t *testing.T) {
+	f := newFixture(t, Config{})
+	for errno, expected := range map[syscall.Errno]wire.Reason{
+		syscall.ECONNREFUSED: wire.ReasonConnectionRefused, syscall.EHOSTUNREACH: wire.ReasonHostUnreachable,
+		syscall.ENETUNREACH: wire.ReasonNetworkUnreachable, syscall.ETIMEDOUT: wire.ReasonConnectTimeout,
+		syscall.EMFILE: wire.ReasonOverloaded, syscall.EADDRNOTAVAIL: wire.ReasonOverloaded, syscall.EPERM: wire.ReasonEgressDenied,
+	} {
+		f.outcomes = map[string]error{"192.0.2.1": os.NewSyscallError("connect", errno)}
+		f.checkDial("192.0.2.1", 80, expected, "192.0.2.1")
+	}
+	f.checkDial("unknown", 80, wire.ReasonNameNotResolved)
+	f.checkDial("empty", 80, wire.ReasonNameNotResolved)
+	f.checkDial("no-descriptors", 80, wire.ReasonOverloaded)
+	for network, expected := range map[wire.Network]wire.Reason{wire.NetworkUDP: wire.ReasonOverloaded, 9: wire.ReasonProtocolViolation} {
+		if reason := f.dialTarget(wire.Target{Network: network}).reason; reason != expected {
+			t.Errorf("network %d: reason %q, expected %q", network, reason, expected)
+		}
+	}
+}
+
+func TestFurtherAddresses(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.outcomes = map[string]error{"2001:db8::1": syscall.ENETUNREACH, "192.0.2.1": syscall.ECONNREFUSED, "192.0.2.2": errNoResponse}
+	f.checkDial("name/2001:db8::1/2001:db8::2/192.0.2.1", 80, wire.ReasonNone, "2001:db8::1", "192.0.2.1", "2001:db8::2")
+	f.checkDial("name/192.0.2.1/2001:db8::1", 80, wire.ReasonConnectionRefused, "192.0.2.1", "2001:db8::1")
+	f.checkDial("name/192.0.2.2/192.0.2.3", 80, wire.ReasonNone, "192.0.2.2", "192.0.2.3")
+	if !slices.Equal(f.canceled, []string{"192.0.2.2"}) {
+		t.Errorf("canceled attempts are %v, expected only 192.0.2.2", f.canceled)
+	}
+	f.checkDial("name"+strings.Repeat("/192.0.2.1", 20), 80, wire.ReasonConnectionRefused, slices.Repeat([]string{"192.0.2.1"}, maxAddressCount)...)
+}
+
+func TestTimeout(t *testing.T) {
+	f := newFixture(t, Config{Timeout: 20 * time.Millisecond})
+	f.outcomes = map[string]error{"192.0.2.2": errNoResponse}
+	f.checkDial("192.0.2.2", 80, wire.ReasonConnectTimeout, "192.0.2.2")
+	if len(f.canceled) != 1 {
+		t.Errorf("canceled attempts are %v, expected one", f.canceled)
+	}
+	f.checkDial("slow", 80, wire.ReasonNameNotResolved)
+}
+
+func TestResolutionLimit(t *testing.T) {
+	f := newFixture(t, Config{})
+	for range maxResolutionCount {
+		f.resolutionSlots <- struct{}{}
+	}
+	f.checkDial("name/192.0.2.1", 80, wire.ReasonOverloaded)
+	f.checkDial("192.0.2.1", 80, wire.ReasonNone, "192.0.2.1")
+	<-f.resolutionSlots
+	for range 2 {
+		f.checkDial("name/192.0.2.1", 80, wire.ReasonNone, "192.0.2.1")
+	}
+}

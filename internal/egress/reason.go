@@ -1,0 +1,60 @@
+package egress
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"syscall"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+// Winsock's error codes, which package syscall does not define.
+const (
+	winsockTooManyOpenFiles   syscall.Errno = 10024
+	winsockNetworkUnreachable syscall.Errno = 10051
+	winsockNoBufferSpace      syscall.Errno = 10055
+	winsockConnectionRefused  syscall.Errno = 10061
+)
+
+// reasonPrecedence orders the failures of a target's addresses from least to most informative.
+var reasonPrecedence = []wire.Reason{
+	wire.ReasonNetworkUnreachable, wire.ReasonHostUnreachable, wire.ReasonEgressDenied,
+	wire.ReasonConnectTimeout, wire.ReasonOverloaded, wire.ReasonConnectionRefused,
+}
+
+func selectReason(first, second wire.Reason) wire.Reason {
+	if slices.Index(reasonPrecedence, first) > slices.Index(reasonPrecedence, second) {
+		return first
+	}
+	return second
+}
+
+func classifySocketError(err error) wire.Reason {
+	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
+	case syscall.ECONNREFUSED, winsockConnectionRefused:
+		return wire.ReasonConnectionRefused
+	case syscall.ECONNRESET:
+		return wire.ReasonConnectionReset
+	case syscall.ENETUNREACH, syscall.ENETDOWN, syscall.EAFNOSUPPORT, winsockNetworkUnreachable:
+		return wire.ReasonNetworkUnreachable
+	case syscall.ETIMEDOUT:
+		return wire.ReasonConnectTimeout
+	case syscall.EACCES, syscall.EPERM:
+		return wire.ReasonEgressDenied
+	case syscall.EMFILE, syscall.ENFILE, syscall.ENOSPC, winsockTooManyOpenFiles, // descriptors and epoll watches
+		syscall.EADDRNOTAVAIL, syscall.EADDRINUSE, syscall.EAGAIN, // ports
+		syscall.ENOBUFS, syscall.ENOMEM, winsockNoBufferSpace:
+		return wire.ReasonOverloaded
+	default:
+		return wire.ReasonHostUnreachable
+	}
+}
+
+func classifyResolverError(err error) wire.Reason {
+	// net.DNSError keeps only the text of a socket error.
+	if err != nil && strings.Contains(err.Error(), ": "+syscall.EMFILE.Error()) {
+		return wire.ReasonOverloaded
+	}
+	return wire.ReasonNameNotResolved
+}
