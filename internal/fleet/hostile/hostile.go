@@ -1,0 +1,160 @@
+// Package hostile turns a production relay into a hostile one by intercepting
+// its datagrams. The relay itself is unmodified: it registers, attaches senders
+// and sends receipts as if it had forwarded everything.
+package hostile
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Config describes the behavior of one relay. A group shares all of it but Seed.
+type Config struct {
+	// Behavior is drop, throttle, corrupt, replay or close.
+	Behavior string
+	// The behavior starts at StartTime, in cycles unless either duration is zero.
+	StartTime                        machine.Time
+	ActiveDuration, InactiveDuration time.Duration
+	// StartAfterPairBytes is forwarded faithfully for each user first.
+	StartAfterPairBytes int64
+	// SkipToUser and SkipToGateway exempt a direction.
+	SkipToUser, SkipToGateway bool
+	// AffectedFraction applies to datagrams of at least MinAffectedSize bytes.
+	AffectedFraction float64
+	MinAffectedSize  int
+	// IsVictim selects the affected users. Nil selects all.
+	IsVictim func(userIndex int) bool
+	// ThrottleRate limits each user. Its queue holds ThrottleQueueDuration, and at least 3 packets.
+	ThrottleRate          wire.Rate
+	ThrottleQueueDuration time.Duration
+	Seed                  uint64
+	// OnDrop, unless nil, observes every discarded datagram.
+	OnDrop func(now machine.Time, drop Drop)
+}
+
+// Drop describes a datagram that a behavior discarded.
+type Drop struct {
+	User User
+	// Size is the UDP payload size.
+	Size int
+	// Cycle numbers the active intervals from 0.
+	Cycle int
+}
+
+// pair is the state that a relay keeps per user, across attachments.
+type pair struct {
+	user           User
+	isVictim       bool
+	forwardedBytes int64
+	throttleTime   machine.Time
+}
+
+type attachment struct {
+	pair    *pair
+	token   wire.AttachToken
+	address netip.AddrPort
+}
+
+// Wrapper sits between a relay and its host. It is the relay's machine.Host and the host's machine.Machine.
+type Wrapper struct {
+	machine.Host
+	config   Config
+	behavior behavior
+	random   *rand.Rand
+	relay    machine.Machine
+	now      machine.Time
+
+	pairs       map[User]*pair
+	attachments map[wire.AttachmentID]attachment
+	// attachingUser labels the latest Attach, which the relay answers before the next one.
+	attachingUser User
+
+	delayed     machine.TimerQueue[*delayedDatagram]
+	freeDelayed []*delayedDatagram
+}
+
+// NewWrapper returns a wrapper around host. Create the relay on it, then call SetRelay.
+func NewWrapper(host machine.Host, config Config) (*Wrapper, error) {
+	selected, found := behaviors[config.Behavior]
+	if !found {
+		return nil, fmt.Errorf("unknown hostile behavior %q", config.Behavior)
+	}
+	return &Wrapper{
+		Host: host, config: config, behavior: selected, random: rand.New(rand.NewPCG(config.Seed, 0)),
+		pairs: map[User]*pair{}, attachments: map[wire.AttachmentID]attachment{},
+	}, nil
+}
+
+// SetRelay binds the wrapped relay.
+func (w *Wrapper) SetRelay(relay machine.Machine) { w.relay = relay }
+
+// HandleDatagram implements machine.Machine.
+func (w *Wrapper) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
+	w.now = now
+	if hasType(datagram, wire.TypeAttach) {
+		w.attachingUser = readLabel(datagram)
+	}
+	w.relay.HandleDatagram(now, source, datagram)
+}
+
+// Advance implements machine.Machine.
+func (w *Wrapper) Advance(now machine.Time) machine.Time {
+	w.now = now
+	w.releaseDelayed()
+	relayDeadline := w.relay.Advance(now)
+	return min(relayDeadline, w.delayed.GetNextDeadline())
+}
+
+// Send implements machine.Host. It applies the behavior to forwarded datagrams.
+func (w *Wrapper) Send(destination netip.AddrPort, datagram []byte) {
+	if hasType(datagram, wire.TypeAttached) {
+		w.recordAttachment(destination, datagram)
+	} else if route, err := wire.ParseRoute(datagram); err == nil {
+		if current, found := w.attachments[route.Attachment]; found {
+			isAffected := w.isAffected(current, destination, len(datagram))
+			current.pair.forwardedBytes += int64(len(datagram))
+			if isAffected {
+				w.behavior(w, interception{current, route, destination, datagram})
+				return
+			}
+		}
+	}
+	w.Host.Send(destination, datagram)
+}
+
+func (w *Wrapper) recordAttachment(address netip.AddrPort, attached []byte) {
+	signal, err := wire.ParseSignal(attached)
+	if err != nil {
+		return
+	}
+	user := w.attachingUser
+	if w.pairs[user] == nil {
+		w.pairs[user] = &pair{user: user, isVictim: w.config.IsVictim == nil || w.config.IsVictim(int(user.Index))}
+	}
+	w.attachments[signal.Attachment] = attachment{w.pairs[user], signal.Token, address}
+}
+
+func (w *Wrapper) isAffected(current attachment, destination netip.AddrPort, size int) bool {
+	config := &w.config
+	isSkipped := config.SkipToGateway
+	if destination == current.address {
+		isSkipped = config.SkipToUser
+	}
+	_, isActive := w.getCycle()
+	return isActive && !isSkipped && current.pair.isVictim && size >= config.MinAffectedSize &&
+		current.pair.forwardedBytes >= config.StartAfterPairBytes && w.random.Float64() < config.AffectedFraction
+}
+
+func (w *Wrapper) getCycle() (cycle int, isActive bool) {
+	elapsed := w.now.Sub(w.config.StartTime)
+	if elapsed < 0 || w.config.ActiveDuration == 0 || w.config.InactiveDuration == 0 {
+		return 0, elapsed >= 0
+	}
+	period := w.config.ActiveDuration + w.config.InactiveDuration
+	return int(elapsed / period), elapsed%period < w.config.ActiveDuration
+}

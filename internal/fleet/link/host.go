@@ -1,0 +1,258 @@
+package link
+
+import (
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Config describes the link of one host. Each direction has its own queue and loss process.
+type Config struct {
+	// Address is the external address, at which the host's mappings are bound.
+	Address netip.Addr
+	// UplinkRate and DownlinkRate are the nominal rates. Zero means no limit.
+	UplinkRate, DownlinkRate wire.Rate
+	// QueueDuration is a queue's size at the nominal rate. A queue holds at least 3 packets.
+	QueueDuration time.Duration
+	// Each crossing takes Delay plus a uniform time of up to Jitter, without reordering.
+	Delay, Jitter time.Duration
+	// LossFraction is the mean loss, and LossBurstPackets the mean length of a run of losses.
+	LossFraction, LossBurstPackets float64
+	// MTU is the largest IP packet in bytes. Zero means no limit.
+	MTU      int
+	NAT      NATConfig
+	Collapse CollapseConfig
+	// OperatorDelay is added each way for the peers that IsOperator, unless nil, accepts.
+	OperatorDelay time.Duration
+	IsOperator    func(peer netip.AddrPort) bool
+	// Seed determines the jitter and the losses.
+	Seed uint64
+}
+
+// Counters are the cumulative totals of one host.
+type Counters struct {
+	Uplink, Downlink DirectionCounters
+	// FilteredPackets were rejected by the NAT and did not reach the downlink.
+	FilteredPackets   uint64
+	CollapsedDuration time.Duration
+}
+
+// Host is a machine.Host behind an emulated link and NAT.
+type Host struct {
+	emulator         *Emulator
+	config           Config
+	uplink, downlink pipe
+	nat              nat
+	timer            machine.Timer[*Host]
+
+	handler         machine.Machine
+	handlerDeadline machine.Time
+	// runTime is the time of the current call of run, and zero outside of one.
+	runTime                         machine.Time
+	isReady, needsAdvance, isClosed bool
+
+	rateFactor              float64
+	resumeTime, restoreTime machine.Time
+	collapse                collapseDetector
+	isCollapsed             bool
+	collapseStartTime       machine.Time
+	collapsedDuration       time.Duration
+}
+
+// NewHost creates a host. Its first datagram opens its first socket.
+func (e *Emulator) NewHost(config Config) *Host {
+	h := &Host{emulator: e, config: config, rateFactor: 1, handlerDeadline: machine.Never}
+	now, random := e.network.Now(), rand.New(rand.NewPCG(config.Seed, 0))
+	h.uplink = newPipe(now, &h.config, config.UplinkRate, random, &e.pool)
+	h.downlink = newPipe(now, &h.config, config.DownlinkRate, random, &e.pool)
+	h.nat, h.timer.Owner, h.collapse.rotationTime = newNAT(h), h, machine.Never
+	if config.Collapse.UserCount > 0 {
+		h.collapse = collapseDetector{
+			userLimit:   config.Collapse.UserCount,
+			bytesByUser: map[wire.AttachmentID][activityBucketCount]uint32{},
+		}
+	}
+	return h
+}
+
+// Start binds the machine behind the link.
+func (h *Host) Start(handler machine.Machine) {
+	h.handler = handler
+	h.Wake()
+}
+
+// Close discards the packets in transit and closes the sockets. The machine gets no further call.
+func (h *Host) Close() {
+	h.isClosed = true
+	h.disconnect()
+	h.emulator.timers.Cancel(&h.timer)
+}
+
+// SetRateFactor sets the multiplier of both nominal rates. It also applies to queued packets.
+func (h *Host) SetRateFactor(now machine.Time, factor float64) {
+	h.rateFactor = factor
+	h.reschedulePipes(now)
+}
+
+// Pause suspends the machine and both queues for duration, unless a longer pause
+// is in progress. Inbound packets accumulate up to the downlink's queue limit.
+func (h *Host) Pause(now machine.Time, duration time.Duration) {
+	h.resumeTime = max(h.resumeTime, now.Add(duration))
+	h.reschedulePipes(now)
+}
+
+// ChangeAddress removes all mappings, drops every packet for the duration of
+// outage, and opens later mappings at address. The machine keeps running.
+func (h *Host) ChangeAddress(now machine.Time, address netip.Addr, outage time.Duration) {
+	h.disconnect()
+	h.nat.address, h.restoreTime = address, max(h.restoreTime, now.Add(outage))
+}
+
+// IsDown reports whether the outage of an address change is in progress.
+func (h *Host) IsDown(now machine.Time) bool { return now < h.restoreTime }
+
+// GetCounters returns the totals up to now.
+func (h *Host) GetCounters(now machine.Time) Counters {
+	h.uplink.updateCounters(now)
+	h.downlink.updateCounters(now)
+	counters := Counters{h.uplink.counters, h.downlink.counters, h.nat.filteredPackets, h.collapsedDuration}
+	if h.isCollapsed {
+		counters.CollapsedDuration += now.Sub(h.collapseStartTime)
+	}
+	return counters
+}
+
+// GetSendBuffer implements machine.Host. The buffer is the payload of the packet that Send takes next.
+func (h *Host) GetSendBuffer() []byte { return h.emulator.pool.peek().payload[:0] }
+
+// Send implements machine.Host.
+func (h *Host) Send(destination netip.AddrPort, datagram []byte) {
+	now := h.runTime
+	if now == 0 {
+		now = h.emulator.network.Now()
+	}
+	if destination.Addr().Is4() {
+		h.enqueue(now, &h.uplink, destination, datagram)
+	}
+}
+
+// Wake implements machine.Host.
+func (h *Host) Wake() {
+	h.needsAdvance = true
+	if !h.isReady {
+		h.emulator.markReady(h)
+		h.emulator.endpoint.Wake()
+	}
+}
+
+// Post implements machine.Host.
+func (h *Host) Post(callback func(now machine.Time)) {
+	h.emulator.endpoint.Post(h.wrapCallback(callback))
+}
+
+// Offload implements machine.Host.
+func (h *Host) Offload(work func(), done func(now machine.Time)) {
+	h.emulator.endpoint.Offload(work, h.wrapCallback(done))
+}
+
+func (h *Host) wrapCallback(callback func(now machine.Time)) func(now machine.Time) {
+	return func(now machine.Time) {
+		if !h.isClosed {
+			callback(now)
+			h.Wake()
+		}
+	}
+}
+
+func (h *Host) disconnect() {
+	h.uplink.discardPackets()
+	h.downlink.discardPackets()
+	h.nat.removeExpired(machine.Never)
+}
+
+func (h *Host) enqueue(now machine.Time, direction *pipe, peer netip.AddrPort, datagram []byte) {
+	if h.isClosed || h.IsDown(now) {
+		return
+	}
+	isOperator := h.config.IsOperator != nil && h.config.IsOperator(peer)
+	deliveryTime := direction.enqueue(now, makePeerKey(peer), isOperator, datagram)
+	if h.runTime == 0 {
+		h.emulator.scheduleHost(h, deliveryTime)
+	}
+}
+
+func (h *Host) reschedulePipes(now machine.Time) {
+	factor := h.rateFactor
+	if h.isCollapsed {
+		factor *= h.config.Collapse.RateFactor
+	}
+	h.uplink.reschedule(now, factor, h.resumeTime)
+	h.downlink.reschedule(now, factor, h.resumeTime)
+	h.emulator.scheduleHost(h, now)
+}
+
+func (h *Host) run(now machine.Time) {
+	if h.isClosed || h.handler == nil {
+		h.isReady = false
+		return
+	}
+	h.runTime = now
+	h.transmitDue(now)
+	if now >= h.resumeTime {
+		h.deliverDue(now)
+	}
+	h.isReady = false
+	if now >= h.resumeTime && !h.isClosed && (h.needsAdvance || now >= h.handlerDeadline) {
+		h.needsAdvance = false
+		h.handlerDeadline = h.handler.Advance(now)
+	}
+	h.runTime = 0
+	if h.isClosed {
+		return
+	}
+	if now >= h.nat.sweepTime {
+		h.nat.removeExpired(now)
+	}
+	if now >= h.collapse.rotationTime {
+		h.setCollapsed(now, h.collapse.rotateBuckets(now))
+	}
+	handlerDeadline := min(h.handlerDeadline, h.downlink.getDeadline())
+	if now < h.resumeTime {
+		handlerDeadline = h.resumeTime
+	}
+	h.emulator.timers.Schedule(&h.timer, min(handlerDeadline, h.uplink.getDeadline(), h.nat.sweepTime, h.collapse.rotationTime))
+}
+
+func (h *Host) transmitDue(now machine.Time) {
+	for due, deliveryTime := h.uplink.popDue(now); due != nil; due, deliveryTime = h.uplink.popDue(now) {
+		h.emulator.sampleLag(deliveryTime)
+		h.nat.send(now, due.peer, due.payload[:due.size])
+		if h.collapse.userLimit > 0 {
+			h.collapse.recordDatagram(due.payload[:due.size])
+		}
+		h.emulator.pool.release(due)
+	}
+}
+
+func (h *Host) deliverDue(now machine.Time) {
+	for due, deliveryTime := h.downlink.popDue(now); due != nil; due, deliveryTime = h.downlink.popDue(now) {
+		h.emulator.sampleLag(max(deliveryTime, h.resumeTime))
+		h.needsAdvance = true
+		h.handler.HandleDatagram(now, due.peer.getAddress(), due.payload[:due.size])
+		h.emulator.pool.release(due)
+	}
+}
+
+func (h *Host) setCollapsed(now machine.Time, isCollapsed bool) {
+	if isCollapsed == h.isCollapsed {
+		return
+	}
+	if h.isCollapsed {
+		h.collapsedDuration += now.Sub(h.collapseStartTime)
+	}
+	h.isCollapsed, h.collapseStartTime = isCollapsed, now
+	h.reschedulePipes(now)
+}

@@ -1,0 +1,149 @@
+package link
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// natSweepInterval is how long an expired mapping may keep its socket. Expiry
+// itself is exact, because every packet checks it.
+const natSweepInterval = 5 * time.Second
+
+// NATConfig describes the NAT in front of a host.
+type NATConfig struct {
+	// Kind selects the mapping behavior. Any value but cone and symmetric means no NAT.
+	Kind wire.Reachability
+	// Filtering enables address-and-port filtering and, for a symmetric NAT, a
+	// mapping per peer. Without it only expiry applies.
+	Filtering bool
+	// IdleTimeout ends a mapping, and a peer's permission, that has carried no
+	// packet in either direction. Zero disables expiry.
+	IdleTimeout time.Duration
+}
+
+// mapping is one external port of a host: a real socket.
+type mapping struct {
+	nat      *nat
+	endpoint Endpoint
+	// peer is zero unless the NAT has a mapping per peer.
+	peer       peerKey
+	expiryTime machine.Time
+}
+
+// nat translates between a host and its mappings.
+type nat struct {
+	host              *Host
+	address           netip.Addr
+	idleTimeout       time.Duration
+	hasMappingPerPeer bool
+	// mappings is in order of creation, so that sockets close in a deterministic order.
+	mappings       []*mapping
+	mappingsByPeer map[peerKey]*mapping
+	// permissions holds each peer's expiry time. It is nil unless the NAT is a filtering cone.
+	permissions     map[peerKey]machine.Time
+	sweepTime       machine.Time
+	filteredPackets uint64
+}
+
+func newNAT(host *Host) nat {
+	config := host.config.NAT
+	n := nat{host: host, address: host.config.Address, mappingsByPeer: map[peerKey]*mapping{}, sweepTime: machine.Never}
+	switch config.Kind {
+	case wire.ReachabilityCone:
+		n.idleTimeout = config.IdleTimeout
+		if config.Filtering {
+			n.permissions = map[peerKey]machine.Time{}
+		}
+	case wire.ReachabilitySymmetric:
+		n.idleTimeout, n.hasMappingPerPeer = config.IdleTimeout, config.Filtering
+	default:
+	}
+	return n
+}
+
+func (n *nat) send(now machine.Time, peer peerKey, datagram []byte) {
+	var key peerKey
+	if n.hasMappingPerPeer {
+		key = peer
+	}
+	current := n.mappingsByPeer[key]
+	if current == nil || now >= current.expiryTime {
+		if current = n.openMapping(now, key); current == nil {
+			return
+		}
+	}
+	n.refreshMapping(now, current, peer)
+	current.endpoint.Send(peer.getAddress(), datagram)
+}
+
+func (n *nat) openMapping(now machine.Time, key peerKey) *mapping {
+	emulator := n.host.emulator
+	endpoint, err := emulator.network.ListenUDP(netip.AddrPortFrom(n.address, 0))
+	if err != nil {
+		if emulator.socketError == nil {
+			emulator.socketError = fmt.Errorf("open a NAT mapping: %w", err)
+		}
+		return nil
+	}
+	opened := &mapping{nat: n, endpoint: endpoint, peer: key}
+	n.mappings, n.mappingsByPeer[key] = append(n.mappings, opened), opened
+	if n.idleTimeout > 0 {
+		n.sweepTime = min(n.sweepTime, now.Add(n.idleTimeout))
+	}
+	endpoint.Start(opened)
+	return opened
+}
+
+func (n *nat) refreshMapping(now machine.Time, used *mapping, peer peerKey) {
+	used.expiryTime = machine.Never
+	if n.idleTimeout > 0 {
+		used.expiryTime = now.Add(n.idleTimeout)
+	}
+	if n.permissions != nil {
+		n.permissions[peer] = used.expiryTime
+	}
+}
+
+// removeExpired releases the mappings and permissions that expire by limit.
+func (n *nat) removeExpired(limit machine.Time) {
+	maps.DeleteFunc(n.permissions, func(_ peerKey, expiryTime machine.Time) bool { return expiryTime <= limit })
+	n.mappings = slices.DeleteFunc(n.mappings, func(candidate *mapping) bool {
+		if candidate.expiryTime > limit {
+			return false
+		}
+		candidate.expiryTime = 0
+		candidate.endpoint.Close()
+		if n.mappingsByPeer[candidate.peer] == candidate {
+			delete(n.mappingsByPeer, candidate.peer)
+		}
+		return true
+	})
+	n.sweepTime = machine.Never
+	if len(n.mappings) > 0 {
+		n.sweepTime = limit.Add(natSweepInterval)
+	}
+}
+
+// HandleDatagram implements machine.Machine: it filters an inbound datagram.
+func (m *mapping) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
+	n := m.nat
+	if !source.Addr().Is4() {
+		return
+	}
+	peer := makePeerKey(source)
+	if now >= m.expiryTime || n.hasMappingPerPeer && peer != m.peer || n.permissions != nil && now >= n.permissions[peer] {
+		n.filteredPackets++
+		return
+	}
+	n.refreshMapping(now, m, peer)
+	n.host.enqueue(now, &n.host.downlink, source, datagram)
+}
+
+// Advance implements machine.Machine. The emulator runs all timers.
+func (m *mapping) Advance(machine.Time) machine.Time { return machine.Never }

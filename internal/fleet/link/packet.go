@@ -1,0 +1,89 @@
+package link
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// peerKey is an IPv4 address and port in one word, which hashes faster than netip.AddrPort.
+type peerKey uint64
+
+func makePeerKey(address netip.AddrPort) peerKey {
+	octets := address.Addr().As4()
+	return peerKey(binary.BigEndian.Uint32(octets[:]))<<16 | peerKey(address.Port())
+}
+
+func (k peerKey) getAddress() netip.AddrPort {
+	var octets [4]byte
+	binary.BigEndian.PutUint32(octets[:], uint32(k>>16))
+	return netip.AddrPortFrom(netip.AddrFrom4(octets), uint16(k))
+}
+
+type packet struct {
+	// next links a delay line or the free list; nextQueued links the transmit queue.
+	next, nextQueued *packet
+	peer             peerKey
+	// departureTime ends the serialization; arrivalTime adds delay and jitter.
+	departureTime, arrivalTime machine.Time
+	jitter                     time.Duration
+	size                       int
+	isLost                     bool
+	payload                    [wire.MaxDatagramSize]byte
+}
+
+func (p *packet) getWireSize() int { return p.size + wire.IPOverhead }
+
+// packetPool is a LIFO free list. The queue limits bound its size.
+type packetPool struct {
+	free *packet
+}
+
+// peek returns the packet that the next call of take returns.
+func (p *packetPool) peek() *packet {
+	if p.free == nil {
+		p.free = new(packet)
+	}
+	return p.free
+}
+
+func (p *packetPool) take() *packet {
+	taken := p.peek()
+	p.free, taken.next, taken.nextQueued = taken.next, nil, nil
+	return taken
+}
+
+func (p *packetPool) release(released *packet) {
+	released.next, p.free = p.free, released
+}
+
+// delayLine is a FIFO of packets that are delivered extraDelay after their arrival time.
+type delayLine struct {
+	head, tail *packet
+	extraDelay time.Duration
+}
+
+func (l *delayLine) push(pushed *packet) {
+	if l.head == nil {
+		l.head = pushed
+	} else {
+		l.tail.next = pushed
+	}
+	l.tail = pushed
+}
+
+func (l *delayLine) pop() *packet {
+	popped := l.head
+	l.head = popped.next
+	return popped
+}
+
+func (l *delayLine) getDeadline() machine.Time {
+	if l.head == nil {
+		return machine.Never
+	}
+	return l.head.arrivalTime.Add(l.extraDelay)
+}

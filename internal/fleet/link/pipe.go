@@ -1,0 +1,181 @@
+package link
+
+import (
+	"math"
+	"math/rand/v2"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	minQueuePackets = 3
+	// unlimitedQueueBytes bounds the queue of a paused link without a rate limit.
+	unlimitedQueueBytes = 4 << 20
+	// minRate, in bytes per second, keeps departure times finite at a rate factor of 0.
+	minRate = 0.01
+)
+
+// DirectionCounters are cumulative totals of one direction. Bytes include wire.IPOverhead.
+type DirectionCounters struct {
+	// OfferedBytes reached the link; TransmittedBytes have left its queue.
+	OfferedBytes, TransmittedBytes uint64
+	// CapacityBytes is the integral of the effective rate over the time without pauses.
+	CapacityBytes float64
+	// The packets dropped by the queue, the loss process and the MTU.
+	OverflowPackets, LostPackets, OversizedPackets uint64
+}
+
+// pipe is one direction of a link: a tail-drop queue, a serializer and delay
+// lines. A packet's times are computed when it enters, and again when the rate
+// changes, so each packet costs one timer event.
+type pipe struct {
+	config     *Config
+	random     *rand.Rand
+	pool       *packetPool
+	loss       burstLoss
+	queueLimit int
+	// nominalRate and rate are in bytes per second, and infinite without a limit.
+	nominalRate, rate float64
+	resumeTime        machine.Time
+
+	queueHead, queueTail       *packet
+	queuedBytes, queuedPackets int
+	// lastArrivalTime belongs to the last packet that has left the queue.
+	lastArrivalTime  machine.Time
+	direct, operator delayLine
+
+	counters     DirectionCounters
+	capacityTime machine.Time
+}
+
+func newPipe(now machine.Time, config *Config, rate wire.Rate, random *rand.Rand, pool *packetPool) pipe {
+	p := pipe{
+		config: config, random: random, pool: pool, capacityTime: now,
+		loss:        newBurstLoss(config.LossFraction, config.LossBurstPackets),
+		nominalRate: float64(rate), queueLimit: rate.GetByteCount(config.QueueDuration),
+		operator: delayLine{extraDelay: config.OperatorDelay},
+	}
+	if rate <= 0 {
+		p.nominalRate, p.queueLimit = math.Inf(1), unlimitedQueueBytes
+	}
+	p.rate = p.nominalRate
+	return p
+}
+
+// enqueue copies datagram into the pipe and returns its delivery time, or
+// machine.Never if the queue or the MTU drops it.
+func (p *pipe) enqueue(now machine.Time, peer peerKey, isOperator bool, datagram []byte) machine.Time {
+	wireSize := len(datagram) + wire.IPOverhead
+	p.counters.OfferedBytes += uint64(wireSize)
+	if len(datagram) > wire.MaxDatagramSize || p.config.MTU > 0 && wireSize > p.config.MTU {
+		p.counters.OversizedPackets++
+		return machine.Never
+	}
+	p.removeDeparted(now)
+	if p.queuedPackets >= minQueuePackets && p.queuedBytes+wireSize > p.queueLimit {
+		p.counters.OverflowPackets++
+		return machine.Never
+	}
+
+	added := p.pool.take()
+	added.peer, added.size, added.isLost = peer, copy(added.payload[:], datagram), p.loss.drawLoss(p.random)
+	added.jitter = time.Duration(p.random.Float64() * float64(p.config.Jitter))
+	if p.queueHead == nil {
+		p.setTimes(added, float64(wireSize), max(now, p.resumeTime), p.lastArrivalTime)
+		p.queueHead = added
+	} else {
+		p.setTimes(added, float64(wireSize), p.queueTail.departureTime, p.queueTail.arrivalTime)
+		p.queueTail.nextQueued = added
+	}
+	p.queueTail = added
+	p.queuedBytes += wireSize
+	p.queuedPackets++
+
+	line := &p.direct
+	if isOperator {
+		line = &p.operator
+	}
+	line.push(added)
+	return added.arrivalTime.Add(line.extraDelay)
+}
+
+func (p *pipe) setTimes(queued *packet, remainingBytes float64, startTime, previousArrivalTime machine.Time) {
+	queued.departureTime = startTime.Add(time.Duration(remainingBytes / p.rate * float64(time.Second)))
+	queued.arrivalTime = max(queued.departureTime.Add(p.config.Delay+queued.jitter), previousArrivalTime)
+}
+
+func (p *pipe) removeDeparted(now machine.Time) {
+	for p.queueHead != nil && p.queueHead.departureTime <= now {
+		departed := p.queueHead
+		p.queueHead, p.lastArrivalTime = departed.nextQueued, departed.arrivalTime
+		p.queuedBytes -= departed.getWireSize()
+		p.queuedPackets--
+		p.counters.TransmittedBytes += uint64(departed.getWireSize())
+	}
+}
+
+func (p *pipe) updateCounters(now machine.Time) {
+	p.removeDeparted(now)
+	if elapsed := now.Sub(max(p.capacityTime, p.resumeTime)); elapsed > 0 && !math.IsInf(p.rate, 1) {
+		p.counters.CapacityBytes += p.rate * elapsed.Seconds()
+	}
+	p.capacityTime = max(p.capacityTime, now)
+}
+
+// reschedule applies a new rate factor and resume time to the queued packets.
+func (p *pipe) reschedule(now machine.Time, rateFactor float64, resumeTime machine.Time) {
+	p.updateCounters(now)
+	remainingBytes := 0.0
+	if !math.IsInf(p.rate, 1) {
+		if p.queueHead != nil {
+			remainingBytes = p.queueHead.departureTime.Sub(max(now, p.resumeTime)).Seconds() * p.rate
+		}
+		p.rate = max(p.nominalRate*rateFactor, minRate)
+	}
+	p.resumeTime = resumeTime
+	if p.queueHead == nil {
+		return
+	}
+	p.setTimes(p.queueHead, remainingBytes, max(now, resumeTime), p.lastArrivalTime)
+	for previous := p.queueHead; previous.nextQueued != nil; previous = previous.nextQueued {
+		queued := previous.nextQueued
+		p.setTimes(queued, float64(queued.getWireSize()), previous.departureTime, previous.arrivalTime)
+	}
+}
+
+func (p *pipe) getDeadline() machine.Time {
+	return min(p.direct.getDeadline(), p.operator.getDeadline())
+}
+
+// popDue returns the next packet that is due and not lost, with its delivery
+// time, or nil. The caller releases the packet.
+func (p *pipe) popDue(now machine.Time) (*packet, machine.Time) {
+	for {
+		line := &p.direct
+		if p.operator.getDeadline() < line.getDeadline() {
+			line = &p.operator
+		}
+		deliveryTime := line.getDeadline()
+		if deliveryTime > now {
+			return nil, 0
+		}
+		p.removeDeparted(now)
+		due := line.pop()
+		if !due.isLost {
+			return due, deliveryTime
+		}
+		p.counters.LostPackets++
+		p.pool.release(due)
+	}
+}
+
+func (p *pipe) discardPackets() {
+	p.queueHead, p.queuedBytes, p.queuedPackets = nil, 0, 0
+	for _, line := range [...]*delayLine{&p.direct, &p.operator} {
+		for line.head != nil {
+			p.pool.release(line.pop())
+		}
+	}
+}
