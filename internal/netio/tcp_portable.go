@@ -15,8 +15,12 @@ import (
 	"lirra.example/lirra/internal/machine"
 )
 
-// closeTimeout bounds the time for which a closed socket keeps writing buffered bytes.
-const closeTimeout = time.Minute
+const (
+	// closeTimeout bounds the time for which a closed socket keeps writing buffered bytes.
+	closeTimeout = time.Minute
+	// resetPollInterval is the period of the check for a reset that follows the peer's FIN.
+	resetPollInterval = 250 * time.Millisecond
+)
 
 // tcpSocket implements machine.Socket with a pipe, and one goroutine per direction
 // that copies between the pipe and the connection.
@@ -63,6 +67,7 @@ func (s *tcpSocket) copyFromConn() {
 		if errors.Is(err, io.EOF) {
 			if err = s.getWriteError(); err == nil {
 				_ = s.pipeConn.CloseWrite()
+				s.watchForReset()
 				return
 			}
 		}
@@ -86,6 +91,23 @@ func (s *tcpSocket) getWriteError() error {
 	return s.writeError
 }
 
+// watchForReset detects a reset after the peer's FIN, which read does not report,
+// with empty writes. It ends with the write direction.
+func (s *tcpSocket) watchForReset() {
+	for ticks := time.Tick(resetPollInterval); ; {
+		select {
+		case <-s.writerDone:
+			return
+		case <-ticks:
+		}
+		s.writeMutex.Lock()
+		if _, err := s.conn.Write(nil); err != nil && !s.writeClosed.Load() {
+			s.fail(err)
+		}
+		s.writeMutex.Unlock()
+	}
+}
+
 func (s *tcpSocket) copyToConn() {
 	defer close(s.writerDone)
 	var err error
@@ -93,8 +115,10 @@ func (s *tcpSocket) copyToConn() {
 		err = s.copyChunkToConn()
 	}
 	if errors.Is(err, io.EOF) {
+		s.writeMutex.Lock()
 		err = s.conn.CloseWrite()
 		s.writeClosed.Store(err == nil)
+		s.writeMutex.Unlock()
 	}
 	if err != nil {
 		s.fail(err)

@@ -175,7 +175,10 @@ func (w *waiter) park(timeout time.Duration) error {
 	w.parkTimeout, w.parkArmed = timeout, false
 	err := w.parkConn.Read(w.armPark)
 	w.syncTime = Now().Add(runtimeSyncInterval)
-	return errors.Join(err, w.parkError, w.setParkMask(0), w.pollEvents(0))
+	if err := errors.Join(err, w.parkError, w.setParkMask(0)); err != nil || w.eventCount > 0 {
+		return err
+	}
+	return w.pollEvents(0)
 }
 
 // armParkDescriptors is the callback of parkConn.Read, which calls it before and
@@ -187,8 +190,9 @@ func (w *waiter) armParkDescriptors(uintptr) (done bool) {
 	w.parkArmed = true
 	// The limit keeps the seconds within the 32-bit time_t of some architectures.
 	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(int64(min(w.parkTimeout, time.Hour)))}
-	w.parkError = errors.Join(unix.TimerfdSettime(w.timerFD, 0, &setting, nil), w.setParkMask(unix.EPOLLIN))
-	return w.parkError != nil
+	// Arming does not always signal an event that precedes it, so poll again afterward.
+	w.parkError = errors.Join(unix.TimerfdSettime(w.timerFD, 0, &setting, nil), w.setParkMask(unix.EPOLLIN), w.pollEvents(0))
+	return w.parkError != nil || w.eventCount > 0
 }
 
 func (w *waiter) setParkMask(mask uint32) error {
