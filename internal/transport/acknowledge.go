@@ -1,0 +1,211 @@
+package transport
+
+import (
+	"encoding/binary"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	maxAckDelay = 25 * time.Millisecond
+	// gapAckDelay reports a loss quickly, yet together with the rest of its burst.
+	gapAckDelay   = 4 * time.Millisecond
+	packetsPerAck = 128
+	// ackRepeatCount is the number of acknowledgments, on different paths, that
+	// report each packet. A relay that drops one cannot make another look dead.
+	ackRepeatCount = 2
+	// maxAckBlockSize bounds an encoded block together with a rate hint.
+	maxAckBlockSize  = 80
+	rateHintInterval = 150 * time.Millisecond
+	// ackVerifyDelay is the age at which acknowledgment-only packets ask for a confirmation.
+	ackVerifyDelay = 700 * time.Millisecond
+)
+
+// receivedPackets records the packet numbers received on one path, for both
+// acknowledgments and replay protection. Numbers below the oldest range that
+// had to be forgotten are rejected.
+type receivedPackets struct {
+	ranges     [wire.MaxAckRanges]wire.PacketRange
+	floor      wire.PacketNumber
+	highestAt  machine.Time
+	rangeCount int8
+	// reportCount is the number of further acknowledgments that include this path.
+	reportCount int8
+	// reportedHighest holds the highest number of the last two reports, newest first.
+	reportedHighest [2]wire.PacketNumber
+}
+
+// expand returns the packet number nearest to the highest one that has the given low bits.
+func (r *receivedPackets) expand(lowBits wire.PacketNumber) wire.PacketNumber {
+	const unusedBits = 64 - packetNumberBits
+	highest := r.ranges[0].Last
+	return wire.PacketNumber(max(int64(highest)+int64(lowBits-highest)<<unusedBits>>unusedBits, 0))
+}
+
+func (r *receivedPackets) isNew(number wire.PacketNumber) bool {
+	for _, packets := range r.ranges[:r.rangeCount] {
+		if number >= packets.First {
+			return number > packets.Last
+		}
+	}
+	return number > r.floor
+}
+
+// add records a number for which isNew holds.
+func (r *receivedPackets) add(number wire.PacketNumber) {
+	count, index := int(r.rangeCount), 0
+	for index < count && number < r.ranges[index].First {
+		index++
+	}
+	joinsLower := index < count && r.ranges[index].Last+1 == number
+	joinsHigher := index > 0 && r.ranges[index-1].First-1 == number
+	switch {
+	case joinsLower && joinsHigher:
+		r.ranges[index-1].First = r.ranges[index].First
+		copy(r.ranges[index:], r.ranges[index+1:])
+		r.rangeCount--
+	case joinsLower:
+		r.ranges[index].Last = number
+	case joinsHigher:
+		r.ranges[index-1].First = number
+	case index == len(r.ranges):
+		r.floor = number
+	default:
+		if count == len(r.ranges) {
+			r.floor = r.ranges[count-1].Last
+		} else {
+			r.rangeCount++
+		}
+		copy(r.ranges[index+1:], r.ranges[index:])
+		r.ranges[index] = wire.PacketRange{First: number, Last: number}
+	}
+}
+
+func convertToTicks(instant machine.Time) wire.Ticks {
+	return wire.Ticks(instant / machine.Time(wire.TickDuration))
+}
+
+func (s *Session) recordArrival(now machine.Time, path *Path, number wire.PacketNumber, required response) {
+	received := &path.received
+	highest := received.ranges[0].Last
+	received.add(number)
+	if number > highest {
+		received.highestAt = now
+	}
+	if required != responseAck {
+		received.reportCount = max(received.reportCount, 1)
+		return
+	}
+	received.reportCount = ackRepeatCount
+	s.unacknowledgedCount++
+	switch {
+	case s.unacknowledgedCount >= packetsPerAck:
+		s.ackAt = now
+	case number > highest+1:
+		s.ackAt = min(s.ackAt, now.Add(gapAckDelay))
+	default:
+		s.ackAt = min(s.ackAt, now.Add(maxAckDelay))
+	}
+}
+
+// appendAck appends an acknowledgment of all paths with unreported packets, and
+// due rate hints, while packet stays within sizeLimit. Unless isReliable is set
+// the packet travels on a doubtful path, and a due acknowledgment remains due.
+func (s *Session) appendAck(now machine.Time, packet []byte, sizeLimit int, isReliable bool) []byte {
+	isCounted := isReliable || s.ackAt == machine.Never
+	var hints [MaxPathCount]wire.RateHint
+	start, hintCount, blockCount, isComplete := len(packet), 0, 0, true
+	for _, path := range s.paths {
+		if path.received.reportCount == 0 {
+			continue
+		}
+		if len(packet)+6*hintCount+maxAckBlockSize > sizeLimit {
+			isComplete = false
+			break
+		}
+		if blockCount == 0 {
+			packet = append(binary.BigEndian.AppendUint32(append(packet, byte(wire.FrameAck)), uint32(convertToTicks(now))), 0)
+		}
+		blockCount++
+		packet = path.appendAckBlock(now, packet, isCounted)
+		packet[start+5] = byte(blockCount)
+		if path.updateRateHint(now) {
+			hints[hintCount] = wire.RateHint{Path: path.getShortID(), Rate: path.hintedRate}
+			hintCount++
+		}
+	}
+	for _, hint := range hints[:hintCount] {
+		packet = hint.Append(packet)
+	}
+	if isCounted && isComplete {
+		s.ackAt, s.unacknowledgedCount = machine.Never, 0
+	}
+	return packet
+}
+
+func (p *Path) appendAckBlock(now machine.Time, packet []byte, isCounted bool) []byte {
+	received := &p.received
+	block := wire.AckBlock{
+		Path: p.getShortID(), Delay: convertToTicks(now) - convertToTicks(received.highestAt),
+		Ranges: received.ranges, RangeCount: 1,
+	}
+	for block.RangeCount < int(received.rangeCount) && received.ranges[block.RangeCount].Last > received.reportedHighest[1] {
+		block.RangeCount++
+	}
+	if isCounted {
+		received.reportCount--
+		received.reportedHighest = [2]wire.PacketNumber{received.ranges[0].Last, received.reportedHighest[0]}
+	}
+	return block.Append(packet)
+}
+
+// updateRateHint reports whether the user's share of the relay has changed enough to tell the sender.
+func (p *Path) updateRateHint(now machine.Time) bool {
+	if !p.isPooled() || now.Sub(p.hintedAt) < rateHintInterval {
+		return false
+	}
+	p.hintedAt = now
+	share := p.shared.GetUserShare()
+	if p.state == pathHealthy && share > p.hintedRate.Scale(0.97) && share < p.hintedRate.Scale(1.03) {
+		return false
+	}
+	p.hintedRate = share
+	return true
+}
+
+// maxUnsealedSize is the size of a full packet before its tag is added.
+const maxUnsealedSize = wire.MaxDatagramSize - wire.TagSize
+
+// transmitAck sends an acknowledgment on the fastest path that did not carry the previous one.
+func (s *Session) transmitAck(now machine.Time) {
+	path := s.lastReceivePath
+	for _, option := range s.rankPaths(now, 2) {
+		if path = option.path; path != s.lastAckPath {
+			break
+		}
+	}
+	if path.state == pathRemoved {
+		s.ackAt = machine.Never
+		return
+	}
+	s.lastAckPath = path
+	packet := s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, true)
+	if path.state == pathHealthy && path.oldest == nil && path.untracked.getAge(now) > ackVerifyDelay {
+		s.sendTracked(now, path, append(packet, byte(wire.FramePing)))
+	} else {
+		s.sendUntracked(now, path, packet)
+	}
+}
+
+// sendEcho answers a probe on its own path. A small probe that is due there shares the packet.
+func (s *Session) sendEcho(now machine.Time, path *Path) {
+	packet := s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, false)
+	if path.doubt.probeAt <= now && !s.needsLargeProbe(path) {
+		s.sendTracked(now, path, append(packet, byte(wire.FrameProbe)))
+		s.countProbe(now, path)
+	} else {
+		s.sendUntracked(now, path, packet)
+	}
+}

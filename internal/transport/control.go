@@ -1,0 +1,135 @@
+package transport
+
+import (
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// maxCopyCount is the number of paths that carry an open, its answer and a first small request.
+	maxCopyCount    = 3
+	maxMessageCount = 128
+	// maxStateSize and maxControlSize bound an encoded flow state and any control frame.
+	maxStateSize   = 40
+	maxControlSize = 280
+)
+
+// controlItem is one reliable frame: a message, or a version of a flow's state.
+type controlItem struct {
+	message *wire.Message
+	flow    *Flow
+	version uint32
+}
+
+// controlList holds the reliable frames that one or more packets carry.
+type controlList struct {
+	items       []controlItem
+	packetCount int
+	isConfirmed bool
+	// isUrgent is set if an application is waiting for one of the frames to connect.
+	isUrgent bool
+}
+
+// SendMessage queues message for reliable delivery. Messages are advisory, so
+// one beyond the limit on unconfirmed messages is dropped.
+func (s *Session) SendMessage(now machine.Time, message wire.Message) {
+	if s.unconfirmedMessageCount < maxMessageCount {
+		s.unconfirmedMessageCount++
+		s.messages = append(s.messages, &message)
+		s.controlAt = now
+		s.Owner.Wake()
+	}
+}
+
+func (s *Session) hasPendingControl() bool { return s.controlQueue.head != nil || len(s.messages) > 0 }
+
+// appendControls appends pending control frames while packet stays within
+// sizeLimit. It returns their list, or nil if there are none.
+func (s *Session) appendControls(packet []byte, sizeLimit int) ([]byte, *controlList) {
+	if !s.hasPendingControl() {
+		return packet, nil
+	}
+	list := s.Resources.controls.get()
+	for flow := s.controlQueue.head; flow != nil; flow = s.controlQueue.head {
+		if len(packet)+maxStateSize > sizeLimit || flow.target != nil && len(packet)+maxControlSize > sizeLimit {
+			break
+		}
+		s.controlQueue.pop()
+		packet = flow.appendControlFrame(packet)
+		list.items = append(list.items, controlItem{flow: flow, version: flow.stateVersion})
+		list.isUrgent = list.isUrgent || flow.confirmedVersion == 0
+	}
+	for len(s.messages) > 0 && len(packet)+maxControlSize <= sizeLimit {
+		packet = s.messages[0].Append(packet)
+		list.items = append(list.items, controlItem{message: s.messages[0]})
+		s.messages = s.messages[1:]
+	}
+	if !s.hasPendingControl() {
+		s.controlAt, s.messages = machine.Never, nil
+	}
+	if len(list.items) == 0 {
+		s.Resources.controls.put(list)
+		return packet, nil
+	}
+	return packet, list
+}
+
+// transmitControl sends all pending control frames. Without a usable path they
+// wait until a path becomes healthy.
+func (s *Session) transmitControl(now machine.Time) {
+	for s.hasPendingControl() {
+		options := s.rankPaths(now, maxCopyCount)
+		if len(options) == 0 {
+			break
+		}
+		frames := s.appendAck(now, s.Resources.frames[:0], wire.MaxPayloadSize-maxControlSize, true)
+		frames, list := s.appendControls(frames, wire.MaxPayloadSize)
+		for index, option := range options {
+			if index > 0 && (!list.isUrgent || !s.takeRedundancy(now, len(frames))) {
+				break
+			}
+			s.sendTracked(now, option.path, append(s.beginPacket(option.path), frames...)).attachControls(list)
+		}
+	}
+	s.controlAt = machine.Never
+}
+
+func (p *sentPacket) attachControls(list *controlList) {
+	if list != nil {
+		p.controls = list
+		list.packetCount++
+	}
+}
+
+// releaseControls resolves packet's control frames. They are queued again once
+// every packet that carries them is late or lost.
+func (s *Session) releaseControls(now machine.Time, packet *sentPacket, isConfirmed bool) {
+	list := packet.controls
+	packet.controls = nil
+	list.packetCount--
+	if !list.isConfirmed && (isConfirmed || list.packetCount == 0) {
+		list.isConfirmed = isConfirmed
+		for _, item := range list.items {
+			s.resolveControl(now, item, isConfirmed)
+		}
+	}
+	if list.packetCount == 0 {
+		clear(list.items)
+		*list = controlList{items: list.items[:0]}
+		s.Resources.controls.put(list)
+	}
+}
+
+func (s *Session) resolveControl(now machine.Time, item controlItem, isConfirmed bool) {
+	switch {
+	case item.message != nil && isConfirmed:
+		s.unconfirmedMessageCount--
+	case item.message != nil:
+		s.messages, s.controlAt = append(s.messages, item.message), now
+	case isConfirmed:
+		item.flow.confirmState(item.version)
+	case item.version == item.flow.stateVersion && item.flow.confirmedVersion < item.version:
+		s.controlQueue.push(item.flow)
+		s.controlAt = now
+	}
+}

@@ -1,0 +1,289 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// stallTimeout leaves time for the reset to reach the other end within the promised 10 s.
+	stallTimeout = 8500 * time.Millisecond
+	// connectTimeout applies once the gateway has confirmed an open. It exceeds the gateway's own timeout.
+	connectTimeout     = 15 * time.Second
+	stallCheckInterval = 100 * time.Millisecond
+)
+
+// FlowResult describes how a flow ended.
+type FlowResult struct {
+	// Opened reports whether the origin had accepted the connection.
+	Opened bool
+	// Reason is ReasonNone if both directions were delivered in full.
+	Reason wire.Reason
+	// DeliveredOffset counts the local bytes that the far TCP peer acknowledged.
+	DeliveredOffset wire.Offset
+}
+
+// FlowObserver learns the outcome of a flow.
+type FlowObserver interface {
+	// HandleFlowOpened reports that the origin accepted. The observer calls flow.Attach, now or later.
+	HandleFlowOpened(now machine.Time, flow *Flow)
+	// HandleFlowClosed is called exactly once, before the flow's socket is released.
+	HandleFlowClosed(now machine.Time, result FlowResult)
+}
+
+// Flow is one end of a byte stream. It moves bytes between its socket and its session.
+type Flow struct {
+	session  *Session
+	counters *Counters
+	observer FlowObserver
+	socket   machine.Socket
+	// target is set at the sender until the gateway confirms the open.
+	target *wire.Target
+
+	send    sendSide
+	receive receiveSide
+	// progressAt is the time of the last progress, or at which bytes became pending.
+	progressAt machine.Time
+
+	next     [queueKindCount]*Flow
+	isQueued [queueKindCount]bool
+
+	id wire.FlowID
+	// stateVersion grows with every change that the peer must learn.
+	stateVersion, confirmedVersion uint32
+	reason                         wire.Reason
+	isAccepted, isOpenReported     bool
+	isResetByPeer, isClosed        bool
+}
+
+func newFlow(counters *Counters) *Flow {
+	return &Flow{
+		counters: counters,
+		send:     sendSide{creditOffset: initialWindow},
+		receive:  receiveSide{creditOffset: initialWindow, window: initialWindow},
+	}
+}
+
+// NewFlow returns a sender's flow, which Session.AddFlow or Fail resolves.
+func NewFlow(target wire.Target, observer FlowObserver, counters *Counters) *Flow {
+	flow := newFlow(counters)
+	flow.target, flow.observer = &target, observer
+	return flow
+}
+
+// SetObserver sets the observer of a gateway's flow.
+func (f *Flow) SetObserver(observer FlowObserver) { f.observer = observer }
+
+// Accept tells the sender that the origin accepted the flow, and attaches the origin's socket.
+func (f *Flow) Accept(now machine.Time, socket machine.Socket) {
+	if f.isLive() {
+		f.isAccepted = true
+		f.queueState(now)
+	}
+	f.Attach(now, socket)
+}
+
+// Attach gives the flow its socket. The socket of a flow that has ended is reset.
+func (f *Flow) Attach(_ machine.Time, socket machine.Socket) {
+	if f.isClosed {
+		socket.Reset()
+		return
+	}
+	f.socket, f.receive.isWritable = socket, true
+	socket.SetHandler(f)
+	f.requestService()
+}
+
+// Abort resets the flow on behalf of the application.
+func (f *Flow) Abort(now machine.Time) { f.Fail(now, wire.ReasonAborted) }
+
+// Fail refuses or breaks the flow with reason, unless it has ended.
+func (f *Flow) Fail(now machine.Time, reason wire.Reason) {
+	if !f.isLive() {
+		return
+	}
+	f.reason = reason
+	if f.session == nil {
+		f.reportClosed(now)
+	} else {
+		f.requestService()
+	}
+}
+
+// GetDeliveredOffset returns how many local bytes the far TCP peer has acknowledged.
+func (f *Flow) GetDeliveredOffset() wire.Offset { return f.send.deliveredOffset }
+
+// HandleSocketEvents implements machine.SocketHandler.
+func (f *Flow) HandleSocketEvents(now machine.Time, events machine.SocketEvents) {
+	if events&machine.Failed != 0 {
+		f.Fail(now, wire.ReasonConnectionReset)
+	}
+	f.send.isReadable = f.send.isReadable || events&machine.Readable != 0 && !f.send.isFinished
+	f.send.isPeerClosed = f.send.isPeerClosed || events&machine.PeerClosed != 0
+	f.receive.isWritable = f.receive.isWritable || events&machine.Writable != 0
+	f.requestService()
+}
+
+func (f *Flow) isLive() bool { return f.reason == wire.ReasonNone && !f.isClosed }
+
+// requestService defers socket calls and observer callbacks to Advance, where
+// they cover a whole batch of packets and cannot reenter packet processing.
+func (f *Flow) requestService() {
+	if !f.isQueued[serviceQueueKind] {
+		f.session.serviceQueue.push(f)
+		f.session.Owner.Wake()
+	}
+}
+
+func (f *Flow) service(now machine.Time) {
+	if f.isAccepted && !f.isOpenReported && f.isLive() {
+		f.isOpenReported = true
+		f.counters.OpenedFlows++
+		if f.observer != nil {
+			f.observer.HandleFlowOpened(now, f)
+		}
+	}
+	if f.socket != nil && f.isLive() {
+		f.readSocket(now)
+	}
+	if f.socket != nil && f.isLive() {
+		f.writeSocket(now)
+	}
+	if !f.isClosed && (f.reason != wire.ReasonNone || f.send.isFinishDelivered && f.receive.isFinishDelivered) {
+		f.finalize(now)
+	}
+}
+
+// finalize frees the flow's buffers and socket. The session keeps the flow until the peer knows its end.
+func (f *Flow) finalize(now machine.Time) {
+	f.releaseSendSide()
+	f.releaseReceiveSide()
+	switch {
+	case f.isResetByPeer || f.session.closeReason != wire.ReasonNone:
+		f.confirmedVersion = f.stateVersion
+	case f.reason != wire.ReasonNone:
+		f.target = nil
+		f.queueState(now)
+	}
+	if f.confirmedVersion == f.stateVersion {
+		f.session.removeFlow(f)
+	}
+	f.reportClosed(now)
+}
+
+func (f *Flow) reportClosed(now machine.Time) {
+	f.isClosed = true
+	switch {
+	case f.reason == wire.ReasonNone:
+		f.counters.FinishedFlows++
+	case f.isOpenReported:
+		f.counters.BrokenFlows++
+	default:
+		f.counters.RefusedFlows++
+	}
+	socket, observer := f.socket, f.observer
+	f.socket, f.observer = nil, nil
+	if observer != nil {
+		observer.HandleFlowClosed(now, FlowResult{Opened: f.isOpenReported, Reason: f.reason, DeliveredOffset: f.send.deliveredOffset})
+	}
+	switch {
+	case socket == nil:
+	case f.reason == wire.ReasonNone:
+		socket.Close()
+	default:
+		socket.Reset()
+	}
+}
+
+// queueState sends the flow's state with the next packet that has room, and by deadline at the latest.
+func (f *Flow) queueState(deadline machine.Time) {
+	f.stateVersion++
+	f.session.controlQueue.push(f)
+	f.session.controlAt = min(f.session.controlAt, deadline)
+}
+
+func (f *Flow) confirmState(version uint32) {
+	f.target, f.confirmedVersion = nil, max(f.confirmedVersion, version)
+	if f.isClosed && f.confirmedVersion == f.stateVersion {
+		f.session.removeFlow(f)
+	}
+}
+
+func (f *Flow) appendControlFrame(packet []byte) []byte {
+	if f.target != nil {
+		return wire.Open{Flow: f.id, Target: *f.target}.Append(packet)
+	}
+	state := wire.FlowState{Flow: f.id, Reason: f.reason, DeliveredOffset: f.receive.deliveredOffset, CreditOffset: f.receive.creditOffset}
+	if f.isAccepted {
+		state.Flags |= wire.FlowAccepted
+	}
+	if f.send.isFinished {
+		state.Flags |= wire.FlowFinished
+		state.FinalOffset = f.send.buffer.GetEnd()
+	}
+	if f.receive.isFinishDelivered {
+		state.Flags |= wire.FlowFinishDelivered
+	}
+	return state.Append(packet)
+}
+
+func (f *Flow) handleState(now machine.Time, state wire.FlowState) {
+	if !f.applyPeerProgress(now, state) || state.Flags&wire.FlowFinished != 0 && !f.receive.setFinalOffset(state.FinalOffset) {
+		f.session.Close(now, wire.ReasonProtocolViolation, true)
+		return
+	}
+	if state.Flags&wire.FlowAccepted != 0 {
+		f.markAccepted()
+	}
+	if state.Reason != wire.ReasonNone {
+		f.isResetByPeer = true
+		f.Fail(now, state.Reason)
+	}
+	f.requestService()
+}
+
+// markAccepted records, at the sender, evidence that the origin has accepted.
+func (f *Flow) markAccepted() {
+	if !f.isAccepted && !f.session.isGateway() {
+		f.isAccepted = true
+		f.confirmState(1)
+		f.requestService()
+	}
+}
+
+// recordProgress restarts the flow's stall timer.
+func (f *Flow) recordProgress(now machine.Time) {
+	f.progressAt = now
+	f.session.stallAt = min(f.session.stallAt, now.Add(stallTimeout))
+}
+
+// getStallDeadline returns when the flow breaks unless it progresses. Bytes
+// beyond the peer's credit wait for a slow reader and are not pending.
+func (f *Flow) getStallDeadline() machine.Time {
+	switch {
+	case !f.isLive():
+		return machine.Never
+	case f.target != nil || f.send.hasPendingBytes():
+		return f.progressAt.Add(stallTimeout)
+	case !f.isAccepted && !f.session.isGateway():
+		return f.progressAt.Add(connectTimeout)
+	default:
+		return machine.Never
+	}
+}
+
+func (s *Session) breakStalledFlows(now machine.Time) {
+	s.stallAt = machine.Never
+	for _, flow := range s.flows {
+		switch deadline := flow.getStallDeadline(); {
+		case now < deadline:
+			s.stallAt = min(s.stallAt, max(deadline, now.Add(stallCheckInterval)))
+		case flow.isAccepted:
+			flow.Fail(now, wire.ReasonStalled)
+		default:
+			flow.Fail(now, wire.ReasonGatewayUnreachable)
+		}
+	}
+}

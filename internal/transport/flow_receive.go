@@ -1,0 +1,231 @@
+package transport
+
+import (
+	"errors"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/stream"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	initialWindow = 512 << 10
+	maxWindow     = 16 << 20
+	// maxExtraWindowBytes bounds the growth of all receive windows of a session.
+	maxExtraWindowBytes = 48 << 20
+	// maxReceiveBufferBytes bounds a session's receive buffers. Beyond it, only
+	// bytes that a ready reader can take at once are accepted.
+	maxReceiveBufferBytes = 192 << 20
+	// windowGrowthInterval doubles a window whose reader takes a quarter of it in less time.
+	windowGrowthInterval = 200 * time.Millisecond
+
+	// The kernel does not signal that written bytes were acknowledged, so flows poll.
+	finishPollDelay = 2 * time.Millisecond
+	dataPollDelay   = 300 * time.Millisecond
+	maxPollDelay    = time.Second
+	// deliveredReportDelay lets a delivered offset share a packet with other frames.
+	deliveredReportDelay = 200 * time.Millisecond
+)
+
+// receiveSide is the direction from the peer to the local socket.
+type receiveSide struct {
+	buffer       stream.ReceiveBuffer
+	creditOffset wire.Offset
+	// deliveredOffset counts the bytes that the local TCP peer has acknowledged.
+	deliveredOffset wire.Offset
+	// tailOffset is the end of the last data after which the peer had nothing to send.
+	tailOffset  wire.Offset
+	finalOffset wire.Offset
+	lastDataAt  machine.Time
+	creditAt    machine.Time
+	pollAt      machine.Time
+	pollDelay   time.Duration
+	window      int32
+	// heldBytes is this flow's part of the session's receiveBufferBytes.
+	heldBytes int32
+
+	isWritable, hasFinalOffset      bool
+	isFinWritten, isFinishDelivered bool
+}
+
+func (r *receiveSide) expectsData() bool {
+	return r.buffer.GetContiguousEnd() != r.tailOffset || r.buffer.GetHighestEnd() != r.tailOffset
+}
+
+// setFinalOffset reports whether offset agrees with everything received so far.
+func (r *receiveSide) setFinalOffset(offset wire.Offset) bool {
+	if offset < r.buffer.GetHighestEnd() || r.hasFinalOffset && offset != r.finalOffset {
+		return false
+	}
+	r.finalOffset, r.hasFinalOffset = offset, true
+	return true
+}
+
+// findReceivingFlow returns the live flow for data that ends at end, or nil.
+func (s *Session) findReceivingFlow(now machine.Time, id wire.FlowID, end wire.Offset) *Flow {
+	flow := s.findLiveFlow(id)
+	if flow != nil && (end > flow.receive.creditOffset || flow.receive.hasFinalOffset && end > flow.receive.finalOffset) {
+		s.Close(now, wire.ReasonProtocolViolation, true)
+		return nil
+	}
+	return flow
+}
+
+func (s *Session) isReceiveMemoryFull() bool {
+	return s.receiveBufferBytes >= int(min(maxReceiveBufferBytes, s.Resources.memoryLimit/4)) ||
+		s.Resources.GetBufferedBytes() >= s.Resources.memoryLimit
+}
+
+func (s *Session) handleSegment(now machine.Time, path *Path, segment wire.Segment, isTail bool) response {
+	end := segment.Offset + wire.Offset(len(segment.Data))
+	flow := s.findReceivingFlow(now, segment.Flow, end)
+	if flow == nil {
+		return responseAck
+	}
+	receive := &flow.receive
+	contiguousEnd := receive.buffer.GetContiguousEnd()
+	needsMemory := end > contiguousEnd && (segment.Offset > contiguousEnd || !receive.isWritable)
+	if needsMemory && s.isReceiveMemoryFull() || !receive.buffer.Insert(s.Resources.pool, segment.Offset, segment.Data) {
+		return responseDiscard
+	}
+	if isTail {
+		receive.tailOffset = max(receive.tailOffset, end)
+	} else if path.isPooled() {
+		path.shared.MarkActive(now)
+	}
+	flow.handleInsertion(now)
+	return responseAck
+}
+
+func (s *Session) handleRepair(now machine.Time, repair wire.Repair) {
+	if flow := s.findReceivingFlow(now, repair.Flow, repair.End); flow != nil && !s.isReceiveMemoryFull() {
+		flow.receive.buffer.InsertRepair(s.Resources.pool, stream.Range{Start: repair.Start, End: repair.End}, int(repair.Index), repair.Symbol)
+		flow.handleInsertion(now)
+	}
+}
+
+func (f *Flow) handleInsertion(now machine.Time) {
+	f.receive.lastDataAt, f.session.dataExpectedAt = now, 0
+	if f.receive.expectsData() {
+		f.session.dataExpectedAt = now
+	}
+	f.updateHeldBytes()
+	f.markAccepted()
+	f.requestService()
+}
+
+func (f *Flow) updateHeldBytes() {
+	heldBytes := f.receive.buffer.GetHeldBytes()
+	f.session.receiveBufferBytes += heldBytes - int(f.receive.heldBytes)
+	f.receive.heldBytes = int32(heldBytes)
+}
+
+func (f *Flow) writeSocket(now machine.Time) {
+	receive, pool := &f.receive, f.session.Resources.pool
+	if receive.isWritable && receive.buffer.GetDrainedOffset() < receive.buffer.GetContiguousEnd() {
+		if _, err := receive.buffer.Drain(pool, f.socket); err != nil && !errors.Is(err, machine.ErrWouldBlock) {
+			f.Fail(now, wire.ReasonConnectionReset)
+			return
+		}
+		receive.isWritable = receive.buffer.GetDrainedOffset() == receive.buffer.GetContiguousEnd()
+		f.grantCredit(now)
+		if f.session.isGateway() {
+			// Only users see delivered offsets, so a sender measures its own just once, at the end.
+			f.schedulePoll(now, dataPollDelay)
+		}
+	}
+	drainedOffset := receive.buffer.GetDrainedOffset()
+	if receive.expectsData() && drainedOffset < repairLimit {
+		// Repair symbols can restore a packet only from the rest of its block.
+		receive.buffer.Release(pool, drainedOffset-min(drainedOffset, maxRepairBlock))
+	} else {
+		receive.buffer.Release(pool, drainedOffset)
+	}
+	f.updateHeldBytes()
+	f.writeFin(now)
+}
+
+// writeFin passes the peer's EOF on. An application that has half-closed would
+// take EOF as proof of success, so it gets none until its own bytes are delivered.
+func (f *Flow) writeFin(now machine.Time) {
+	receive, send := &f.receive, &f.send
+	isWithheld := !f.session.isGateway() && send.isPeerClosed && (!send.isFinished || send.deliveredOffset < send.buffer.GetEnd())
+	if !receive.hasFinalOffset || receive.isFinWritten || receive.buffer.GetDrainedOffset() < receive.finalOffset || isWithheld {
+		return
+	}
+	if f.socket.CloseWrite() != nil {
+		f.Fail(now, wire.ReasonConnectionReset)
+		return
+	}
+	receive.isFinWritten, receive.tailOffset = true, receive.finalOffset
+	if !f.checkDelivery(now) {
+		f.schedulePoll(now, finishPollDelay)
+	}
+}
+
+func (f *Flow) grantCredit(now machine.Time) {
+	receive, session := &f.receive, f.session
+	drainedOffset := receive.buffer.GetDrainedOffset()
+	if receive.creditOffset-drainedOffset > wire.Offset(receive.window)/4*3 || receive.hasFinalOffset && receive.finalOffset <= receive.creditOffset {
+		return
+	}
+	if growth := min(int(receive.window), maxWindow-2*stream.ChunkSize-int(receive.window)); now.Sub(receive.creditAt) < windowGrowthInterval &&
+		session.extraWindowBytes+growth <= maxExtraWindowBytes && !session.Resources.IsMemoryLow() {
+		session.extraWindowBytes += growth
+		receive.window += int32(growth)
+	}
+	receive.creditOffset, receive.creditAt = drainedOffset+wire.Offset(receive.window), now
+	f.queueState(now.Add(gapAckDelay))
+}
+
+// checkDelivery updates the delivered offset and reports whether every written byte is delivered.
+func (f *Flow) checkDelivery(now machine.Time) bool {
+	receive := &f.receive
+	drainedOffset := receive.buffer.GetDrainedOffset()
+	if receive.deliveredOffset < drainedOffset && (receive.isFinWritten || f.session.isGateway()) {
+		unacknowledgedBytes, err := f.socket.GetUnacknowledgedBytes()
+		if err != nil {
+			f.Fail(now, wire.ReasonConnectionReset)
+			return true
+		}
+		if offset := drainedOffset - min(wire.Offset(unacknowledgedBytes), drainedOffset); offset > receive.deliveredOffset {
+			receive.deliveredOffset = offset
+			f.queueState(now.Add(deliveredReportDelay))
+		}
+	}
+	if receive.isFinWritten && receive.deliveredOffset == drainedOffset && !receive.isFinishDelivered {
+		receive.isFinishDelivered = true
+		f.queueState(now.Add(maxAckDelay))
+		f.requestService()
+	}
+	return receive.deliveredOffset == drainedOffset
+}
+
+func (f *Flow) schedulePoll(now machine.Time, delay time.Duration) {
+	if receive := &f.receive; !f.isQueued[pollQueueKind] || now.Add(delay) < receive.pollAt {
+		receive.pollAt, receive.pollDelay = now.Add(delay), delay
+	}
+	f.session.pollQueue.push(f)
+	f.session.pollAt = min(f.session.pollAt, f.receive.pollAt)
+}
+
+func (s *Session) pollDelivery(now machine.Time) {
+	s.pollAt = machine.Never
+	for range s.pollQueue.length {
+		switch flow := s.pollQueue.pop(); {
+		case !flow.isLive():
+		case now < flow.receive.pollAt:
+			s.pollQueue.push(flow)
+			s.pollAt = min(s.pollAt, flow.receive.pollAt)
+		case !flow.checkDelivery(now):
+			flow.schedulePoll(now, min(2*flow.receive.pollDelay, maxPollDelay))
+		}
+	}
+}
+
+func (f *Flow) releaseReceiveSide() {
+	f.receive.buffer.Clear(f.session.Resources.pool)
+	f.updateHeldBytes()
+	f.session.extraWindowBytes -= int(f.receive.window) - initialWindow
+}

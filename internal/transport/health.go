@@ -1,0 +1,243 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	lateMargin    = 10 * time.Millisecond
+	suspectMargin = 90 * time.Millisecond
+	// outageTimeout runs from the moment at which a confirmation is late.
+	outageTimeout = 600 * time.Millisecond
+	// maxUntrackedAge is how long acknowledgment-only packets may stay
+	// unconfirmed before their path must pass a probe to get data.
+	maxUntrackedAge = 6 * time.Second
+	// evictionLoss is the loss, beyond that of the session's other paths, that fails a path.
+	evictionLoss = 0.17
+
+	maxKeepaliveInterval = 2 * time.Second
+	// keepaliveRotation is the time in which keepalives use every path, which keeps its NAT mappings.
+	keepaliveRotation = 16 * time.Second
+	// expectedDataTimeout is the gap in a download after which a keepalive is sent early.
+	expectedDataTimeout = 450 * time.Millisecond
+)
+
+// doubt records the loss or delay on a path that no confirmation has outweighed yet.
+type doubt struct {
+	// size is that of the largest affected packet, or zero if there is no doubt.
+	// Only a confirmed packet at least as large and as recent resolves it.
+	size       int32
+	probeCount int32
+	number     wire.PacketNumber
+	probeAt    machine.Time
+	// lastProbeAt orders the paths for keepalives.
+	lastProbeAt machine.Time
+}
+
+func (d *doubt) add(packet *sentPacket) {
+	if packet.size > d.size {
+		d.size, d.number = max(packet.size, smallPacketSize), packet.number
+	}
+}
+
+func (d *doubt) resolve(packet *sentPacket) {
+	if packet.number >= d.number && max(packet.size, smallPacketSize) >= d.size {
+		d.size, d.number = 0, 0
+	}
+}
+
+// getLateTime returns when packet's content is worth sending on another path.
+func (p *Path) getLateTime(packet *sentPacket) machine.Time {
+	return packet.sendTime.Add(packet.queueDelay + p.rtt.Smoothed + maxAckDelay + 2*p.rtt.Deviation + lateMargin)
+}
+
+// getSuspectTime returns when packet's missing confirmation stops new data on the path.
+func (p *Path) getSuspectTime(packet *sentPacket) machine.Time {
+	return p.getLateTime(packet).Add(2*p.rtt.Deviation + suspectMargin)
+}
+
+func (s *Session) checkHealth(now machine.Time) {
+	if now >= s.outageAt {
+		s.startOutage(now)
+	}
+	if now >= s.getKeepaliveDeadline() {
+		s.sendKeepalive(now)
+	}
+	if now < s.pathTimerAt {
+		return
+	}
+	s.pathTimerAt = machine.Never
+	// The owner may remove a failed path, so iterate from the end.
+	for index := len(s.paths) - 1; index >= 0; index = min(index, len(s.paths)) - 1 {
+		path := s.paths[index]
+		if path.state == pathHealthy || path.preference.IsTrusted() {
+			s.checkOutstanding(now, path)
+		}
+		if now >= path.doubt.probeAt {
+			s.probePath(now, path)
+		}
+		s.pathTimerAt = min(s.pathTimerAt, path.doubt.probeAt)
+	}
+}
+
+// checkOutstanding resends the content of late packets and suspects a path whose oldest packet is overdue.
+func (s *Session) checkOutstanding(now machine.Time, path *Path) {
+	if path.oldest == nil {
+		return
+	}
+	deadline := path.getSuspectTime(path.oldest)
+	if now >= deadline {
+		s.suspectPath(now, path)
+		return
+	}
+	for packet := path.oldest; packet != nil; packet = packet.next {
+		if packet.isLate {
+			continue
+		}
+		if lateAt := path.getLateTime(packet); now < lateAt {
+			deadline = min(deadline, lateAt)
+			break
+		}
+		packet.isLate = true
+		if packet.flow == nil || packet.isCovered || packet.flow.isWaitingForTail() && s.redundancy.take(now, packet.data.Len()) {
+			s.resendContent(now, packet)
+		}
+	}
+	s.pathTimerAt = min(s.pathTimerAt, deadline)
+}
+
+// suspectPath stops new data on path and moves its unconfirmed content to other paths.
+func (s *Session) suspectPath(now machine.Time, path *Path) {
+	overdueCount := 0
+	for packet := path.oldest; packet != nil; packet = packet.next {
+		path.doubt.add(packet)
+		s.resendContent(now, packet)
+		if packet.isLate && !packet.isCounted && packet.size > smallPacketSize {
+			packet.isCounted = true
+			overdueCount++
+		}
+	}
+	if path.preference.IsTrusted() {
+		s.discardOutstanding(now, path)
+		return
+	}
+	path.doubt.size = max(path.doubt.size, smallPacketSize)
+	path.state = pathSuspect
+	s.restartProbes(now, path)
+	if s.outageSince != 0 {
+		return
+	}
+	path.window.Reduce(now, 0.7, path.rtt.Smoothed)
+	if now.Sub(s.lastConfirmAt) > suspectMargin {
+		// Nothing else is confirming, so find out whether the fault is this relay's.
+		s.keepaliveAt = now
+	} else if path.isPooled() {
+		path.shared.RecordDelivery(now, 0, overdueCount)
+	}
+}
+
+// judgeAfterAck updates path's state after an acknowledgment resolved some of its packets.
+func (s *Session) judgeAfterAck(now machine.Time, path *Path, hasConfirmation bool) {
+	switch {
+	case path.window.LossFraction > evictionLoss && path.window.LossFraction > evictionLoss+2*s.getMeanLoss(path) &&
+		!path.preference.IsTrusted():
+		s.suspectPath(now, path)
+		path.doubt.probeCount = probeRoundCount
+	case path.doubt.size > 0:
+		if path.state == pathHealthy && path.oldest == nil {
+			s.suspectPath(now, path)
+		}
+	case hasConfirmation && path.state != pathHealthy:
+		path.state, path.isOnProbation, path.doubt.probeAt = pathHealthy, false, machine.Never
+		s.transmitAt, s.pathTimerAt = now, now
+		if s.hasPendingControl() {
+			s.controlAt = now
+		}
+	}
+}
+
+// getMeanLoss returns the mean loss of the healthy paths other than excluded, or 1 if there are none.
+func (s *Session) getMeanLoss(excluded *Path) float32 {
+	var sum, count float32
+	for _, path := range s.paths {
+		if path != excluded && path.state == pathHealthy {
+			sum += path.window.LossFraction
+			count++
+		}
+	}
+	if count == 0 {
+		return 1
+	}
+	return sum / count
+}
+
+// startOutage probes every path without blaming any: the fault may be local or the peer's.
+func (s *Session) startOutage(now machine.Time) {
+	s.outageAt = machine.Never
+	if s.outageSince != 0 {
+		return
+	}
+	s.outageSince = now
+	for _, path := range s.paths {
+		if path.state == pathHealthy {
+			s.suspectPath(now, path)
+		}
+		s.restartProbes(now, path)
+	}
+}
+
+func (s *Session) recordConfirmation(now machine.Time) {
+	s.lastConfirmAt, s.outageAt = now, machine.Never
+	if s.outageSince == 0 {
+		return
+	}
+	s.outageSince = 0
+	for _, path := range s.paths {
+		s.restartProbes(now, path)
+	}
+}
+
+func (s *Session) getKeepaliveDeadline() machine.Time {
+	switch {
+	case len(s.paths) == 0:
+		return machine.Never
+	case s.dataExpectedAt != 0 && !s.isGateway():
+		return min(s.keepaliveAt, s.dataExpectedAt.Add(expectedDataTimeout))
+	default:
+		return s.keepaliveAt
+	}
+}
+
+// sendKeepalive probes the healthy path that has gone longest without a probe.
+func (s *Session) sendKeepalive(now machine.Time) {
+	s.keepaliveAt = machine.Never
+	if !s.isGateway() {
+		s.keepaliveAt = now.Add(min(keepaliveRotation/time.Duration(len(s.paths)), maxKeepaliveInterval))
+	}
+	if now.Sub(s.dataExpectedAt) >= expectedDataTimeout {
+		s.dataExpectedAt = 0
+	}
+	var oldest *Path
+	for _, path := range s.paths {
+		if path.state == pathHealthy && (oldest == nil || path.doubt.lastProbeAt < oldest.doubt.lastProbeAt) {
+			oldest = path
+		}
+	}
+	if oldest != nil {
+		s.sendProbe(now, oldest, 0)
+	}
+}
+
+// closeRejectedPaths retires the paths through relays that have left the cell or are excluded.
+func (s *Session) closeRejectedPaths(now machine.Time) {
+	for index := len(s.paths) - 1; index >= 0; index-- {
+		if path := s.paths[index]; path.isPooled() {
+			if verdict := path.shared.GetVerdict(now); verdict != wire.VerdictNone {
+				s.ClosePath(now, path, verdict)
+			}
+		}
+	}
+}

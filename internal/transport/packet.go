@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"cmp"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	packetNumberBits = 24
+	// maxPacketNumber is the last number that fits the 40 bits of the nonce.
+	maxPacketNumber = 1<<40 - 1
+	// skipInterval is the mean distance between skipped packet numbers. A peer
+	// that acknowledges one has acknowledged data that it did not receive.
+	skipInterval = 512
+)
+
+// buildNonce binds a packet to its path, its number and its relay, so that a
+// relay cannot pass its traffic off as another's.
+func (r *Resources) buildNonce(path wire.PathID, relay wire.RelayID, number wire.PacketNumber) []byte {
+	binary.BigEndian.PutUint32(r.nonce[:], uint32(path))
+	binary.BigEndian.PutUint64(r.nonce[4:], uint64(relay)<<40|uint64(number))
+	return r.nonce[:]
+}
+
+// beginPacket returns a send buffer that holds the header of path's next packet.
+func (s *Session) beginPacket(path *Path) []byte {
+	buffer := wire.Route{Type: wire.TypeData, Attachment: path.Attachment, Session: s.ID}.Append(s.Host.GetSendBuffer())
+	number := path.nextNumber
+	return append(buffer, byte(path.ID>>8), byte(path.ID), byte(number>>16), byte(number>>8), byte(number))
+}
+
+// transmission describes a packet that has been sent.
+type transmission struct {
+	number   wire.PacketNumber
+	sendTime machine.Time
+	// queueDelay is the queueing that the pacers of the relay and the user's link predicted.
+	queueDelay time.Duration
+}
+
+// sealPacket encrypts and sends a packet that beginPacket started.
+func (s *Session) sealPacket(now machine.Time, path *Path, packet []byte) (transmission, wire.PacketTag) {
+	header, number := packet[:wire.PacketHeaderSize], path.nextNumber
+	if number > maxPacketNumber {
+		// The path falls silent and is replaced, which is preferable to reusing a nonce.
+		return transmission{number: number, sendTime: now}, 0
+	}
+	packet = s.SendKey.Seal(header, s.Resources.buildNonce(path.ID, path.Relay, number), packet[len(header):], header)
+	tag := wire.GetPacketTag(packet)
+	s.Host.Send(path.Address, packet)
+
+	path.nextNumber++
+	if tag%skipInterval == 0 {
+		path.skippedNumber = path.nextNumber
+		path.nextNumber++
+	}
+	path.sentBytes += uint64(len(packet))
+	s.Counters.SentPackets++
+	s.Counters.SentBytes += uint64(len(packet))
+	size := len(packet) + wire.IPOverhead
+	return transmission{number, now, max(path.chargeRelay(now, size), s.access.Charge(now, size))}, tag
+}
+
+// HandlePacket processes a datagram of type TypeData that names this session.
+// It reports whether the packet was authentic and new; the caller then calls Advance.
+func (s *Session) HandlePacket(now machine.Time, source netip.AddrPort, route wire.Route, datagram []byte) bool {
+	path, number, frames := s.openPacket(now, source, route, datagram)
+	if path == nil {
+		s.Counters.RejectedPackets++
+		return false
+	}
+	s.Counters.ReceivedPackets++
+	s.Counters.ReceivedBytes += uint64(len(datagram))
+	path.receivedBytes += uint64(len(datagram))
+	s.lastReceiveAt, s.lastReceivePath = now, path
+	if path.isPooled() {
+		path.shared.Charge(now, len(datagram)+wire.IPOverhead)
+	}
+	s.handleFrames(now, path, number, frames)
+	return true
+}
+
+// openPacket decrypts datagram in place. It returns a nil path for a rejected packet.
+func (s *Session) openPacket(now machine.Time, source netip.AddrPort, route wire.Route, datagram []byte) (*Path, wire.PacketNumber, []byte) {
+	if len(datagram) < wire.PacketHeaderSize+wire.TagSize || s.closeReason != wire.ReasonNone {
+		return nil, 0, nil
+	}
+	shortID := wire.ShortPathID(binary.BigEndian.Uint16(datagram[wire.RouteSize:]))
+	number := wire.PacketNumber(binary.BigEndian.Uint32(datagram[wire.PacketHeaderSize-4:]) % (1 << packetNumberBits))
+	path := s.findPathByShortID(shortID)
+	if path == nil {
+		return s.acceptPath(now, s.pathIDs.expand(shortID), source, route, number, datagram)
+	}
+	number = path.received.expand(number)
+	if source != path.Address || !path.received.isNew(number) {
+		return nil, 0, nil
+	}
+	frames, err := s.decrypt(path.ID, path.Relay, number, datagram)
+	if err != nil {
+		return nil, 0, nil
+	}
+	return path, number, frames
+}
+
+func (s *Session) decrypt(path wire.PathID, relay wire.RelayID, number wire.PacketNumber, datagram []byte) ([]byte, error) {
+	header, ciphertext := datagram[:wire.PacketHeaderSize], datagram[wire.PacketHeaderSize:]
+	return s.ReceiveKey.Open(ciphertext[:0], s.Resources.buildNonce(path, relay, number), ciphertext, header)
+}
+
+// acceptPath creates the gateway's end of a path from its first authentic packet.
+func (s *Session) acceptPath(now machine.Time, id wire.PathID, source netip.AddrPort, route wire.Route, number wire.PacketNumber, datagram []byte) (*Path, wire.PacketNumber, []byte) {
+	if !s.isGateway() || s.pathIDs.isUsed(id) {
+		return nil, 0, nil
+	}
+	relay, state, found := s.Acceptor.FindRelay(source)
+	if !found {
+		return nil, 0, nil
+	}
+	frames, err := s.decrypt(id, relay, number, datagram)
+	if err != nil {
+		return nil, 0, nil
+	}
+	if len(s.paths) == MaxPathCount {
+		s.ClosePath(now, slices.MinFunc(s.paths, func(a, b *Path) int {
+			return cmp.Compare(a.received.highestAt, b.received.highestAt)
+		}), wire.VerdictRetired)
+	}
+	path := &Path{ID: id, Relay: relay, Address: source, Attachment: route.Attachment}
+	if state != nil {
+		path.shared = state.Attach(s.User)
+	}
+	s.insertPath(path)
+	s.restartProbes(now, path)
+	return path, number, frames
+}
+
+// IsOutstanding reports whether an unconfirmed packet has the given tag.
+func (s *Session) IsOutstanding(tag wire.PacketTag) bool {
+	for _, path := range s.paths {
+		for packet := path.oldest; packet != nil; packet = packet.next {
+			if packet.tag == tag {
+				return true
+			}
+		}
+	}
+	return false
+}

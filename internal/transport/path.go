@@ -1,0 +1,231 @@
+package transport
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/congestion"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaystate"
+	"lirra.example/lirra/internal/wire"
+)
+
+// MaxPathCount is the most paths in one session.
+const MaxPathCount = 32
+
+type pathState uint8
+
+const (
+	// pathUnverified has not confirmed a packet yet.
+	pathUnverified pathState = iota
+	pathHealthy
+	// pathSuspect has an overdue confirmation and gets only probes.
+	pathSuspect
+	pathRemoved
+)
+
+// Path is one relay within a session.
+type Path struct {
+	ID         wire.PathID
+	Attachment wire.AttachmentID
+	state      pathState
+	// isOnProbation is set until a relay that was quarantined confirms a full-size probe.
+	isOnProbation bool
+	Relay         wire.RelayID
+	Address       netip.AddrPort
+
+	// shared is the gateway's pooled state of the relay, if any. Otherwise
+	// hintPacer follows the rate hints, if any arrive.
+	shared    relaystate.Attachment
+	hintPacer congestion.Pacer
+	window    congestion.Window
+	delivery  congestion.DeliveryMeter
+	// rtt and forwardDelay exclude the queueing that the pacers predicted.
+	// forwardDelay has an unknown offset, which is the same for all paths of the session.
+	rtt          congestion.RTT
+	baseDelay    congestion.BaseDelay
+	forwardDelay time.Duration
+	preference   wire.Preference
+
+	nextNumber, skippedNumber wire.PacketNumber
+	oldest, newest            *sentPacket
+	inFlightBytes             int
+	lastDataAt                machine.Time
+	untracked                 untrackedPackets
+	doubt                     doubt
+
+	received   receivedPackets
+	hintedRate wire.Rate
+	hintedAt   machine.Time
+
+	sentBytes, receivedBytes uint64
+}
+
+// PathStatus is a snapshot of the local sending side of a path.
+type PathStatus struct {
+	State         string        `json:"state"`
+	LimitBytes    int           `json:"limit_bytes"`
+	InFlightBytes int           `json:"in_flight_bytes"`
+	RTT           time.Duration `json:"rtt_ns"`
+	DeliveryRate  wire.Rate     `json:"delivery_bytes_per_s"`
+	SentBytes     uint64        `json:"sent_bytes"`
+	ReceivedBytes uint64        `json:"received_bytes"`
+}
+
+// GetStatus returns a snapshot of the path.
+func (p *Path) GetStatus() PathStatus {
+	status := PathStatus{
+		State: "idle", LimitBytes: p.window.GetLimit(), InFlightBytes: p.inFlightBytes,
+		DeliveryRate: p.delivery.Rate, SentBytes: p.sentBytes, ReceivedBytes: p.receivedBytes,
+	}
+	if p.rtt.Measured {
+		status.RTT = p.rtt.Smoothed
+	}
+	switch {
+	case p.state == pathUnverified:
+		status.State = "unverified"
+	case p.state == pathSuspect:
+		status.State = "suspect"
+	case p.inFlightBytes > 0:
+		status.State = "active"
+	}
+	return status
+}
+
+// IsHealthy reports whether the far end has confirmed the path and no confirmation is overdue.
+func (p *Path) IsHealthy() bool { return p.state == pathHealthy }
+
+func (p *Path) getShortID() wire.ShortPathID { return wire.ShortPathID(p.ID) }
+
+func (p *Path) isPooled() bool { return p.shared.Relay != nil }
+
+func (p *Path) getPacer() *congestion.Pacer {
+	if p.isPooled() {
+		return &p.shared.Pacer
+	}
+	return &p.hintPacer
+}
+
+// chargeRelay accounts for a datagram on the relay's uplink and returns its predicted queueing delay.
+func (p *Path) chargeRelay(now machine.Time, byteCount int) time.Duration {
+	if p.isPooled() {
+		return p.shared.Charge(now, byteCount)
+	}
+	return p.hintPacer.Charge(now, byteCount)
+}
+
+// pathIDHistory remembers which path IDs have been used. IDs more than 64 below
+// the highest count as used, so no replay can recreate a path and reuse its nonces.
+type pathIDHistory struct {
+	highest wire.PathID
+	used    uint64
+}
+
+func (h *pathIDHistory) expand(shortID wire.ShortPathID) wire.PathID {
+	return h.highest + wire.PathID(int16(shortID-wire.ShortPathID(h.highest)))
+}
+
+func (h *pathIDHistory) isUsed(id wire.PathID) bool {
+	return id <= h.highest && (h.highest-id >= 64 || h.used>>(h.highest-id)&1 != 0)
+}
+
+func (h *pathIDHistory) add(id wire.PathID) {
+	if id > h.highest {
+		h.used <<= id - h.highest
+		h.highest = id
+	}
+	h.used |= 1 << (h.highest - id)
+}
+
+// GetPaths returns the live paths. The slice is valid until a path is added or removed.
+func (s *Session) GetPaths() []*Path { return s.paths }
+
+// FindPath returns the live path with the given ID, or nil.
+func (s *Session) FindPath(id wire.PathID) *Path {
+	if path := s.findPathByShortID(wire.ShortPathID(id)); path != nil && path.ID == id {
+		return path
+	}
+	return nil
+}
+
+func (s *Session) findPathByShortID(id wire.ShortPathID) *Path {
+	for _, path := range s.paths {
+		if path.getShortID() == id {
+			return path
+		}
+	}
+	return nil
+}
+
+// HasHealthyPath reports whether any path is known to deliver.
+func (s *Session) HasHealthyPath() bool { return slices.ContainsFunc(s.paths, (*Path).IsHealthy) }
+
+// AddPath starts verifying a sender's new attachment. The session must have
+// fewer than MaxPathCount paths. A path on probation gets data only after
+// full-size probes have passed in both directions.
+func (s *Session) AddPath(now machine.Time, relay wire.RelayID, address netip.AddrPort, attachment wire.AttachmentID, isOnProbation bool) *Path {
+	id := s.pathIDs.highest + 1
+	for s.findPathByShortID(wire.ShortPathID(id)) != nil {
+		id++
+	}
+	path := &Path{ID: id, Relay: relay, Address: address, Attachment: attachment}
+	s.insertPath(path)
+	if isOnProbation {
+		s.startProbation(now, path)
+	} else {
+		s.restartProbes(now, path)
+	}
+	s.Owner.Wake()
+	return path
+}
+
+func (s *Session) insertPath(path *Path) {
+	path.window, path.rtt, path.nextNumber = congestion.NewWindow(), congestion.NewRTT(), 1
+	path.doubt.probeAt = machine.Never
+	s.pathIDs.add(path.ID)
+	s.paths = append(s.paths, path)
+}
+
+// RemovePath retires path and resends its unconfirmed content on other paths.
+func (s *Session) RemovePath(now machine.Time, path *Path) {
+	index := slices.Index(s.paths, path)
+	if index < 0 {
+		return
+	}
+	s.paths = slices.Delete(s.paths, index, index+1)
+	path.state = pathRemoved
+	s.discardOutstanding(now, path)
+	if path.isPooled() {
+		path.shared.Detach()
+	}
+	if !s.HasHealthyPath() {
+		s.outageAt = min(s.outageAt, now.Add(outageTimeout))
+	}
+	s.Owner.Wake()
+}
+
+// ClosePath retires path and tells the peer why.
+func (s *Session) ClosePath(now machine.Time, path *Path, verdict wire.Verdict) {
+	s.RemovePath(now, path)
+	s.SendMessage(now, wire.Message{Kind: wire.MessageClosePath, Subject: uint64(path.ID), Value: uint64(verdict)})
+}
+
+// RemoveAllPaths retires every path. The session then sends nothing until a path is added.
+func (s *Session) RemoveAllPaths(now machine.Time) {
+	for len(s.paths) > 0 {
+		s.RemovePath(now, s.paths[0])
+	}
+	s.outageAt, s.outageSince = machine.Never, 0
+}
+
+// SetPreference overrides the scheduler for path. At a sender it applies to both directions.
+func (s *Session) SetPreference(now machine.Time, path *Path, preference wire.Preference) {
+	if path.preference == preference {
+		return
+	}
+	path.preference, s.transmitAt = preference, now
+	if !s.isGateway() {
+		s.SendMessage(now, wire.Message{Kind: wire.MessagePreference, Subject: uint64(path.ID), Value: uint64(preference)})
+	}
+}

@@ -1,0 +1,227 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/congestion"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// maxBurstPackets is the most packets that one segmented UDP message holds.
+	maxBurstPackets = 48
+	// maxBulkLag excludes from bulk transfers a path that is so much slower than
+	// the fastest that its packets would hold up the receive window.
+	maxBulkLag = 350 * time.Millisecond
+	// unavailablePenalty ranks a silent or unverified path behind all others.
+	unavailablePenalty = 10 * time.Second
+)
+
+// pathOption is a path as one scheduling decision sees it.
+type pathOption struct {
+	path *Path
+	// start is when the first byte sent now would arrive, with an offset common to all paths.
+	start time.Duration
+	// packetInterval is the time that each further packet adds.
+	packetInterval time.Duration
+	weight         float64
+	// quota is the number of packets to send, and room the most that the path takes now.
+	quota, room int
+	readyAt     machine.Time
+}
+
+// estimateArrival returns the delay of a byte sent now, plus the expected cost of losing it.
+func (p *Path) estimateArrival(now machine.Time) time.Duration {
+	delay := p.forwardDelay + p.getPacer().GetBacklog(now) + time.Duration(2*p.getLossFraction()*float32(p.rtt.Smoothed+shortAllowance))
+	if p.oldest != nil && p.oldest.isLate {
+		delay += p.rtt.Smoothed
+	}
+	return delay
+}
+
+func (p *Path) getLossFraction() float32 {
+	if p.isPooled() {
+		return max(p.window.LossFraction, p.shared.GetLossFraction())
+	}
+	return p.window.LossFraction
+}
+
+func (p *Path) isRelayAvailable(now machine.Time) bool {
+	return !p.isPooled() || !p.shared.IsSilent(now) && p.shared.GetVerdict(now) == wire.VerdictNone
+}
+
+// verifyUsable reports whether path may carry data, and suspects it if its
+// acknowledgment-only packets have gone unconfirmed for too long.
+func (s *Session) verifyUsable(now machine.Time, path *Path) bool {
+	if path.preference.IsTrusted() {
+		return true
+	}
+	if path.state == pathHealthy && path.untracked.getAge(now) > maxUntrackedAge {
+		s.suspectPath(now, path)
+	}
+	return path.state == pathHealthy
+}
+
+// rankPaths returns up to count paths for a small packet, fastest first.
+func (s *Session) rankPaths(now machine.Time, count int) []pathOption {
+	ranked := s.Resources.ranking[:0]
+	for _, path := range s.paths {
+		isUsable := s.verifyUsable(now, path)
+		// A gateway may answer on a new path before it has verified any.
+		if !isUsable && (!s.isGateway() || path.state != pathUnverified || path.isOnProbation) {
+			continue
+		}
+		option := pathOption{path: path, start: path.estimateArrival(now)}
+		if rate := path.getPacer().GetRate(); rate > 0 {
+			option.start += rate.GetDuration(2 * smallPacketSize)
+		}
+		if !isUsable || !path.isRelayAvailable(now) {
+			option.start += unavailablePenalty
+		}
+		index := len(ranked)
+		ranked = append(ranked, option)
+		for ; index > 0 && ranked[index-1].start > option.start; index-- {
+			ranked[index] = ranked[index-1]
+		}
+		ranked[index] = option
+		ranked = ranked[:min(len(ranked), count)]
+	}
+	return ranked
+}
+
+// planPaths returns the paths that should send now, each with its quota, and
+// when a blocked path that is worth waiting for becomes ready.
+func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, machine.Time) {
+	options, retryAt := s.Resources.options[:0], machine.Never
+	// A session that finds all its relays crowded for this long uses them anyway.
+	ignoresCrowding := request.packetCount == 1 && !request.isOpenEnded || now.Sub(s.lastDataAt) > maxBulkWait
+	for _, path := range s.paths {
+		switch {
+		case !s.verifyUsable(now, path):
+		case !path.isRelayAvailable(now) || path.isPooled() && !ignoresCrowding && !path.shared.IsAdmitted(now):
+			retryAt = now.Add(pathRetryInterval)
+		default:
+			options = append(options, path.buildOption(now, request.allowance))
+		}
+	}
+	if len(options) == 0 {
+		return nil, retryAt
+	}
+	if request.isOpenEnded {
+		assignBulkQuotas(options)
+	} else {
+		assignQuotas(options, request.packetCount)
+	}
+	ready := options[:0]
+	for _, option := range options {
+		if option.quota > 0 && option.room == 0 {
+			retryAt = min(retryAt, option.readyAt)
+		} else if option.quota = min(option.quota, option.room, maxBurstPackets); option.quota > 0 {
+			ready = append(ready, option)
+		}
+	}
+	return ready, retryAt
+}
+
+func (p *Path) buildOption(now machine.Time, allowance time.Duration) pathOption {
+	pacer := p.getPacer()
+	relayRate := pacer.GetRate()
+	if now.Sub(p.lastDataAt) > time.Second+p.rtt.Smoothed && p.inFlightBytes < congestion.PacketSize {
+		p.window.Restart(relayRate, p.rtt.Smoothed)
+		p.lastDataAt = now - 1
+	}
+	limit := p.window.GetLimit()
+	rate := wire.ComputeRate(int64(limit), p.rtt.Smoothed+maxAckDelay/2)
+	if relayRate > 0 {
+		rate = min(rate, relayRate)
+	}
+	if allowance >= shortAllowance/2 {
+		limit += limit / 2
+	}
+	delivery := float64(1 - p.getLossFraction())
+	option := pathOption{
+		path: p, start: p.estimateArrival(now), packetInterval: max(rate.GetDuration(congestion.PacketSize), 1),
+		weight: float64(rate) * delivery * delivery * delivery * delivery,
+	}
+	if weight := p.preference.GetWeight(); weight > 0 {
+		option.weight = float64(weight)
+	}
+	windowRoom := (limit - p.inFlightBytes) / congestion.PacketSize
+	if windowRoom <= 0 {
+		// A confirmation or a timeout reopens the window, and either triggers a new plan.
+		option.start += p.rtt.Smoothed/2 + maxAckDelay
+		option.readyAt = now.Add(pathRetryInterval)
+		return option
+	}
+	option.room, option.readyAt = getPacerRoom(now, pacer, allowance)
+	option.room = min(option.room, windowRoom)
+	return option
+}
+
+func assignBulkQuotas(options []pathOption) {
+	earliest := options[0].start
+	for _, option := range options {
+		earliest = min(earliest, option.start)
+	}
+	for index := range options {
+		if options[index].start <= earliest+maxBulkLag {
+			options[index].quota = maxBurstPackets
+		}
+	}
+}
+
+// assignQuotas divides packetCount packets so that the last one arrives as early as possible.
+func assignQuotas(options []pathOption, packetCount int) {
+	// Find the finish time of divisible data. Each pass drops the paths that would start after it.
+	finish := float64(time.Hour)
+	for previousCount := -1; ; {
+		rateSum, weightedStartSum, usedCount := 0.0, 0.0, 0
+		for index := range options {
+			if option := &options[index]; float64(option.start) < finish {
+				rate := 1 / float64(option.packetInterval)
+				rateSum += rate
+				weightedStartSum += rate * float64(option.start)
+				usedCount++
+			}
+		}
+		if usedCount == previousCount || usedCount == 0 {
+			break
+		}
+		finish, previousCount = min(finish, (float64(packetCount)+weightedStartSum)/rateSum), usedCount
+	}
+	for index := range options {
+		option := &options[index]
+		option.quota = int(max(finish-float64(option.start), 0) / float64(option.packetInterval))
+		packetCount -= option.quota
+	}
+	// Rounding leaves fewer packets than paths. Each goes where it arrives first.
+	for ; packetCount > 0; packetCount-- {
+		best := &options[0]
+		for index := range options {
+			if option := &options[index]; option.getNextArrival() < best.getNextArrival() {
+				best = option
+			}
+		}
+		best.quota++
+	}
+}
+
+func (o *pathOption) getNextArrival() time.Duration {
+	return o.start + time.Duration(o.quota+1)*o.packetInterval
+}
+
+// pickWeighted returns the index of an option drawn in proportion to its weight.
+func (s *Session) pickWeighted(options []pathOption) int {
+	var total float64
+	for index := range options {
+		total += options[index].weight
+	}
+	remaining := s.Random.Float64() * total
+	for index := range options {
+		if remaining -= options[index].weight; remaining < 0 {
+			return index
+		}
+	}
+	return len(options) - 1
+}

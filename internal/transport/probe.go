@@ -1,0 +1,96 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/congestion"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// smallPacketSize is the size up to which all packets count as equally likely to pass.
+	smallPacketSize = 160
+	// probeRoundCount rounds, probeInterval apart, precede a path's failure.
+	probeRoundCount     = 4
+	probeInterval       = 450 * time.Millisecond
+	minVerdictDelay     = 800 * time.Millisecond
+	outageProbeInterval = 700 * time.Millisecond
+	// probeRetention bounds how long an unconfirmed packet of a probed path is remembered.
+	probeRetention = 8 * time.Second
+)
+
+func (s *Session) scheduleProbe(path *Path, deadline machine.Time) {
+	path.doubt.probeAt = deadline
+	s.pathTimerAt = min(s.pathTimerAt, deadline)
+}
+
+func (s *Session) restartProbes(now machine.Time, path *Path) {
+	path.doubt.probeCount = 0
+	s.scheduleProbe(path, now)
+}
+
+func (s *Session) startProbation(now machine.Time, path *Path) {
+	path.isOnProbation, path.doubt.size = true, congestion.PacketSize
+	s.restartProbes(now, path)
+}
+
+func (s *Session) needsLargeProbe(path *Path) bool {
+	return path.doubt.size > smallPacketSize && s.outageSince == 0
+}
+
+// probePath sends the next round of probes, or reports the path's failure after the last one.
+func (s *Session) probePath(now machine.Time, path *Path) {
+	s.discardOlderThan(now, path, now.Add(-probeRetention))
+	round := path.doubt.probeCount
+	switch {
+	case path.state == pathHealthy && s.outageSince == 0:
+		path.doubt.probeAt = machine.Never
+		return
+	case round < probeRoundCount:
+	case s.outageSince == 0:
+		path.doubt.probeAt = machine.Never
+		s.Owner.HandlePathFailed(now, path)
+		return
+	case s.isGateway() && path.received.highestAt <= path.doubt.lastProbeAt:
+		// The sender keeps probing through an outage; its next packet on this path resumes ours.
+		path.doubt.probeAt = machine.Never
+		return
+	}
+	// Three large probes stay within 4 KiB, which is all that a blackhole gets to swallow.
+	isLarge := s.needsLargeProbe(path) && round != 2
+	if !isLarge || round > 0 {
+		s.sendProbe(now, path, 0)
+	}
+	if isLarge {
+		s.sendProbe(now, path, int(path.doubt.size))
+	}
+	s.countProbe(now, path)
+}
+
+func (s *Session) countProbe(now machine.Time, path *Path) {
+	path.doubt.probeCount++
+	path.doubt.lastProbeAt = now
+	delay := probeInterval
+	if s.outageSince != 0 {
+		delay = outageProbeInterval
+	} else if path.doubt.probeCount >= probeRoundCount {
+		delay = max(minVerdictDelay, path.rtt.Smoothed+2*path.rtt.Deviation)
+	}
+	s.scheduleProbe(path, now.Add(delay))
+}
+
+// sendProbe sends a probe, padded to size bytes on the link.
+func (s *Session) sendProbe(now machine.Time, path *Path, size int) {
+	frameType := wire.FrameProbe
+	if path.isOnProbation {
+		frameType = wire.FrameProbation
+	}
+	packet := append(s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, false), byte(frameType))
+	if paddedSize := size - wire.IPOverhead - wire.TagSize; paddedSize > len(packet) {
+		clear(packet[len(packet):paddedSize])
+		packet = packet[:paddedSize]
+	}
+	s.sendTracked(now, path, packet).isCounted = true
+	path.doubt.lastProbeAt = now
+}

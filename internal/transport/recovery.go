@@ -1,0 +1,234 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/congestion"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/stream"
+	"lirra.example/lirra/internal/wire"
+)
+
+// maxDelayStep bounds what one sample adds to a delay estimate, so that a pause does not distort it for long.
+const maxDelayStep = 400 * time.Millisecond
+
+// sentPacket is an unconfirmed packet, in its path's list in order of sending.
+type sentPacket struct {
+	transmission
+	next *sentPacket
+	tag  wire.PacketTag
+	// flow and data are the packet's stream frame, if it has one.
+	flow     *Flow
+	data     stream.Range
+	controls *controlList
+	size     int32
+	// isCovered is set if another packet carries, or will carry, the same data.
+	isCovered bool
+	isLate    bool
+	// isCounted is set once the packet's outcome has entered the loss statistics.
+	isCounted bool
+	// isWindowLimited is set if the path's window was at least half full.
+	isWindowLimited bool
+}
+
+// untrackedPackets summarizes a path's acknowledgment-only packets. They are
+// never resent, but the peer reports them, so a relay that drops them is noticed.
+type untrackedPackets struct {
+	// unconfirmedSince is the send time of the oldest one that no confirmation
+	// has followed, or zero; oldestNumber is its number.
+	unconfirmedSince machine.Time
+	oldestNumber     wire.PacketNumber
+	newest           transmission
+}
+
+func (u *untrackedPackets) getAge(now machine.Time) time.Duration {
+	if u.unconfirmedSince == 0 {
+		return 0
+	}
+	return now.Sub(u.unconfirmedSince)
+}
+
+func (s *Session) sendUntracked(now machine.Time, path *Path, packet []byte) {
+	untracked := &path.untracked
+	untracked.newest, _ = s.sealPacket(now, path, packet)
+	if untracked.unconfirmedSince == 0 {
+		untracked.unconfirmedSince, untracked.oldestNumber = now, untracked.newest.number
+	}
+}
+
+// sendTracked sends a packet that the peer must confirm, and returns its record.
+func (s *Session) sendTracked(now machine.Time, path *Path, packet []byte) *sentPacket {
+	record := s.Resources.packets.get()
+	record.transmission, record.tag = s.sealPacket(now, path, packet)
+	record.size = int32(len(packet) + wire.TagSize + wire.IPOverhead)
+	path.inFlightBytes += int(record.size)
+	record.isWindowLimited = 2*path.inFlightBytes >= path.window.GetLimit()
+	if path.newest == nil {
+		path.oldest = record
+	} else {
+		path.newest.next = record
+	}
+	path.newest = record
+	lateAt := path.getLateTime(record)
+	s.pathTimerAt = min(s.pathTimerAt, lateAt)
+	if s.outageAt == machine.Never && (path.state == pathHealthy || !s.HasHealthyPath()) {
+		s.outageAt = lateAt.Add(outageTimeout)
+	}
+	return record
+}
+
+func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
+	ackTime := wire.Ticks(reader.ReadUint(4))
+	var block wire.AckBlock
+	var rtt time.Duration
+	for range reader.ReadUint(1) {
+		reader.ReadAckBlock(&block)
+		if reader.Err() != nil {
+			return
+		}
+		path := s.findPathByShortID(block.Path)
+		if path == nil {
+			continue
+		}
+		if block.Ranges[0].Last >= path.nextNumber || block.Contains(path.skippedNumber) {
+			reader.Fail()
+			return
+		}
+		s.confirmUntracked(now, path, &block, ackTime)
+		if path.oldest != nil && path.oldest.number <= block.Ranges[0].Last {
+			s.confirmTracked(now, path, &block, ackTime)
+			rtt = path.rtt.Smoothed
+		}
+	}
+	if rtt > 0 {
+		s.access.FinishAck(now, ackTime, rtt)
+	}
+}
+
+func (s *Session) confirmUntracked(now machine.Time, path *Path, block *wire.AckBlock, ackTime wire.Ticks) {
+	untracked, highest := &path.untracked, block.Ranges[0].Last
+	if untracked.unconfirmedSince == 0 || highest < untracked.oldestNumber {
+		return
+	}
+	untracked.unconfirmedSince = 0
+	if highest < untracked.newest.number {
+		untracked.unconfirmedSince, untracked.oldestNumber = untracked.newest.sendTime, untracked.newest.number
+	} else if highest == untracked.newest.number {
+		s.sampleDelay(now, path, untracked.newest, block, ackTime)
+	}
+}
+
+// confirmTracked resolves every packet up to the block's highest number. A path
+// rarely reorders, so a packet missing below that number is lost.
+func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBlock, ackTime wire.Ticks) {
+	var feedback congestion.Feedback
+	var confirmedBytes, confirmedCount, lostCount int
+	for path.oldest != nil && path.oldest.number <= block.Ranges[0].Last {
+		packet := path.oldest
+		isConfirmed := block.Contains(packet.number)
+		if !packet.isCounted && packet.size > smallPacketSize {
+			path.window.RecordOutcome(!isConfirmed)
+			if isConfirmed {
+				confirmedCount++
+			} else {
+				lostCount++
+			}
+		}
+		if isConfirmed {
+			confirmedBytes += int(packet.size)
+			if packet.isWindowLimited {
+				feedback.LimitedBytes += int(packet.size)
+			}
+			if packet.number == block.Ranges[0].Last {
+				feedback.Excess = s.sampleDelay(now, path, packet.transmission, block, ackTime)
+			}
+			s.confirmPacket(now, path, packet)
+		} else {
+			s.Counters.LostPackets++
+			path.doubt.add(packet)
+			s.resendContent(now, packet)
+		}
+		s.releaseOldest(path)
+	}
+	feedback.HasLoss, feedback.RTT = lostCount > 0, path.rtt.Smoothed+maxAckDelay
+	path.window.Update(now, feedback)
+	if confirmedBytes > 0 {
+		path.delivery.Record(now, confirmedBytes, s.backloggedSince != 0)
+		s.delivery.Record(now, confirmedBytes, s.backloggedSince != 0)
+		s.access.AddSample(path.ID, confirmedBytes, feedback.Excess)
+		s.recordConfirmation(now)
+	}
+	if path.isPooled() {
+		path.shared.RecordDelivery(now, confirmedCount, lostCount)
+	}
+	s.judgeAfterAck(now, path, confirmedBytes > 0)
+	if s.backloggedSince != 0 && (feedback.LimitedBytes > 0 || s.transmitAt == machine.Never) {
+		s.transmitAt = now
+	}
+}
+
+func (s *Session) confirmPacket(now machine.Time, path *Path, packet *sentPacket) {
+	path.doubt.resolve(packet)
+	if packet.flow != nil {
+		packet.flow.confirm(now, packet.data)
+	}
+	if packet.controls != nil {
+		s.releaseControls(now, packet, true)
+	}
+}
+
+// sampleDelay updates path's estimates from the receive timestamp of sent, and
+// returns the queueing delay that the pacers did not predict.
+func (s *Session) sampleDelay(now machine.Time, path *Path, sent transmission, block *wire.AckBlock, ackTime wire.Ticks) time.Duration {
+	clockDifference := ackTime - block.Delay - convertToTicks(sent.sendTime)
+	if !s.hasClockOffset {
+		s.clockOffset, s.hasClockOffset = clockDifference, true
+	}
+	delay := time.Duration(int32(clockDifference-s.clockOffset)) * wire.TickDuration
+	queueDelay := path.baseDelay.Update(now, delay)
+	explained := min(queueDelay, sent.queueDelay)
+	switch change := delay - explained - path.forwardDelay; {
+	case !path.rtt.Measured:
+		path.forwardDelay += change
+	case change < 0:
+		path.forwardDelay += change / 2
+	default:
+		path.forwardDelay += min(change, maxDelayStep) / 3
+	}
+	rtt := now.Sub(sent.sendTime) - time.Duration(block.Delay)*wire.TickDuration - explained
+	path.rtt.Update(min(max(rtt, wire.TickDuration), path.rtt.Smoothed+maxDelayStep))
+	return queueDelay - sent.queueDelay
+}
+
+// resendContent queues what packet carries for other paths. The packet stays
+// outstanding, and a late confirmation still counts.
+func (s *Session) resendContent(now machine.Time, packet *sentPacket) {
+	if packet.flow != nil && !packet.isCovered {
+		packet.isCovered = true
+		packet.flow.queueResend(now, packet.data)
+	}
+	if packet.controls != nil {
+		s.releaseControls(now, packet, false)
+	}
+}
+
+func (s *Session) releaseOldest(path *Path) {
+	packet := path.oldest
+	path.inFlightBytes -= int(packet.size)
+	if path.oldest = packet.next; path.oldest == nil {
+		path.newest = nil
+	}
+	*packet = sentPacket{}
+	s.Resources.packets.put(packet)
+}
+
+func (s *Session) discardOutstanding(now machine.Time, path *Path) {
+	s.discardOlderThan(now, path, machine.Never)
+}
+
+func (s *Session) discardOlderThan(now machine.Time, path *Path, sendTime machine.Time) {
+	for path.oldest != nil && path.oldest.sendTime < sendTime {
+		s.resendContent(now, path.oldest)
+		s.releaseOldest(path)
+	}
+}

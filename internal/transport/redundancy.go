@@ -1,0 +1,110 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/stream"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// The budget earns one byte per redundancyDivisor bytes of new data, plus redundancyRate.
+	redundancyDivisor  = 8
+	redundancyRate     = 24 * wire.Kbit
+	maxRedundancyBytes = 64 << 10
+
+	// repairLimit is the size up to which a flow's first message gets repair symbols.
+	repairLimit    = 256 << 10
+	maxRepairBlock = stream.MaxBlockSymbols * stream.SymbolSize
+)
+
+// redundancyBudget bounds a session's copies, repair symbols and early resends together.
+type redundancyBudget struct {
+	availableBytes int
+	updatedAt      machine.Time
+}
+
+func (b *redundancyBudget) earn(byteCount int) {
+	b.availableBytes = min(b.availableBytes+byteCount, maxRedundancyBytes)
+}
+
+func (b *redundancyBudget) take(now machine.Time, byteCount int) bool {
+	b.earn(redundancyRate.GetByteCount(min(now.Sub(b.updatedAt), time.Minute)))
+	b.updatedAt = now
+	if b.availableBytes < byteCount {
+		return false
+	}
+	b.availableBytes -= byteCount
+	return true
+}
+
+func (s *Session) takeRedundancy(now machine.Time, byteCount int) bool {
+	if !s.redundancy.take(now, byteCount) {
+		return false
+	}
+	s.Counters.RedundantBytes += uint64(byteCount)
+	return true
+}
+
+func countSegments(byteCount int) int {
+	return (byteCount + wire.MaxSegmentSize - 1) / wire.MaxSegmentSize
+}
+
+// countRepairSymbols returns how many repair symbols protect segmentCount
+// packets against a burst of loss. A single packet is copied instead.
+func countRepairSymbols(segmentCount int) int {
+	if segmentCount < 2 {
+		return 0
+	}
+	return 2 + segmentCount/7
+}
+
+// pendingRepair holds repair symbols that wait for a path.
+type pendingRepair struct {
+	symbols   *stream.RepairSymbols
+	block     stream.Range
+	nextIndex int
+}
+
+// isRepairable reports whether the flow is sending its first message, and that
+// message is complete and short. An application is then likely to be waiting for it.
+func (f *Flow) isRepairable() bool {
+	return f.send.messageStart == 0 && f.send.buffer.GetEnd() <= repairLimit && !f.send.isReadable
+}
+
+// prepareRepair encodes the data sent since the last block, once it fills a block or ends the message.
+func (f *Flow) prepareRepair(now machine.Time) {
+	send, session := &f.send, f.session
+	block := stream.Range{Start: max(send.repair.block.End, send.buffer.GetStart()), End: send.nextOffset}
+	if !f.isRepairable() || send.nextOffset < send.buffer.GetEnd() && block.Len() <= maxRepairBlock-wire.MaxSegmentSize {
+		return
+	}
+	if block.Len() > maxRepairBlock {
+		block.Start = block.End - maxRepairBlock
+	}
+	send.repair = pendingRepair{block: block}
+	count := countRepairSymbols(countSegments(block.Len()))
+	if count > 0 && session.GetBacklogDuration(now) < time.Second && session.takeRedundancy(now, count*stream.SymbolSize) {
+		send.repair.symbols = send.buffer.EncodeRepair(session.Resources.pool, block, count)
+	}
+}
+
+func (s *Session) sendRepairSymbol(now machine.Time, path *Path, flow *Flow) {
+	repair := &flow.send.repair
+	frame := wire.Repair{
+		Flow: flow.id, Start: repair.block.Start, End: repair.block.End,
+		Index: uint8(repair.nextIndex), Symbol: repair.symbols.GetSymbol(repair.nextIndex),
+	}
+	s.sendTracked(now, path, frame.Append(s.beginPacket(path)))
+	if repair.nextIndex++; repair.nextIndex == repair.symbols.Len() {
+		repair.release(s.Resources.pool)
+	}
+}
+
+func (r *pendingRepair) release(pool *stream.Pool) {
+	if r.symbols != nil {
+		r.symbols.Release(pool)
+		r.symbols = nil
+	}
+}

@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"lirra.example/lirra/internal/stream"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Counters are cumulative totals of the sessions that share them.
+type Counters struct {
+	SentPackets     uint64 `json:"sent_packets"`
+	SentBytes       uint64 `json:"sent_bytes"`
+	ReceivedPackets uint64 `json:"received_packets"`
+	ReceivedBytes   uint64 `json:"received_bytes"`
+	// RejectedPackets counts malformed, forged and replayed datagrams.
+	RejectedPackets uint64 `json:"rejected_packets"`
+	LostPackets     uint64 `json:"lost_packets"`
+	ResentBytes     uint64 `json:"resent_bytes"`
+	// RedundantBytes counts copies and repair symbols.
+	RedundantBytes uint64 `json:"redundant_bytes"`
+	// DeliveredBytes counts the bytes that the far end's TCP peer acknowledged.
+	DeliveredBytes uint64 `json:"delivered_bytes"`
+	OpenedFlows    uint64 `json:"opened_flows"`
+	FinishedFlows  uint64 `json:"finished_flows"`
+	RefusedFlows   uint64 `json:"refused_flows"`
+	BrokenFlows    uint64 `json:"broken_flows"`
+}
+
+// Add adds other to c.
+func (c *Counters) Add(other Counters) {
+	c.SentPackets += other.SentPackets
+	c.SentBytes += other.SentBytes
+	c.ReceivedPackets += other.ReceivedPackets
+	c.ReceivedBytes += other.ReceivedBytes
+	c.RejectedPackets += other.RejectedPackets
+	c.LostPackets += other.LostPackets
+	c.ResentBytes += other.ResentBytes
+	c.RedundantBytes += other.RedundantBytes
+	c.DeliveredBytes += other.DeliveredBytes
+	c.OpenedFlows += other.OpenedFlows
+	c.FinishedFlows += other.FinishedFlows
+	c.RefusedFlows += other.RefusedFlows
+	c.BrokenFlows += other.BrokenFlows
+}
+
+// Resources holds the buffers and scratch space that all sessions of one event loop share.
+type Resources struct {
+	pool        *stream.Pool
+	memoryLimit int64
+	packets     freeList[sentPacket]
+	controls    freeList[controlList]
+
+	nonce   [12]byte
+	frames  [wire.MaxPayloadSize]byte
+	options [MaxPathCount]pathOption
+	ranking [maxCopyCount + 1]pathOption
+}
+
+// NewResources returns resources whose flow buffers are limited to about memoryLimitBytes.
+func NewResources(memoryLimitBytes int64) *Resources {
+	return &Resources{pool: stream.NewPool(), memoryLimit: memoryLimitBytes}
+}
+
+// GetBufferedBytes returns the memory that flow buffers occupy.
+func (r *Resources) GetBufferedBytes() int64 { return r.pool.GetUsedBytes() }
+
+// IsMemoryLow reports whether new flows must be refused to leave room for the accepted ones.
+func (r *Resources) IsMemoryLow() bool { return r.GetBufferedBytes() > r.memoryLimit/2 }
+
+// Trim releases the free buffers that have not been used since the last call.
+func (r *Resources) Trim() { r.pool.Trim() }
+
+// maxFreeCount bounds the memory that a freeList retains after a burst.
+const maxFreeCount = 1 << 16
+
+// freeList recycles values. The caller resets them.
+type freeList[T any] struct{ values []*T }
+
+func (l *freeList[T]) get() *T {
+	if len(l.values) == 0 {
+		return new(T)
+	}
+	value := l.values[len(l.values)-1]
+	l.values = l.values[:len(l.values)-1]
+	return value
+}
+
+func (l *freeList[T]) put(value *T) {
+	if len(l.values) < maxFreeCount {
+		l.values = append(l.values, value)
+	}
+}

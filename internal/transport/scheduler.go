@@ -1,0 +1,218 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/congestion"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/stream"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// shortMessageSize is the size up to which a message has full priority.
+	shortMessageSize = 64 << 10
+	// Data may join a relay's virtual queue up to an allowance that falls with the
+	// size of its message, from shortAllowance to bulkAllowance. Short messages
+	// thus pass bulk data of every session, without a threshold.
+	shortAllowance = 150 * time.Millisecond
+	bulkAllowance  = 10 * time.Millisecond
+	// burstDuration is the time that one burst may occupy a link. Longer bursts
+	// need fewer system calls and delay short messages more.
+	burstDuration = 25 * time.Millisecond
+	// maxBulkWait is the time after which a bulk flow goes before short flows.
+	maxBulkWait = 500 * time.Millisecond
+	// maxTurnPackets ends a flow's turn, and maxAdvancePackets a session's use of the event loop.
+	maxTurnPackets    = 256
+	maxAdvancePackets = 512
+	// pathRetryInterval is the wait for relays that are silent or crowded, which cause no event.
+	pathRetryInterval = 50 * time.Millisecond
+	// piggybackSize is the least free space in which a data packet also carries other frames.
+	piggybackSize = 96
+)
+
+func (s *Session) queueData(now machine.Time, flow *Flow) {
+	if !flow.send.hasPacketToSend() {
+		return
+	}
+	s.transmitAt = now
+	if flow.isQueued[dataQueueKind] {
+		return
+	}
+	if s.backloggedSince == 0 {
+		s.backloggedSince, s.lastDataAt = now, now
+	}
+	flow.send.queuedAt = now
+	if flow.send.getMessageSize() <= shortMessageSize || !flow.send.resend.IsEmpty() {
+		s.shortQueue.push(flow)
+	} else {
+		s.bulkQueue.push(flow)
+	}
+}
+
+// transmitData gives flows turns until one is blocked or none has data.
+func (s *Session) transmitData(now machine.Time) {
+	for packetCount := 0; packetCount < maxAdvancePackets; {
+		queue := &s.shortQueue
+		if bulk := s.bulkQueue.head; queue.head == nil ||
+			bulk != nil && now.Sub(bulk.send.queuedAt) > maxBulkWait+2*now.Sub(queue.head.send.queuedAt) {
+			queue = &s.bulkQueue
+		}
+		flow := queue.head
+		if flow == nil {
+			s.transmitAt, s.backloggedSince = machine.Never, 0
+			return
+		}
+		if !flow.isLive() || !flow.send.hasPacketToSend() {
+			queue.pop()
+			continue
+		}
+		sentCount, retryAt := s.runTurn(now, flow)
+		if sentCount == 0 {
+			// A session that keeps losing contended relays polls less often and with a larger allowance.
+			s.transmitAt = max(retryAt, now.Add(min(now.Sub(s.lastDataAt)/4, pathRetryInterval)+wire.TickDuration))
+			return
+		}
+		packetCount += sentCount
+		s.lastDataAt = now
+		queue.pop()
+		s.queueData(now, flow)
+	}
+	s.transmitAt = now
+}
+
+// demand is what a flow asks of the paths in one turn.
+type demand struct {
+	packetCount int
+	// isOpenEnded is set if more data follows, so that every path is worth using.
+	isOpenEnded bool
+	allowance   time.Duration
+}
+
+func (f *Flow) getDemand() demand {
+	send := &f.send
+	if !send.resend.IsEmpty() {
+		return demand{packetCount: countSegments(send.resend.First().Len()) + send.resend.Len() - 1, allowance: shortAllowance / 2}
+	}
+	result := demand{packetCount: countSegments(int(send.getSendableEnd() - send.nextOffset)), isOpenEnded: send.isReadable}
+	if f.isRepairable() {
+		result.packetCount += countRepairSymbols(result.packetCount)
+	}
+	if send.repair.symbols != nil {
+		result.packetCount += send.repair.symbols.Len() - send.repair.nextIndex
+	}
+	result.allowance = bulkAllowance
+	if !result.isOpenEnded {
+		result.allowance = max(shortAllowance*shortMessageSize/time.Duration(max(send.getMessageSize(), shortMessageSize)), bulkAllowance)
+	}
+	return result
+}
+
+// getPacerRoom returns how many packets pacer admits now, or else when it admits a burst.
+func getPacerRoom(now machine.Time, pacer *congestion.Pacer, allowance time.Duration) (int, machine.Time) {
+	rate := pacer.GetRate()
+	if rate == 0 {
+		return maxTurnPackets, now
+	}
+	backlog := pacer.GetBacklog(now)
+	if backlog > allowance {
+		return 0, now.Add(backlog - allowance + bulkAllowance/2)
+	}
+	return 1 + rate.GetByteCount(allowance-bulkAllowance+burstDuration-backlog)/congestion.PacketSize, now
+}
+
+// runTurn sends flow's data in bursts on paths picked at random, weighted by
+// delivery. If it can send nothing, it returns when to try again.
+func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt machine.Time) {
+	request := flow.getDemand()
+	accessRoom, accessReadyAt := getPacerRoom(now, &s.access.Pacer, request.allowance)
+	if accessRoom == 0 {
+		return 0, accessReadyAt
+	}
+	request.allowance += min(now.Sub(s.lastDataAt)/4, shortAllowance)
+	options, retryAt := s.planPaths(now, request)
+	// Many waiting flows get short turns, so that each one progresses often.
+	turnLimit := min(accessRoom, max(maxTurnPackets/int(1+(s.shortQueue.length+s.bulkQueue.length)/4), 2))
+	if !request.isOpenEnded {
+		turnLimit = min(turnLimit, request.packetCount)
+	}
+	copyCount := 0
+	var copied stream.Range
+	for len(options) > 0 && sentCount < turnLimit {
+		index := s.pickWeighted(options)
+		path, quota := options[index].path, min(options[index].quota, turnLimit-sentCount)
+		options[index] = options[len(options)-1]
+		options = options[:len(options)-1]
+		for ; quota > 0 && flow.isLive() && flow.send.hasPacketToSend(); quota-- {
+			copied, copyCount = s.sendNextPacket(now, path, flow)
+			sentCount++
+			path.lastDataAt = now
+		}
+		if request.packetCount == 1 && !request.isOpenEnded {
+			s.sendCopies(now, flow, copied, path, copyCount)
+			break
+		}
+		if path.isPooled() && path.lastDataAt == now {
+			path.shared.MarkActive(now)
+		}
+	}
+	return sentCount, retryAt
+}
+
+// sendNextPacket sends one packet of flow. It returns the packet's data, and how
+// many copies that data deserves if it is all that the flow has to send.
+func (s *Session) sendNextPacket(now machine.Time, path *Path, flow *Flow) (data stream.Range, copyCount int) {
+	send := &flow.send
+	if send.repair.symbols != nil && send.resend.IsEmpty() {
+		s.sendRepairSymbol(now, path, flow)
+		return data, 0
+	}
+	data, isResend := send.takeSegment()
+	s.sendSegment(now, path, flow, data)
+	if isResend {
+		s.Counters.ResentBytes += uint64(data.Len())
+		if flow.isWaitingForTail() {
+			copyCount = 1
+		}
+		return data, copyCount
+	}
+	s.redundancy.earn(data.Len() / redundancyDivisor)
+	flow.readSocket(now)
+	flow.prepareRepair(now)
+	if data.Start == 0 {
+		copyCount = maxCopyCount - 1
+	}
+	return data, copyCount
+}
+
+func (s *Session) sendCopies(now machine.Time, flow *Flow, data stream.Range, original *Path, copyCount int) {
+	if copyCount == 0 {
+		return
+	}
+	for _, option := range s.rankPaths(now, copyCount+1) {
+		if option.path != original && option.path.IsHealthy() && copyCount > 0 && s.takeRedundancy(now, data.Len()) {
+			copyCount--
+			s.sendSegment(now, option.path, flow, data).isCovered = true
+		}
+	}
+}
+
+func (s *Session) sendSegment(now machine.Time, path *Path, flow *Flow, data stream.Range) *sentPacket {
+	packet := s.beginPacket(path)
+	var controls *controlList
+	if sizeLimit := maxUnsealedSize - wire.SegmentHeaderSize - data.Len(); sizeLimit-len(packet) >= piggybackSize {
+		packet, controls = s.appendControls(packet, sizeLimit)
+		packet = s.appendAck(now, packet, sizeLimit, true)
+	}
+	frameType := wire.FrameStream
+	if data.End == flow.send.creditOffset || data.End == flow.send.buffer.GetEnd() {
+		frameType = wire.FrameStreamTail
+	}
+	packet = wire.AppendSegmentHeader(packet, frameType, flow.id, data.Start)
+	size := len(packet) + data.Len()
+	flow.send.buffer.CopyTo(packet[len(packet):size], data.Start)
+	record := s.sendTracked(now, path, packet[:size])
+	record.flow, record.data = flow, data
+	record.attachControls(controls)
+	return record
+}

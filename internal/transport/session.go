@@ -1,0 +1,267 @@
+// Package transport implements the encrypted multipath session that runs at both
+// a sender and its gateway: paths, loss recovery, scheduling and flows.
+package transport
+
+import (
+	"cmp"
+	"crypto/cipher"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/congestion"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaystate"
+	"lirra.example/lirra/internal/stream"
+	"lirra.example/lirra/internal/wire"
+)
+
+// MaxFlowCount is the most flows in one session.
+const MaxFlowCount = 4096
+
+// Owner is the node that runs a session.
+type Owner interface {
+	// Wake requests a call of Session.Advance.
+	Wake()
+	// HandleMessage receives a message, possibly more than once. Its payload is borrowed.
+	HandleMessage(now machine.Time, message wire.Message)
+	// HandlePathFailed reports a path that confirmed no probe while the session was delivering.
+	HandlePathFailed(now machine.Time, path *Path)
+}
+
+// Acceptor is the part of a gateway that accepts paths and flows.
+type Acceptor interface {
+	// FindRelay returns the registered relay at address. Its state is nil if the gateway pools none.
+	FindRelay(address netip.AddrPort) (id wire.RelayID, state *relaystate.Relay, found bool)
+	// HandleOpen receives each flow once, and later calls Flow.Accept or Flow.Fail.
+	HandleOpen(now machine.Time, flow *Flow, target wire.Target)
+}
+
+// Config describes one end of a session.
+type Config struct {
+	ID                  wire.SessionID
+	SendKey, ReceiveKey cipher.AEAD
+	Host                machine.Host
+	Resources           *Resources
+	Counters            *Counters
+	Random              *rand.Rand
+	Owner               Owner
+	// Acceptor and User are set at the gateway only.
+	Acceptor Acceptor
+	User     *relaystate.User
+}
+
+// Session is one end of a session. It is a state machine without I/O.
+type Session struct {
+	Config
+
+	paths   []*Path
+	pathIDs pathIDHistory
+	// flows is sorted by ID.
+	flows       []*Flow
+	nextFlowID  wire.FlowID
+	seenFlowIDs stream.RangeSet
+
+	serviceQueue, controlQueue, pollQueue flowQueue
+	shortQueue, bulkQueue                 flowQueue
+	messages                              []*wire.Message
+	// unconfirmedMessageCount includes the messages in flight.
+	unconfirmedMessageCount int
+
+	access   congestion.AccessLink
+	delivery congestion.DeliveryMeter
+	// clockOffset is the first difference between the peer's clock and the local one.
+	clockOffset     wire.Ticks
+	hasClockOffset  bool
+	redundancy      redundancyBudget
+	lastDataAt      machine.Time
+	backloggedSince machine.Time
+
+	// receiveBufferBytes is the memory of all receive buffers, and
+	// extraWindowBytes the growth of all receive windows beyond their initial size.
+	receiveBufferBytes, extraWindowBytes int
+	unacknowledgedCount                  int
+	lastAckPath, lastReceivePath         *Path
+	lastReceiveAt, lastConfirmAt         machine.Time
+	// dataExpectedAt is the arrival of the last stream frame if it announced more data, else zero.
+	dataExpectedAt machine.Time
+	outageSince    machine.Time
+
+	ackAt, controlAt, transmitAt, pathTimerAt machine.Time
+	outageAt, keepaliveAt, pollAt, stallAt    machine.Time
+
+	closeReason wire.Reason
+}
+
+// NewSession returns a session without paths.
+func NewSession(now machine.Time, config Config) *Session {
+	const never = machine.Never
+	session := &Session{
+		Config: config, lastReceiveAt: now,
+		serviceQueue: flowQueue{kind: serviceQueueKind}, controlQueue: flowQueue{kind: controlQueueKind},
+		shortQueue: flowQueue{kind: dataQueueKind}, bulkQueue: flowQueue{kind: dataQueueKind},
+		pollQueue: flowQueue{kind: pollQueueKind},
+		ackAt:     never, controlAt: never, transmitAt: never, pathTimerAt: never,
+		outageAt: never, keepaliveAt: never, pollAt: never, stallAt: never,
+	}
+	if !session.isGateway() {
+		session.keepaliveAt = now.Add(time.Duration(config.Random.Int64N(int64(maxKeepaliveInterval))))
+	}
+	return session
+}
+
+func (s *Session) isGateway() bool { return s.Acceptor != nil }
+
+// Advance runs expired timers, moves data between sockets and buffers,
+// transmits, and returns the next deadline.
+func (s *Session) Advance(now machine.Time) machine.Time {
+	if now >= s.stallAt {
+		s.breakStalledFlows(now)
+	}
+	if now >= s.pollAt {
+		s.pollDelivery(now)
+	}
+	s.serviceFlows(now)
+	if s.closeReason != wire.ReasonNone {
+		return machine.Never
+	}
+	s.checkHealth(now)
+	if now >= s.transmitAt {
+		s.transmitData(now)
+	}
+	if now >= s.controlAt {
+		s.transmitControl(now)
+	}
+	if now >= s.ackAt {
+		s.transmitAck(now)
+	}
+	if s.serviceQueue.head != nil {
+		return now
+	}
+	return min(s.ackAt, s.controlAt, s.transmitAt, s.pathTimerAt, s.outageAt, s.getKeepaliveDeadline(), s.pollAt, s.stallAt)
+}
+
+func (s *Session) serviceFlows(now machine.Time) {
+	for s.serviceQueue.head != nil {
+		s.serviceQueue.pop().service(now)
+	}
+}
+
+// Close breaks every flow with reason at the next Advance. If notifyPeer is
+// set it also tells the peer, without waiting for a confirmation.
+func (s *Session) Close(now machine.Time, reason wire.Reason, notifyPeer bool) {
+	if s.closeReason != wire.ReasonNone {
+		return
+	}
+	s.closeReason = reason
+	for _, flow := range s.flows {
+		flow.Fail(now, reason)
+	}
+	if notifyPeer {
+		message := wire.Message{Kind: wire.MessageCloseSession, Value: uint64(reason)}
+		for _, option := range s.rankPaths(now, maxCopyCount) {
+			s.sealPacket(now, option.path, message.Append(s.beginPacket(option.path)))
+		}
+	}
+	s.RemoveAllPaths(now)
+	s.Owner.Wake()
+}
+
+// GetCloseReason returns why the session ended, or ReasonNone while it is open.
+func (s *Session) GetCloseReason() wire.Reason { return s.closeReason }
+
+// GetFlowCount returns the number of flows, including those whose end is unconfirmed.
+func (s *Session) GetFlowCount() int { return len(s.flows) }
+
+// GetLastReceiveTime returns the arrival of the last authentic packet.
+func (s *Session) GetLastReceiveTime() machine.Time { return s.lastReceiveAt }
+
+// GetLastConfirmTime returns the arrival of the last confirmation, or zero.
+func (s *Session) GetLastConfirmTime() machine.Time { return s.lastConfirmAt }
+
+// GetOutageStart returns since when no path has been confirming, or zero.
+func (s *Session) GetOutageStart() machine.Time { return s.outageSince }
+
+// GetBacklogDuration returns for how long data has been waiting for paths without interruption.
+func (s *Session) GetBacklogDuration(now machine.Time) time.Duration {
+	if s.backloggedSince == 0 {
+		return 0
+	}
+	return now.Sub(s.backloggedSince)
+}
+
+// GetDeliveryRate returns the recent rate of confirmations over all paths.
+func (s *Session) GetDeliveryRate() wire.Rate { return s.delivery.Rate }
+
+// IsBusy reports whether either end has more data than the paths take.
+func (s *Session) IsBusy() bool { return s.backloggedSince != 0 || s.dataExpectedAt != 0 }
+
+const (
+	// minFlowRate is the share below which a backlogged session refuses further flows.
+	minFlowRate          = 128 * wire.Kbit
+	minOverloadFlowCount = 24
+)
+
+// IsOverloaded reports whether a new flow would endanger the progress of the accepted ones.
+func (s *Session) IsOverloaded(now machine.Time) bool {
+	waitingCount := s.shortQueue.length + s.bulkQueue.length
+	return s.Resources.IsMemoryLow() || s.receiveBufferBytes > maxReceiveBufferBytes/2 ||
+		waitingCount >= minOverloadFlowCount && s.GetBacklogDuration(now) > time.Second &&
+			s.delivery.Rate < minFlowRate*wire.Rate(waitingCount)
+}
+
+// AddFlow transmits the open of a flow that belongs to no session yet.
+func (s *Session) AddFlow(now machine.Time, flow *Flow) {
+	switch {
+	case flow.isClosed:
+	case s.closeReason != wire.ReasonNone:
+		flow.Fail(now, s.closeReason)
+	case len(s.flows) >= MaxFlowCount:
+		flow.Fail(now, wire.ReasonUserLimit)
+	case s.IsOverloaded(now):
+		flow.Fail(now, wire.ReasonOverloaded)
+	case s.nextFlowID == 1<<32-1:
+		flow.Fail(now, wire.ReasonSessionLost)
+		s.Close(now, wire.ReasonSessionLost, true)
+	default:
+		s.insertFlow(flow, s.nextFlowID)
+		s.nextFlowID++
+		flow.recordProgress(now)
+		flow.queueState(now)
+		s.Owner.Wake()
+	}
+}
+
+// FailFlows breaks with reason every flow that moved data after activeSince or is missing data.
+func (s *Session) FailFlows(now, activeSince machine.Time, reason wire.Reason) {
+	for _, flow := range s.flows {
+		if max(flow.progressAt, flow.receive.lastDataAt) >= activeSince || flow.receive.expectsData() {
+			flow.Fail(now, reason)
+		}
+	}
+}
+
+func (s *Session) searchFlow(id wire.FlowID) (index int, found bool) {
+	return slices.BinarySearchFunc(s.flows, id, func(flow *Flow, id wire.FlowID) int { return cmp.Compare(flow.id, id) })
+}
+
+// findLiveFlow returns the flow with the given ID unless it has ended.
+func (s *Session) findLiveFlow(id wire.FlowID) *Flow {
+	if index, found := s.searchFlow(id); found && s.flows[index].isLive() {
+		return s.flows[index]
+	}
+	return nil
+}
+
+func (s *Session) insertFlow(flow *Flow, id wire.FlowID) {
+	flow.session, flow.id = s, id
+	index, _ := s.searchFlow(id)
+	s.flows = slices.Insert(s.flows, index, flow)
+}
+
+func (s *Session) removeFlow(flow *Flow) {
+	if index, found := s.searchFlow(flow.id); found {
+		s.flows = slices.Delete(s.flows, index, index+1)
+	}
+}
