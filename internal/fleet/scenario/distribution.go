@@ -28,6 +28,11 @@ const quadratureStepCount = 2048
 // IsZero reports whether every sample is 0, which disables a limit or an interval.
 func (d *Distribution) IsZero() bool { return d.GetQuantile(1-1e-12) == 0 }
 
+// IsContinuous reports whether samples take other values than those written in the file.
+func (d *Distribution) IsContinuous() bool {
+	return d.Kind != "constant" && d.Kind != "choice" && !d.IsZero()
+}
+
 // Sample draws one value. It consumes exactly one number of random.
 func (d *Distribution) Sample(random *rand.Rand) float64 { return d.GetQuantile(random.Float64()) }
 

@@ -1,0 +1,252 @@
+package checker
+
+import (
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/fleet/scenario"
+	"lirra.example/lirra/internal/machine"
+)
+
+// PromisedStall is the longest time for which a flow may make no progress.
+const PromisedStall = 10 * time.Second
+
+// SessionMonitor observes the source addresses of one session's flows. The zero value is ready.
+type SessionMonitor struct {
+	firstSource   netip.Addr
+	firstSeconds  float64
+	isMultiFlow   bool
+	isMultiSource bool
+}
+
+// FlowMonitor observes both ends of one flow.
+type FlowMonitor struct {
+	// Upload runs from the application to the origin, and Download back.
+	Upload, Download StreamMonitor
+
+	user       *UserMonitor
+	classIndex int
+	scopes     []scopeID
+	openTime   machine.Time
+	acceptTime machine.Time
+	// stalls holds the longest stall so far for each query of StallSeconds.
+	stalls      []longestStall
+	isOpen      bool
+	isCorrupt   bool
+	isTruncated bool
+}
+
+type longestStall struct {
+	target  *accumulator
+	seconds float64
+}
+
+// NewFlow starts observing a flow that the application opens now. Its upload starts with tag.
+func (u *UserMonitor) NewFlow(now machine.Time, classIndex int, payloadSeed uint64, tag uint32) *FlowMonitor {
+	f := &FlowMonitor{user: u, classIndex: classIndex, scopes: u.classScopes[classIndex], openTime: now}
+	f.Upload = StreamMonitor{flow: f, Payload: newTaggedPayload(uint32(payloadSeed), tag)}
+	f.Download = StreamMonitor{flow: f, Payload: newPayload(uint32(payloadSeed >> 32))}
+	return f
+}
+
+func (f *FlowMonitor) addCount(quantity Quantity, seconds float64) {
+	f.user.recorder.addAmount(quantity, f.scopes, f.user.Index, seconds, 1)
+}
+
+func (f *FlowMonitor) recordIncident(now machine.Time, kind, detail string) {
+	r := f.user.recorder
+	r.recordIncident(r.getSeconds(now), kind, "%s; user %d, class %s, opened at %.3f s, upload %d of %d bytes, download %d of %d bytes",
+		detail, f.user.Index, r.scenario.TrafficClasses[f.classIndex].Name, r.getSeconds(f.openTime),
+		f.Upload.receivedBytes, f.Upload.sentBytes, f.Download.receivedBytes, f.Download.sentBytes)
+}
+
+// RecordRefusal records that the open failed.
+func (f *FlowMonitor) RecordRefusal(now machine.Time) {
+	r := f.user.recorder
+	r.addSample(RefusalSeconds, f.scopes, r.getSeconds(f.openTime), now.Sub(f.openTime).Seconds())
+}
+
+// RecordAccept records that the application was told that it is connected.
+func (f *FlowMonitor) RecordAccept(now machine.Time) {
+	f.isOpen, f.acceptTime = true, now
+	f.user.recorder.progress.OpenFlowCount++
+	for target := range f.user.recorder.findAccumulators(StallSeconds, f.scopes) {
+		f.stalls = append(f.stalls, longestStall{target: target})
+	}
+}
+
+// RecordEnd records the end of an accepted flow at the application.
+// brokenReason is empty unless the system ended the flow with an error.
+func (f *FlowMonitor) RecordEnd(now machine.Time, brokenReason string) {
+	if !f.isOpen {
+		return
+	}
+	f.Upload.restartWait(now)
+	f.Download.restartWait(now)
+	f.isOpen = false
+	r := f.user.recorder
+	r.progress.OpenFlowCount--
+	lifetime := scenario.Window{r.getSecondsInRun(f.acceptTime), r.getSecondsInRun(now)}
+	r.addInterval(OpenFlowMilliseconds, f.scopes, lifetime, 1000, 0)
+	r.addInterval(AcceptedFlows, f.scopes, lifetime, 0, 1)
+	for _, stall := range f.stalls {
+		if stall.target.overlaps(lifetime) {
+			stall.target.histogram.Add(stall.seconds)
+		}
+	}
+	if brokenReason != "" {
+		f.addCount(BrokenFlows, lifetime[1])
+		f.recordIncident(now, "broken flow", brokenReason)
+	}
+}
+
+// CheckDelivered compares the system's count of delivered upload bytes with
+// what the origin has read. Call it after the origin has drained its socket.
+func (f *FlowMonitor) CheckDelivered(endTime machine.Time, deliveredBytes int64, endedCleanly bool) {
+	difference := max(deliveredBytes-f.Upload.receivedBytes, 0)
+	if endedCleanly {
+		difference = max(difference, f.Upload.sentBytes-deliveredBytes, deliveredBytes-f.Upload.sentBytes)
+	}
+	f.user.recorder.addSample(OvercountedBytes, f.scopes, f.user.recorder.getSecondsInRun(endTime), float64(difference))
+	if difference > 0 {
+		f.recordIncident(endTime, "overcount", "the delivered offset differs from the origin's count")
+	}
+}
+
+// RecordSource records the address from which the flow reached the origin.
+func (f *FlowMonitor) RecordSource(session *SessionMonitor, source netip.Addr) {
+	if !session.firstSource.IsValid() {
+		session.firstSource, session.firstSeconds = source, f.user.recorder.getSeconds(f.openTime)
+		return
+	}
+	if !session.isMultiFlow {
+		session.isMultiFlow = true
+		f.addCount(MultiFlowSessions, session.firstSeconds)
+	}
+	if !session.isMultiSource && source != session.firstSource {
+		session.isMultiSource = true
+		f.addCount(MultiAddressSessions, session.firstSeconds)
+	}
+}
+
+// RecordIntegrityError counts the flow as corrupt, at most once.
+func (f *FlowMonitor) RecordIntegrityError(now machine.Time, detail string) {
+	if !f.isCorrupt {
+		f.isCorrupt = true
+		f.addCount(IntegrityErrors, f.user.recorder.getSecondsInRun(now))
+		f.recordIncident(now, "integrity error", detail)
+	}
+}
+
+// RecordTruncation counts the flow as silently truncated, at most once.
+func (f *FlowMonitor) RecordTruncation(now machine.Time) {
+	if !f.isTruncated {
+		f.isTruncated = true
+		f.addCount(SilentTruncations, f.user.recorder.getSecondsInRun(now))
+		f.recordIncident(now, "silent truncation", "EOF before all sent bytes")
+	}
+}
+
+// RecordUnattributedViolation counts IntegrityErrors or SilentTruncations for
+// a connection at the origin whose flow is unknown.
+func (r *Recorder) RecordUnattributedViolation(now machine.Time, quantity Quantity, detail string) {
+	r.addAmount(quantity, fleetScopes, -1, r.getSecondsInRun(now), 1)
+	r.recordIncident(r.getSeconds(now), "violation at the origin", "%s", detail)
+}
+
+// StreamMonitor observes one direction of a flow.
+type StreamMonitor struct {
+	// Payload holds the bytes that the writer must send.
+	Payload Payload
+
+	flow          *FlowMonitor
+	sentBytes     int64
+	receivedBytes int64
+	// waitTime is the start of the current wait for progress, and
+	// waitDownDuration is the user's total link outage at that time.
+	waitTime         machine.Time
+	waitDownDuration time.Duration
+	isReaderBlocked  bool
+	hasEOF           bool
+}
+
+// GetSentBytes returns the total of RecordSend.
+func (s *StreamMonitor) GetSentBytes() int64 { return s.sentBytes }
+
+// GetReceivedBytes returns the total of RecordReceive.
+func (s *StreamMonitor) GetReceivedBytes() int64 { return s.receivedBytes }
+
+// HasEOF reports whether the reader has seen a clean EOF.
+func (s *StreamMonitor) HasEOF() bool { return s.hasEOF }
+
+// GetStall returns how long pending bytes have waited with a ready reader and a working access link.
+func (s *StreamMonitor) GetStall(now machine.Time) time.Duration {
+	if !s.flow.isOpen || s.isReaderBlocked || s.receivedBytes >= s.sentBytes {
+		return 0
+	}
+	return now.Sub(s.waitTime) - (s.flow.user.getDownDuration(now) - s.waitDownDuration)
+}
+
+func (s *StreamMonitor) restartWait(now machine.Time) {
+	f := s.flow
+	if stall := s.GetStall(now); stall > 0 {
+		interval := scenario.Window{f.user.recorder.getSeconds(s.waitTime), f.user.recorder.getSeconds(now)}
+		for index := range f.stalls {
+			if longest := &f.stalls[index]; longest.target.overlaps(interval) {
+				longest.seconds = max(longest.seconds, stall.Seconds())
+			}
+		}
+		if stall > PromisedStall {
+			f.recordIncident(now, "stall", "no progress for "+stall.Round(time.Millisecond).String())
+		}
+	}
+	s.waitTime, s.waitDownDuration = now, f.user.getDownDuration(now)
+}
+
+// RecordSend records that the writer has byteCount more bytes to send. They are
+// pending from now on, even while its socket accepts none of them.
+func (s *StreamMonitor) RecordSend(now machine.Time, byteCount int64) {
+	if s.receivedBytes >= s.sentBytes {
+		s.restartWait(now)
+	}
+	s.sentBytes += byteCount
+	if s.hasEOF {
+		s.flow.RecordTruncation(now)
+	}
+}
+
+// RecordReceive verifies the next bytes that the reader obtained.
+func (s *StreamMonitor) RecordReceive(now machine.Time, data []byte) {
+	if len(data) == 0 {
+		return
+	}
+	f, byteCount := s.flow, int64(len(data))
+	s.restartWait(now)
+	if s.receivedBytes+byteCount > s.sentBytes || !s.Payload.matchesAt(s.receivedBytes, data) {
+		f.RecordIntegrityError(now, "the received bytes are not a prefix of the sent bytes")
+	}
+	s.receivedBytes += byteCount
+	if f.isCorrupt {
+		return
+	}
+	r, user := f.user.recorder, f.user.Index
+	r.progress.GoodputBytes += byteCount
+	r.addAmount(GoodputBytes, f.scopes, user, r.getSeconds(now), float64(byteCount))
+	r.addAmount(userGoodputBytes, r.getLinkScopes(user), user, r.getSeconds(now), float64(byteCount))
+}
+
+// RecordEOF records a clean EOF at a reader that has seen no error on its socket.
+func (s *StreamMonitor) RecordEOF(now machine.Time) {
+	s.hasEOF = true
+	if s.receivedBytes < s.sentBytes {
+		s.flow.RecordTruncation(now)
+	}
+}
+
+// SetReaderBlocked records that the reader stops or resumes accepting bytes.
+func (s *StreamMonitor) SetReaderBlocked(now machine.Time, blocked bool) {
+	if blocked != s.isReaderBlocked {
+		s.restartWait(now)
+		s.isReaderBlocked = blocked
+	}
+}

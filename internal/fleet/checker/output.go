@@ -1,0 +1,134 @@
+package checker
+
+import (
+	"compress/gzip"
+	"encoding/json"
+	"fmt"
+	"io"
+	"slices"
+)
+
+const (
+	outputVersion = 1
+	// maxOutputBytes bounds the decompressed size of an encoded Output.
+	maxOutputBytes = 64 << 20
+	// maxMessageCount bounds each list of messages in an Output.
+	maxMessageCount = 40
+)
+
+// Output holds the observations of any number of recorders. Merging does not
+// change any statistic. The zero value is empty.
+type Output struct {
+	Series     map[string][]int64   `json:"series,omitempty"`
+	Histograms map[string]Histogram `json:"histograms,omitempty"`
+	// ProbeBins maps a logarithmic bin of completion time to sums indexed by ProbeField.
+	ProbeBins map[int][]int64 `json:"probe_bins,omitempty"`
+	// RelayLoads maps a sample of relay slots to their uplink kbit and capacity kbit in the measurement window.
+	RelayLoads map[int][]int64 `json:"relay_loads,omitempty"`
+	// Transfers maps a traffic class's index to the bytes and microseconds of
+	// its successful requests in the measurement window.
+	Transfers map[int][]int64 `json:"transfers,omitempty"`
+	// FailureReasons counts the whole run's failed requests by cause.
+	FailureReasons map[string]int64   `json:"failure_reasons,omitempty"`
+	Diagnostics    map[string]float64 `json:"diagnostics,omitempty"`
+	// HostCPU maps a host to its mean CPU use, from 0 to 1.
+	HostCPU        map[string]float64 `json:"host_cpu,omitempty"`
+	InvalidReasons []string           `json:"invalid_reasons,omitempty"`
+	// Incidents describes a bounded sample of violations and broken flows, for debugging.
+	Incidents []string `json:"incidents,omitempty"`
+}
+
+// GetSeries returns the buckets of a summed quantity.
+func (o *Output) GetSeries(query Query) []float64 {
+	values := make([]float64, query.GetBucketCount())
+	stored := o.Series[query.getKey()]
+	for index := range min(len(values), len(stored)) {
+		values[index] = float64(stored[index])
+	}
+	return values
+}
+
+// GetHistogram returns the samples of a sampled quantity.
+func (o *Output) GetHistogram(query Query) *Histogram {
+	histogram := o.Histograms[query.getKey()]
+	return &histogram
+}
+
+// Merge adds the observations of other, without retaining any of its memory.
+func (o *Output) Merge(other *Output) {
+	mergeMaps(&o.Series, other.Series, addVectors)
+	mergeMaps(&o.Histograms, other.Histograms, func(sum, addend Histogram) Histogram {
+		sum.Merge(addend)
+		return sum
+	})
+	mergeMaps(&o.ProbeBins, other.ProbeBins, addVectors)
+	mergeMaps(&o.RelayLoads, other.RelayLoads, addVectors)
+	mergeMaps(&o.Transfers, other.Transfers, addVectors)
+	mergeMaps(&o.FailureReasons, other.FailureReasons, addNumbers)
+	mergeMaps(&o.Diagnostics, other.Diagnostics, addNumbers)
+	mergeMaps(&o.HostCPU, other.HostCPU, func(left, right float64) float64 { return max(left, right) })
+	o.InvalidReasons = appendMessages(o.InvalidReasons, other.InvalidReasons...)
+	o.Incidents = appendMessages(o.Incidents, other.Incidents...)
+}
+
+func mergeMaps[K comparable, V any](target *map[K]V, source map[K]V, combine func(V, V) V) {
+	if *target == nil {
+		*target = map[K]V{}
+	}
+	for key, value := range source {
+		(*target)[key] = combine((*target)[key], value)
+	}
+}
+
+func addNumbers[T int64 | float64](sum, addend T) T { return sum + addend }
+
+func addVectors(sum, addend []int64) []int64 {
+	sum = append(sum, make([]int64, max(len(addend)-len(sum), 0))...)
+	for index, value := range addend {
+		sum[index] += value
+	}
+	return sum
+}
+
+func appendMessages(list []string, messages ...string) []string {
+	for _, message := range messages {
+		if len(list) < maxMessageCount && !slices.Contains(list, message) {
+			list = append(list, message)
+		}
+	}
+	return list
+}
+
+type versionedOutput struct {
+	Version int `json:"version"`
+	Output
+}
+
+// Encode writes the output as compressed JSON.
+func (o *Output) Encode(writer io.Writer) error {
+	compressor := gzip.NewWriter(writer)
+	if err := json.NewEncoder(compressor).Encode(versionedOutput{outputVersion, *o}); err != nil {
+		return fmt.Errorf("encode checker output: %w", err)
+	}
+	return compressor.Close()
+}
+
+// DecodeOutput reads what Encode wrote.
+func DecodeOutput(reader io.Reader) (*Output, error) {
+	decompressor, err := gzip.NewReader(reader)
+	if err != nil {
+		return nil, fmt.Errorf("decompress checker output: %w", err)
+	}
+	data, err := io.ReadAll(io.LimitReader(decompressor, maxOutputBytes))
+	if err != nil {
+		return nil, fmt.Errorf("decompress checker output: %w", err)
+	}
+	var decoded versionedOutput
+	if err := json.Unmarshal(data, &decoded); err != nil {
+		return nil, fmt.Errorf("decode checker output: %w", err)
+	}
+	if decoded.Version != outputVersion {
+		return nil, fmt.Errorf("checker output has version %d, expected %d", decoded.Version, outputVersion)
+	}
+	return &decoded.Output, nil
+}

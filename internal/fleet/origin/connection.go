@@ -1,0 +1,165 @@
+package origin
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/netip"
+
+	"lirra.example/lirra/internal/fleet/checker"
+	"lirra.example/lirra/internal/machine"
+)
+
+// connection is one accepted socket.
+type connection struct {
+	server *Server
+	socket machine.Socket
+	source netip.Addr
+	timer  machine.Timer[*connection]
+	// exchange is nil until the whole tag has arrived.
+	exchange  *Exchange
+	tag       [checker.TagSize]byte
+	tagLength int
+
+	writtenBytes     int64
+	hasPeerClosed    bool
+	hasEOF           bool
+	isWriteBlocked   bool
+	shouldCloseWrite bool
+	isWriteClosed    bool
+	isReleased       bool
+}
+
+// HandleSocketEvents implements machine.SocketHandler.
+func (c *connection) HandleSocketEvents(now machine.Time, events machine.SocketEvents) {
+	c.hasPeerClosed = c.hasPeerClosed || events&(machine.PeerClosed|machine.Failed) != 0
+	c.isWriteBlocked = c.isWriteBlocked && events&machine.Writable == 0
+	if events&(machine.Readable|machine.Failed) != 0 {
+		c.drainSocket(now) // Bytes that arrived before a reset count as read.
+	}
+	if events&machine.Failed != 0 {
+		c.releaseSocket(c.socket.Reset)
+	}
+	if c.exchange != nil && !c.isReleased {
+		c.scheduleResponses(now)
+		c.sendResponses(now)
+	}
+}
+
+func (c *connection) releaseSocket(release func()) {
+	if !c.isReleased {
+		c.isReleased = true
+		c.server.timers.Cancel(&c.timer)
+		release()
+	}
+}
+
+func (c *connection) drainSocket(now machine.Time) {
+	for !c.isReleased && !c.hasEOF {
+		count, err := c.socket.Read(c.server.readBuffers)
+		switch {
+		case err == nil:
+			c.receiveBytes(now, c.server.readBuffers[0][:count])
+			if count < readBufferSize && !c.hasPeerClosed {
+				return
+			}
+		case errors.Is(err, machine.ErrWouldBlock):
+			return
+		case errors.Is(err, io.EOF):
+			c.receiveEOF(now)
+		default:
+			c.releaseSocket(c.socket.Reset)
+		}
+	}
+}
+
+func (c *connection) receiveBytes(now machine.Time, data []byte) {
+	if c.exchange == nil {
+		count := copy(c.tag[c.tagLength:], data)
+		if c.tagLength += count; c.tagLength < checker.TagSize {
+			return
+		}
+		if c.exchange = c.server.claimExchange(now, binary.BigEndian.Uint32(c.tag[:])); c.exchange == nil {
+			c.releaseSocket(c.socket.Reset)
+			return
+		}
+		c.exchange.connection = c
+		c.exchange.Monitor.RecordSource(c.exchange.Session, c.source)
+		c.exchange.Monitor.Upload.RecordReceive(now, c.tag[:])
+		data = data[count:]
+	}
+	c.exchange.Monitor.Upload.RecordReceive(now, data)
+}
+
+func (c *connection) receiveEOF(now machine.Time) {
+	c.hasEOF = true
+	if c.exchange == nil {
+		// Every flow sends its tag before a clean close.
+		if c.tagLength > 0 {
+			c.server.recorder.RecordUnattributedViolation(now, checker.SilentTruncations, "EOF within a flow's first bytes")
+		}
+		c.releaseSocket(c.socket.Reset)
+		return
+	}
+	upload := &c.exchange.Monitor.Upload
+	upload.RecordEOF(now)
+	if upload.GetReceivedBytes() < upload.GetSentBytes() {
+		c.releaseSocket(c.socket.Reset)
+	}
+}
+
+// scheduleResponses starts the delay of each request that has become complete.
+func (c *connection) scheduleResponses(now machine.Time) {
+	receivedBytes := c.exchange.Monitor.Upload.GetReceivedBytes()
+	for index := range c.exchange.requests {
+		request := &c.exchange.requests[index]
+		if receivedBytes < request.EndOffset || (request.EndsWithEOF && !c.hasEOF) {
+			return
+		}
+		if request.responseTime == 0 {
+			request.responseTime = now.Add(request.Delay)
+			c.server.host.Wake()
+		}
+	}
+}
+
+// sendResponses starts the due responses in order and writes as much as the socket accepts.
+func (c *connection) sendResponses(now machine.Time) {
+	exchange := c.exchange
+	for len(exchange.requests) > 0 && exchange.requests[0].responseTime != 0 {
+		request := exchange.requests[0]
+		if request.responseTime > now {
+			c.server.timers.Schedule(&c.timer, request.responseTime)
+			break
+		}
+		exchange.Monitor.Download.RecordSend(now, request.ResponseBytes)
+		exchange.requests, c.shouldCloseWrite = exchange.requests[1:], request.ResponseEndsWithEOF
+	}
+	if err := c.writePendingBytes(); err != nil {
+		c.releaseSocket(c.socket.Reset)
+	}
+}
+
+func (c *connection) writePendingBytes() error {
+	download, buffers := &c.exchange.Monitor.Download, c.server.writeBuffers
+	for c.writtenBytes < download.GetSentBytes() {
+		if c.isWriteBlocked {
+			return nil
+		}
+		data := download.Payload.GetBytes(c.writtenBytes, download.GetSentBytes()-c.writtenBytes)
+		buffers[0] = data
+		count, err := c.socket.Write(buffers)
+		if err != nil && !errors.Is(err, machine.ErrWouldBlock) {
+			return err
+		}
+		c.writtenBytes += int64(count)
+		c.isWriteBlocked = count < len(data)
+	}
+	if c.hasEOF && len(c.exchange.requests) == 0 {
+		c.releaseSocket(c.socket.Close)
+	} else if c.shouldCloseWrite && !c.isWriteClosed {
+		c.isWriteClosed = true
+		return c.socket.CloseWrite()
+	}
+	return nil
+}

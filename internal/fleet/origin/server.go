@@ -1,0 +1,134 @@
+// Package origin is the destination of the fleet's flows. A Server shares an
+// event loop with the applications that it serves: requests and responses cross
+// the system under test, while their sizes and delays pass in memory.
+package origin
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/fleet/checker"
+	"lirra.example/lirra/internal/machine"
+)
+
+const (
+	// A tag is a flow's serial number times tagMultiplier, modulo 2^32, so that
+	// a corrupted tag is unlikely to be another flow's. tagInverse undoes that.
+	tagMultiplier = 0x9e3779b1
+	tagInverse    = 0x0e8b2f51
+
+	readBufferSize = 64 << 10
+)
+
+// Server answers the requests of one loop's flows. It is a machine.Machine without datagrams.
+type Server struct {
+	host      machine.Host
+	recorder  *checker.Recorder
+	timers    machine.TimerQueue[*connection]
+	exchanges map[uint32]*Exchange
+	// hasConnected is indexed by serial number minus one, and outlives the exchanges.
+	hasConnected    []bool
+	connectionCount int
+	readBuffers     [][]byte
+	writeBuffers    [][]byte
+}
+
+// NewServer returns a server that uses host for its timers.
+func NewServer(host machine.Host, recorder *checker.Recorder) *Server {
+	return &Server{
+		host: host, recorder: recorder, exchanges: map[uint32]*Exchange{},
+		readBuffers: [][]byte{make([]byte, readBufferSize)}, writeBuffers: make([][]byte, 1),
+	}
+}
+
+// Request tells the origin how to answer a part of the upload.
+type Request struct {
+	// EndOffset is the upload offset at which the request is complete.
+	EndOffset     int64
+	ResponseBytes int64
+	// Delay runs from the complete request to its response.
+	Delay time.Duration
+	// EndsWithEOF and ResponseEndsWithEOF make EOF the delimiter of the request or the response.
+	EndsWithEOF, ResponseEndsWithEOF bool
+
+	responseTime machine.Time
+}
+
+// Exchange is the origin's side of one flow.
+type Exchange struct {
+	// Monitor and Session must be set before the flow is opened.
+	Monitor *checker.FlowMonitor
+	Session *checker.SessionMonitor
+	// Tag must be the first bytes of the upload.
+	Tag uint32
+
+	server     *Server
+	requests   []Request
+	connection *connection
+}
+
+// NewExchange announces one flow.
+func (s *Server) NewExchange() *Exchange {
+	s.hasConnected = append(s.hasConnected, false)
+	exchange := &Exchange{Tag: uint32(len(s.hasConnected)) * tagMultiplier, server: s}
+	s.exchanges[exchange.Tag] = exchange
+	return exchange
+}
+
+// AddRequest announces a request before its bytes are sent.
+func (e *Exchange) AddRequest(request Request) { e.requests = append(e.requests, request) }
+
+// Release reads what has arrived for the flow, then stops accepting a connection for it.
+func (e *Exchange) Release(now machine.Time) {
+	if upload := &e.Monitor.Upload; e.connection != nil && upload.GetReceivedBytes() < upload.GetSentBytes() {
+		e.connection.HandleSocketEvents(now, machine.Readable)
+	}
+	delete(e.server.exchanges, e.Tag)
+}
+
+// Accept takes ownership of a connection from remote.
+func (s *Server) Accept(_ machine.Time, socket machine.Socket, remote netip.AddrPort) {
+	s.connectionCount++
+	accepted := &connection{server: s, socket: socket, source: remote.Addr()}
+	accepted.timer.Owner = accepted
+	socket.SetHandler(accepted)
+}
+
+// claimExchange returns the exchange that a connection's tag names, or nil if the connection must be reset.
+func (s *Server) claimExchange(now machine.Time, tag uint32) *Exchange {
+	index, exchange := tag*tagInverse-1, s.exchanges[tag]
+	switch {
+	case int64(index) >= int64(len(s.hasConnected)):
+		s.recorder.RecordUnattributedViolation(now, checker.IntegrityErrors, "a connection starts with bytes that no flow sent")
+	case !s.hasConnected[index]:
+		s.hasConnected[index] = true
+		return exchange
+	case exchange != nil:
+		exchange.Monitor.RecordIntegrityError(now, "the flow reached the origin twice")
+	default:
+		s.recorder.RecordUnattributedViolation(now, checker.IntegrityErrors, "a flow reached the origin again after its end")
+	}
+	s.connectionCount-- // Finish must not count this connection again.
+	return nil
+}
+
+// Finish counts the connections in excess of the opened flows. They are second
+// connects that carried no bytes and so named no flow.
+func (s *Server) Finish(now machine.Time) {
+	for range s.connectionCount - len(s.hasConnected) {
+		detail := fmt.Sprintf("%d connections for %d flows", s.connectionCount, len(s.hasConnected))
+		s.recorder.RecordUnattributedViolation(now, checker.IntegrityErrors, detail)
+	}
+}
+
+// HandleDatagram implements machine.Machine. The server has no UDP socket.
+func (s *Server) HandleDatagram(machine.Time, netip.AddrPort, []byte) {}
+
+// Advance implements machine.Machine.
+func (s *Server) Advance(now machine.Time) machine.Time {
+	for expired, found := s.timers.PopExpired(now); found; expired, found = s.timers.PopExpired(now) {
+		expired.sendResponses(now)
+	}
+	return s.timers.GetNextDeadline()
+}

@@ -1,0 +1,53 @@
+package workload
+
+import (
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Sender is the part of *sender.Sender that applications use.
+type Sender interface {
+	Open(now machine.Time, target wire.Target, observer transport.FlowObserver) *transport.Flow
+}
+
+// NewSenderDialer returns a dialer that attaches applications directly to the flows of a sender on the same loop.
+func NewSenderDialer(sender Sender) Dialer { return senderDialer{sender} }
+
+type senderDialer struct{ sender Sender }
+
+func (d senderDialer) Open(now machine.Time, target wire.Target, application *Socket) Connection {
+	connection := &senderConnection{application: application}
+	connection.flow = d.sender.Open(now, target, connection)
+	return connection
+}
+
+type senderConnection struct {
+	application *Socket
+	// flow is nil after its end, when result is valid.
+	flow   *transport.Flow
+	result transport.FlowResult
+}
+
+func (c *senderConnection) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
+	c.application.HandleOpened(now)
+	flow.Attach(now, c.application)
+}
+
+func (c *senderConnection) HandleFlowClosed(now machine.Time, result transport.FlowResult) {
+	c.flow, c.result = nil, result
+	reason := ""
+	if result.Reason != wire.ReasonNone {
+		reason = result.Reason.String()
+	}
+	c.application.HandleClosed(now, reason)
+}
+
+func (c *senderConnection) Abort(now machine.Time) { c.flow.Abort(now) }
+
+func (c *senderConnection) GetDeliveredBytes() (int64, bool) {
+	if c.flow != nil {
+		return int64(c.flow.GetDeliveredOffset()), true
+	}
+	return int64(c.result.DeliveredOffset), true
+}
