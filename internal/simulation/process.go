@@ -32,6 +32,9 @@ func (p *Process) Now() machine.Time { return p.world.now.Add(p.clockOffset) }
 // GetWorld returns the world that runs the process.
 func (p *Process) GetWorld() *World { return p.world }
 
+// GetSocketCount returns the number of TCP sockets that are neither closed nor reset.
+func (p *Process) GetSocketCount() int { return len(p.sockets) }
+
 // IsKilled reports whether Kill has been called.
 func (p *Process) IsKilled() bool { return p.isKilled }
 

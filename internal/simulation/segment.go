@@ -5,65 +5,87 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// transmit sends the bytes that fit the peer's receive window, and then the FIN.
-func (s *Socket) transmit() {
-	end := min(s.output.GetEnd(), s.output.GetStart()+wire.Offset(s.config.ReceiveBufferBytes))
-	hasFIN := s.isWriteClosed && end == s.output.GetEnd()
-	if s.isReset || end == s.sentEnd && hasFIN == s.isFINSent {
-		return
+// takePrefix removes and returns up to limit bytes of the first slice of queue.
+func takePrefix(queue *[][]byte, limit int) []byte {
+	first := (*queue)[0]
+	if len(first) > limit {
+		(*queue)[0] = first[limit:]
+		return first[:limit]
 	}
-	s.sentEnd, s.isFINSent = end, hasFIN
-	if s.config.Latency == 0 {
-		s.deliverSegment(end, hasFIN)
-		return
-	}
-	s.process.world.Schedule(s.config.Latency, func(machine.Time) { s.deliverSegment(end, hasFIN) })
+	(*queue)[0], *queue = nil, (*queue)[1:]
+	return first
 }
 
-func (s *Socket) deliverSegment(end wire.Offset, hasFIN bool) {
-	if s.peer.isReleased || s.peer.isReset {
-		if end > s.arrivedEnd {
-			s.peer.sendReset()
+// sendToPeer runs deliver in the peer's world after the latency, in order of sending.
+func (s *Socket) sendToPeer(deliver func(machine.Time)) {
+	w, delay := s.process.world, s.config.Latency
+	if delay > 0 {
+		s.lastArrivalTime = max(s.lastArrivalTime+1, w.now.Add(delay))
+		delay = s.lastArrivalTime.Sub(w.now)
+	}
+	w.Call(s.peer.process.world.kernel, delay, deliver)
+}
+
+// transmit sends the bytes that fit the peer's receive window, and then the FIN.
+func (s *Socket) transmit() {
+	if s.isReset {
+		return
+	}
+	var segment [][]byte
+	for windowEnd := s.peerReadEnd + wire.Offset(s.config.ReceiveBufferBytes); len(s.unsent) > 0 && s.sentEnd < windowEnd; {
+		data := takePrefix(&s.unsent, int(windowEnd-s.sentEnd))
+		segment, s.sentEnd = append(segment, data), s.sentEnd+wire.Offset(len(data))
+	}
+	if hasFIN := s.isWriteClosed && len(s.unsent) == 0; segment != nil || hasFIN != s.isFINSent {
+		s.isFINSent = hasFIN
+		s.sendToPeer(func(machine.Time) { s.peer.receiveSegment(segment, hasFIN) })
+	}
+}
+
+func (s *Socket) receiveSegment(segment [][]byte, hasFIN bool) {
+	if s.isReleased || s.isReset {
+		if segment != nil {
+			s.sendReset()
 		}
 		return
 	}
-	s.arrivedEnd, s.isFINArrived = max(s.arrivedEnd, end), s.isFINArrived || hasFIN
-	s.peer.notifyReadable()
-	if s.config.Latency == 0 {
-		s.handleAcknowledgment(end)
-		return
+	for _, data := range segment {
+		s.receivedEnd += wire.Offset(len(data))
 	}
-	s.process.world.Schedule(s.config.Latency, func(machine.Time) { s.handleAcknowledgment(end) })
+	s.unread, s.isFINReceived = append(s.unread, segment...), hasFIN
+	s.sendAcknowledgment()
+	s.notifyReadable()
 }
 
-func (s *Socket) handleAcknowledgment(end wire.Offset) {
-	if end <= s.acknowledgedEnd {
-		return
-	}
-	if s.acknowledgedEnd = end; s.isWriteBlocked {
-		s.isWriteBlocked = false
-		s.notify(machine.Writable)
-	}
+func (s *Socket) sendAcknowledgment() {
+	peer, receivedEnd, readEnd := s.peer, s.receivedEnd, s.readEnd
+	s.sendToPeer(func(machine.Time) {
+		if receivedEnd > peer.acknowledgedEnd && peer.isWriteBlocked {
+			peer.isWriteBlocked = false
+			peer.notify(machine.Writable)
+		}
+		peer.acknowledgedEnd, peer.peerReadEnd = receivedEnd, readEnd
+		peer.transmit()
+	})
 }
 
 func (s *Socket) sendReset() {
 	if s.isReset {
 		return
 	}
-	s.isReset = true
-	// The extra nanosecond orders the reset after the segments sent before it.
-	s.process.world.Schedule(s.config.Latency+1, func(machine.Time) {
+	s.isReset, s.unsent = true, nil
+	s.sendToPeer(func(machine.Time) {
 		if s.peer.isReset = true; s.peer.err == nil {
 			s.peer.err = ErrConnectionReset
-			s.peer.notify(machine.Readable | machine.Writable | machine.Failed)
+			s.peer.notify(machine.Failed)
 		}
 	})
 }
 
 func (s *Socket) notifyReadable() {
-	if s.peer.isFINArrived {
+	if s.isFINReceived {
 		s.notify(machine.Readable | machine.PeerClosed)
-	} else if s.getUnreadBytes() > 0 {
+	} else if len(s.unread) > 0 {
 		s.notify(machine.Readable)
 	}
 }
@@ -83,26 +105,4 @@ func (s *Socket) run() {
 	if s.events = 0; s.handler != nil {
 		s.handler.HandleSocketEvents(s.process.Now(), events)
 	}
-}
-
-// vectorSource presents the argument of a Write as a socket, for stream.SendBuffer.Fill.
-type vectorSource struct {
-	machine.Socket
-	buffers [][]byte
-}
-
-// Read fills destinations, which must not be longer than the source.
-func (v *vectorSource) Read(destinations [][]byte) (int, error) {
-	var source []byte
-	total := 0
-	for _, destination := range destinations {
-		for total += len(destination); len(destination) > 0; {
-			if len(source) == 0 {
-				source, v.buffers = v.buffers[0], v.buffers[1:]
-			}
-			count := copy(destination, source)
-			destination, source = destination[count:], source[count:]
-		}
-	}
-	return total, nil
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/stream"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -29,8 +28,8 @@ type SocketConfig struct {
 // Socket is one end of a lossless virtual TCP connection. It implements machine.Socket.
 type Socket struct {
 	event
-	// DrainsAfterReset lets Read return the bytes that arrived before a reset, as
-	// Linux does. Applications and origins set it to count what was delivered.
+	// DrainsAfterReset lets Read return the bytes and the FIN that arrived before a
+	// reset, as Linux does. Applications and origins set it.
 	DrainsAfterReset bool
 
 	peer         *Socket
@@ -40,41 +39,46 @@ type Socket struct {
 	events       machine.SocketEvents
 	err          error
 
-	// output holds the written bytes that the peer has not read. The following
-	// fields describe that direction too.
-	output                                 stream.SendBuffer
-	sentEnd, arrivedEnd, acknowledgedEnd   wire.Offset
-	isWriteClosed, isFINSent, isFINArrived bool
-	isWriteBlocked, isReleased, isReset    bool
+	// unsent waits for the peer's receive window, and unread for Read.
+	unsent, unread                                    [][]byte
+	writtenEnd, sentEnd, acknowledgedEnd, peerReadEnd wire.Offset
+	receivedEnd, readEnd                              wire.Offset
+	lastArrivalTime                                   machine.Time
+	isWriteClosed, isFINSent, isFINReceived           bool
+	isWriteBlocked, isReleased, isReset               bool
 }
 
-// NewSocketPair connects two processes of one world.
+// NewSocketPair connects two processes of one world or one Group. In a Group, call it
+// from first's world, and pass the second socket to its process with World.Call.
 func NewSocketPair(first, second *Process, config SocketConfig) (*Socket, *Socket) {
 	config.SendBufferBytes = cmp.Or(config.SendBufferBytes, defaultSocketBufferBytes)
 	config.ReceiveBufferBytes = cmp.Or(config.ReceiveBufferBytes, defaultSocketBufferBytes)
 	a, b := first.newSocket(config), second.newSocket(config)
 	a.peer, b.peer = b, a
-	for _, s := range []*Socket{a, b} {
-		if s.process.isKilled {
-			s.Reset()
-		}
+	a.register()
+	if first.world == second.world {
+		b.register()
+	} else {
+		first.world.Call(second.world.kernel, 0, func(machine.Time) { b.register() })
 	}
 	return a, b
 }
 
 func (p *Process) newSocket(config SocketConfig) *Socket {
-	s := &Socket{config: config, processIndex: len(p.sockets)}
+	s := &Socket{config: config}
 	s.initialize(p, s)
-	p.sockets = append(p.sockets, s)
 	return s
 }
 
-// GetReceivedBytes returns the number of bytes that have arrived, read or not.
-func (s *Socket) GetReceivedBytes() wire.Offset { return s.peer.arrivedEnd }
-
-func (s *Socket) getUnreadBytes() int {
-	return int(s.peer.arrivedEnd - min(s.peer.arrivedEnd, s.peer.output.GetStart()))
+func (s *Socket) register() {
+	s.processIndex, s.process.sockets = len(s.process.sockets), append(s.process.sockets, s)
+	if s.process.isKilled {
+		s.Reset()
+	}
 }
+
+// GetReceivedBytes returns the number of bytes that have arrived, read or not.
+func (s *Socket) GetReceivedBytes() wire.Offset { return s.receivedEnd }
 
 // SetHandler implements machine.Socket.
 func (s *Socket) SetHandler(handler machine.SocketHandler) {
@@ -87,25 +91,26 @@ func (s *Socket) SetHandler(handler machine.SocketHandler) {
 
 // Read implements machine.Socket.
 func (s *Socket) Read(buffers [][]byte) (int, error) {
-	available, input := s.getUnreadBytes(), &s.peer.output
-	switch {
-	case s.err != nil && (available == 0 || !s.DrainsAfterReset):
+	if s.err != nil && (!s.DrainsAfterReset || s.isReleased) {
 		return 0, s.err
-	case available == 0 && s.peer.isFINArrived:
+	}
+	total := 0
+	for _, buffer := range buffers {
+		for len(buffer) > 0 && len(s.unread) > 0 {
+			count := copy(buffer, takePrefix(&s.unread, len(buffer)))
+			buffer, total = buffer[count:], total+count
+		}
+	}
+	switch {
+	case total > 0:
+		s.readEnd += wire.Offset(total)
+		s.sendAcknowledgment()
+		return total, nil
+	case s.isFINReceived && len(s.unread) == 0:
 		return 0, io.EOF
+	default:
+		return 0, cmp.Or(s.err, machine.ErrWouldBlock)
 	}
-	count := 0
-	for index := 0; index < len(buffers) && count < available; index++ {
-		buffer := buffers[index][:min(len(buffers[index]), available-count)]
-		input.CopyTo(buffer, input.GetStart()+wire.Offset(count))
-		count += len(buffer)
-	}
-	if count == 0 {
-		return 0, machine.ErrWouldBlock
-	}
-	input.Release(s.process.world.pool, input.GetStart()+wire.Offset(count))
-	s.peer.transmit()
-	return count, nil
 }
 
 // Write implements machine.Socket.
@@ -120,14 +125,19 @@ func (s *Socket) Write(buffers [][]byte) (int, error) {
 	for _, buffer := range buffers {
 		size += len(buffer)
 	}
-	w, room := s.process.world, s.config.SendBufferBytes-int(s.output.GetEnd()-s.acknowledgedEnd)
+	room := s.config.SendBufferBytes - int(s.writtenEnd-s.acknowledgedEnd)
 	if s.isWriteBlocked = size > room; s.isWriteBlocked && room == 0 {
 		return 0, machine.ErrWouldBlock
 	}
-	w.source.buffers = buffers
-	count, err := s.output.Fill(w.pool, min(size, room), &w.source)
-	s.transmit()
-	return count, err
+	data := make([]byte, 0, min(size, room))
+	for _, buffer := range buffers {
+		data = append(data, buffer[:min(len(buffer), cap(data)-len(data))]...)
+	}
+	if len(data) > 0 {
+		s.unsent, s.writtenEnd = append(s.unsent, data), s.writtenEnd+wire.Offset(len(data))
+		s.transmit()
+	}
+	return len(data), nil
 }
 
 // CloseWrite implements machine.Socket.
@@ -142,13 +152,13 @@ func (s *Socket) CloseWrite() error {
 
 // GetUnacknowledgedBytes implements machine.Socket.
 func (s *Socket) GetUnacknowledgedBytes() (int, error) {
-	return int(s.output.GetEnd() - s.acknowledgedEnd), s.err
+	return int(s.writtenEnd - s.acknowledgedEnd), s.err
 }
 
 // Close implements machine.Socket. Written bytes are still delivered. As on
 // Linux, unread bytes, or bytes that arrive later, cause a reset.
 func (s *Socket) Close() {
-	if s.getUnreadBytes() > 0 || s.CloseWrite() != nil {
+	if len(s.unread) > 0 || s.CloseWrite() != nil {
 		s.Reset()
 	}
 	s.release()
@@ -166,8 +176,7 @@ func (s *Socket) release() {
 	if s.isReleased {
 		return
 	}
-	s.isReleased, s.err, s.handler = true, net.ErrClosed, nil
-	s.peer.output.Clear(s.process.world.pool)
+	s.isReleased, s.err, s.handler, s.unread = true, net.ErrClosed, nil, nil
 	sockets := s.process.sockets
 	last := sockets[len(sockets)-1]
 	sockets[s.processIndex], last.processIndex = last, s.processIndex

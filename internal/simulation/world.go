@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/stream"
 )
 
 // StartTime is the initial time of every World.
@@ -41,15 +40,13 @@ type World struct {
 	// kernel runs the events that outlive processes.
 	kernel  *Process
 	network network
-	pool    *stream.Pool
-	source  vectorSource
 	member  *groupMember
 	err     error
 }
 
 // NewWorld returns an empty World at StartTime.
 func NewWorld() *World {
-	w := &World{now: StartTime, pool: stream.NewPool()}
+	w := &World{now: StartTime}
 	w.kernel = w.NewProcess(0)
 	w.network.endpoints = map[addressKey]*Endpoint{}
 	return w
