@@ -45,9 +45,18 @@ const maxBacklog = time.Second
 
 // AddBacklog lengthens the virtual queue and returns the resulting backlog.
 func (p *Pacer) AddBacklog(now machine.Time, duration time.Duration) time.Duration {
+	return p.enqueue(now, duration, maxBacklog)
+}
+
+// Reserve is Charge for a queue that never drops. The pacer must have a rate.
+func (p *Pacer) Reserve(now machine.Time, byteCount int) time.Duration {
+	return p.enqueue(now, p.GetRate().GetDuration(byteCount), time.Hour)
+}
+
+func (p *Pacer) enqueue(now machine.Time, duration, limit time.Duration) time.Duration {
 	for {
 		previous := p.busyUntil.Load()
-		backlog := min(max(0, machine.Time(previous).Sub(now))+duration, maxBacklog)
+		backlog := min(max(0, machine.Time(previous).Sub(now))+duration, limit)
 		if p.busyUntil.CompareAndSwap(previous, int64(now.Add(backlog))) {
 			return backlog
 		}

@@ -54,20 +54,16 @@ func (a *Attachment) RecordDelivery(now machine.Time, confirmedCount, lostCount 
 	if total < lossSamplePackets || now.Sub(a.reportedAt) < lossSampleInterval {
 		return
 	}
-	if a.lostCount == 0 || !a.wasSilent(now) {
+	if a.lostCount == 0 || !a.WasSilent(now) {
 		a.reportLoss(now, a.user.ID, float32(a.lostCount)/float32(total))
 	}
 	a.reportedAt, a.confirmedCount, a.lostCount = now, 0, 0
 }
 
-// RecordFailure adds a failed path to the relay's evidence, unless a pause explains it.
-func (a *Attachment) RecordFailure(now machine.Time) {
-	if !a.wasSilent(now) {
-		a.accuse(now, a.user)
-	}
-}
+// RecordFailure adds a failed path to the relay's evidence.
+func (a *Attachment) RecordFailure(now machine.Time) { a.Accuse(now, a.user) }
 
-// wasSilent reports whether a heartbeat is missing now or the relay recently resumed.
-func (r *Relay) wasSilent(now machine.Time) bool {
+// WasSilent reports whether a heartbeat is missing now or the relay recently resumed.
+func (r *Relay) WasSilent(now machine.Time) bool {
 	return r.IsSilent(now.Add(silenceTimeout/2)) || now.Sub(machine.Time(r.resumedAt.Load())) < pauseMemory
 }

@@ -31,6 +31,7 @@ type Cell struct {
 // Totals sums the usable relays of a cell.
 type Totals struct {
 	Capacity, Load wire.Rate
+	RelayCount     int
 }
 
 // NewCell returns an empty cell.
@@ -64,6 +65,7 @@ func (c *Cell) Update(now machine.Time) Totals {
 			excludedCount++
 		} else if !snapshot.Silent {
 			totals.Capacity += snapshot.Capacity
+			totals.RelayCount++
 			totals.Load += snapshot.Load
 			attachmentCount += snapshot.AttachmentCount
 		}

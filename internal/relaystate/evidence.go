@@ -64,9 +64,9 @@ type evidence struct {
 	lossDecreaseCount int
 }
 
-// accuse records that the relay failed user while other relays delivered.
-func (r *Relay) accuse(now machine.Time, user *User) {
-	if !user.takeAccusation(now) {
+// Accuse records that the relay failed user while other relays delivered, unless a pause explains it.
+func (r *Relay) Accuse(now machine.Time, user *User) {
+	if r.WasSilent(now) || !user.takeAccusation(now) {
 		return
 	}
 	r.mutex.Lock()

@@ -73,8 +73,11 @@ func NewFlow(target wire.Target, observer FlowObserver, counters *Counters) *Flo
 	return flow
 }
 
-// SetObserver sets the observer of a gateway's flow.
-func (f *Flow) SetObserver(observer FlowObserver) { f.observer = observer }
+// SetObserver sets the observer of a gateway's flow, and reports false if the flow's end has already passed.
+func (f *Flow) SetObserver(observer FlowObserver) bool {
+	f.observer = observer
+	return !f.isClosed
+}
 
 // Accept tells the sender that the origin accepted the flow, and attaches the origin's socket.
 func (f *Flow) Accept(now machine.Time, socket machine.Socket) {

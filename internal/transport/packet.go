@@ -131,8 +131,8 @@ func (s *Session) acceptPath(now machine.Time, id wire.PathID, source netip.Addr
 		}), wire.VerdictRetired)
 	}
 	path := &Path{ID: id, Relay: relay, Address: source, Attachment: route.Attachment}
-	if state != nil {
-		path.shared = state.Attach(s.User)
+	if user := s.Acceptor.ConfirmUser(); state != nil {
+		path.shared = state.Attach(user)
 	}
 	s.insertPath(path)
 	s.restartProbes(now, path)

@@ -208,7 +208,25 @@ func (s *Session) RemovePath(now machine.Time, path *Path) {
 // ClosePath retires path and tells the peer why.
 func (s *Session) ClosePath(now machine.Time, path *Path, verdict wire.Verdict) {
 	s.RemovePath(now, path)
-	s.SendMessage(now, wire.Message{Kind: wire.MessageClosePath, Subject: uint64(path.ID), Value: uint64(verdict)})
+	s.SendMessage(now, wire.Message{
+		Kind: wire.MessageClosePath, Subject: uint64(path.ID), Value: uint64(verdict), Payload: wire.AppendUint(nil, uint64(path.Relay), 8),
+	})
+}
+
+// RetirePathID rejects a path that the sender has closed, and reports whether none of its packets had arrived.
+func (s *Session) RetirePathID(id wire.PathID) bool {
+	if s.pathIDs.isUsed(id) {
+		return false
+	}
+	s.pathIDs.add(id)
+	return true
+}
+
+// ReportFailure adds the path's failure to the pooled evidence about its relay.
+func (p *Path) ReportFailure(now machine.Time) {
+	if p.isPooled() {
+		p.shared.RecordFailure(now)
+	}
 }
 
 // RemoveAllPaths retires every path. The session then sends nothing until a path is added.
@@ -223,6 +241,9 @@ func (s *Session) RemoveAllPaths(now machine.Time) {
 func (s *Session) SetPreference(now machine.Time, path *Path, preference wire.Preference) {
 	if path.preference == preference {
 		return
+	}
+	if path.preference.IsTrusted() && path.state != pathHealthy {
+		s.restartProbes(now, path)
 	}
 	path.preference, s.transmitAt = preference, now
 	if !s.isGateway() {

@@ -34,6 +34,8 @@ type Owner interface {
 type Acceptor interface {
 	// FindRelay returns the registered relay at address. Its state is nil if the gateway pools none.
 	FindRelay(address netip.AddrPort) (id wire.RelayID, state *relaystate.Relay, found bool)
+	// ConfirmUser is called for the first authentic packet of each path, and returns the session's user.
+	ConfirmUser() *relaystate.User
 	// HandleOpen receives each flow once, and later calls Flow.Accept or Flow.Fail.
 	HandleOpen(now machine.Time, flow *Flow, target wire.Target)
 }
@@ -47,9 +49,8 @@ type Config struct {
 	Counters            *Counters
 	Random              *rand.Rand
 	Owner               Owner
-	// Acceptor and User are set at the gateway only.
+	// Acceptor is set at the gateway only.
 	Acceptor Acceptor
-	User     *relaystate.User
 }
 
 // Session is one end of a session. It is a state machine without I/O.
@@ -233,10 +234,10 @@ func (s *Session) AddFlow(now machine.Time, flow *Flow) {
 	}
 }
 
-// FailFlows breaks with reason every flow that moved data after activeSince or is missing data.
-func (s *Session) FailFlows(now, activeSince machine.Time, reason wire.Reason) {
+// FailIncompleteFlows breaks with reason every flow that is waiting for announced data.
+func (s *Session) FailIncompleteFlows(now machine.Time, reason wire.Reason) {
 	for _, flow := range s.flows {
-		if max(flow.progressAt, flow.receive.lastDataAt) >= activeSince || flow.receive.expectsData() {
+		if flow.receive.expectsData() {
 			flow.Fail(now, reason)
 		}
 	}

@@ -1,0 +1,73 @@
+// Package discovery holds the messages between directories and other nodes, and the candidate sampler.
+package discovery
+
+import (
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Candidate is a relay that a sender may attach.
+type Candidate struct {
+	ID           wire.RelayID
+	Key          wire.PublicKey
+	Address      netip.AddrPort
+	Reachability wire.Reachability
+	// Group is a hash of the relay's address prefix.
+	Group    uint32
+	Capacity wire.Rate
+	// RTT is measured between the gateway and the relay.
+	RTT time.Duration
+}
+
+// LookupRequest asks for candidates of one cell.
+type LookupRequest struct {
+	Gateway      wire.GatewayID
+	Reachability wire.Reachability
+	// Uniform ignores the weights, and Advertised replaces them with the relays' own claims.
+	Uniform, Advertised bool
+}
+
+// LookupResponse has no candidates if the lookup was refused or the cell has no fresh table.
+type LookupResponse struct {
+	Candidates []Candidate
+	RetryAfter time.Duration
+}
+
+// Directory is a sender's access to the directory replicas.
+type Directory interface {
+	// Lookup calls done exactly once, later, on the sender's event loop.
+	Lookup(request LookupRequest, done func(now machine.Time, response LookupResponse, err error))
+	// Introduce passes introductions to a gateway, for a sender without a relay.
+	Introduce(gateway wire.GatewayID, introductions []Introduction)
+}
+
+// Introduction is a sender's address, sealed to a relay.
+type Introduction struct {
+	Relay  wire.RelayID
+	Sealed []byte
+}
+
+// TableEntry is one relay in a gateway's table.
+type TableEntry struct {
+	Candidate
+	Weight         float32
+	AdvertisedRate wire.Rate
+}
+
+// CellSummary describes a cell as a whole.
+type CellSummary struct {
+	Gateway                                              wire.GatewayID
+	RelayCount, UserCount, FlowCount, ExcludedRelayCount int
+	Capacity, Load                                       wire.Rate
+	RefusedFlowCount, BlackholeCount                     uint64
+	Saturated, Draining                                  bool
+}
+
+// CellTable is what a gateway pushes to the directories.
+type CellTable struct {
+	Summary CellSummary
+	Entries []TableEntry
+}

@@ -1,0 +1,189 @@
+// Package gateway implements the operator's far end: it accepts sessions through
+// the relays of its cell and connects their flows to origins.
+package gateway
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"lirra.example/lirra/internal/cell"
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaystate"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Dialer connects to origins.
+type Dialer interface {
+	// Dial calls done exactly once, later, on the shard's event loop, with a socket or a reason.
+	Dial(now machine.Time, target wire.Target, done func(now machine.Time, socket machine.Socket, reason wire.Reason))
+}
+
+// ShardEnvironment is the event loop of one shard.
+type ShardEnvironment struct {
+	Host   machine.Host
+	Dialer Dialer
+}
+
+// Limits bounds a gateway's resources. Zero selects the default.
+type Limits struct {
+	// MaxFlowCount defaults to 200,000.
+	MaxFlowCount int
+	// MaxSessionCount defaults to 100,000.
+	MaxSessionCount int
+	// MaxUserFlowCount defaults to 2,048.
+	MaxUserFlowCount int
+	// UserRate limits each user's bytes in both directions together. The default is no limit.
+	UserRate wire.Rate
+	// MemoryBytes bounds the flow buffers and defaults to 4 GiB.
+	MemoryBytes int64
+}
+
+// Config describes a gateway.
+type Config struct {
+	ID       wire.GatewayID
+	Key      identity.NodeKey
+	Manifest *identity.Manifest
+	// Shards share one UDP address. There are 1 to 256.
+	Shards []ShardEnvironment
+	// ProbeHost is a second UDP socket, at ProbePort and on shard 0's loop, that classifies relays' NATs.
+	ProbeHost machine.Host
+	ProbePort uint16
+	// SeparateAddresses treats relays that share an IP address as unrelated.
+	SeparateAddresses bool
+	// DisablePooledState makes every session rely on its own measurements. It
+	// gains nothing and exists to measure pooling (journal/pooled-relay-state.md).
+	DisablePooledState bool
+	Limits             Limits
+	// Seed must be secret and unique: it generates the session keys.
+	Seed   [32]byte
+	Logger *slog.Logger
+}
+
+// Gateway is a set of shards and the relay registry that they share. Unless
+// their comment says otherwise, its methods run on shard 0's event loop.
+type Gateway struct {
+	config     Config
+	manifest   atomic.Pointer[identity.Manifest]
+	relayState *relaystate.Cell
+	registry   *cell.Registry
+	shards     []*shard
+	users      userTable
+
+	flowCount, sessionCount atomic.Int64
+	loadLevel               atomic.Int32
+	isDraining              atomic.Bool
+}
+
+// Status is a snapshot of a gateway.
+type Status struct {
+	SessionCount   int                `json:"session_count"`
+	FlowCount      int                `json:"flow_count"`
+	BufferedBytes  int64              `json:"buffered_bytes"`
+	Saturated      bool               `json:"saturated"`
+	Draining       bool               `json:"draining"`
+	HandshakeCount uint64             `json:"handshake_count"`
+	BlackholeCount uint64             `json:"blackhole_count"`
+	Transport      transport.Counters `json:"transport"`
+
+	// activeSessionCount omits silent sessions, and backloggedCount counts those that wait for relays.
+	activeSessionCount, backloggedCount int
+}
+
+// New returns a gateway. The caller runs each shard and the probe machine on its host.
+func New(config Config) *Gateway {
+	limits := &config.Limits
+	limits.MaxFlowCount = cmp.Or(limits.MaxFlowCount, 200_000)
+	limits.MaxSessionCount = cmp.Or(limits.MaxSessionCount, 100_000)
+	limits.MaxUserFlowCount = cmp.Or(limits.MaxUserFlowCount, 2048)
+	limits.MemoryBytes = cmp.Or(limits.MemoryBytes, 4<<30)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+
+	gateway := &Gateway{config: config, relayState: relaystate.NewCell(), users: userTable{users: map[wire.UserID]*user{}}}
+	gateway.manifest.Store(config.Manifest)
+	entropy := rand.NewChaCha8(config.Seed)
+	gateway.registry = cell.NewRegistry(config.Shards[0].Host, cell.Config{
+		Gateway: config.ID, Key: config.Key, Manifest: config.Manifest, State: gateway.relayState,
+		ProbeHost: config.ProbeHost, ProbePort: config.ProbePort, SeparateAddresses: config.SeparateAddresses,
+		Seed: drawSeed(entropy), Logger: config.Logger,
+	})
+	for index, environment := range config.Shards {
+		gateway.shards = append(gateway.shards, newShard(gateway, index, environment, drawSeed(entropy)))
+	}
+	return gateway
+}
+
+func drawSeed(entropy *rand.ChaCha8) (seed [32]byte) {
+	_, _ = entropy.Read(seed[:]) // ChaCha8.Read never fails.
+	return seed
+}
+
+// GetShard returns the machine of the shard at index.
+func (g *Gateway) GetShard(index int) machine.Machine { return g.shards[index] }
+
+// GetProbeMachine returns the machine of Config.ProbeHost.
+func (g *Gateway) GetProbeMachine() machine.Machine { return g.registry.GetProbeMachine() }
+
+// BuildTable returns what the gateway pushes to the directories.
+func (g *Gateway) BuildTable(now machine.Time) discovery.CellTable {
+	table, status := g.registry.BuildTable(now), g.GetStatus()
+	summary := &table.Summary
+	summary.UserCount, summary.FlowCount = status.activeSessionCount, status.FlowCount
+	summary.RefusedFlowCount, summary.BlackholeCount = status.Transport.RefusedFlows, status.BlackholeCount
+	summary.Saturated, summary.Draining = status.Saturated, status.Draining
+	return table
+}
+
+// SetCells passes on the directories' view of all cells.
+func (g *Gateway) SetCells(now machine.Time, cells []discovery.CellSummary) {
+	g.registry.SetCells(now, cells)
+}
+
+// Introduce passes a sender's sealed address to a relay.
+func (g *Gateway) Introduce(now machine.Time, introduction discovery.Introduction) {
+	g.registry.Introduce(now, introduction)
+}
+
+// SetManifest replaces the manifest. The sessions of revoked users end within seconds.
+func (g *Gateway) SetManifest(manifest *identity.Manifest) {
+	g.manifest.Store(manifest)
+	g.registry.SetManifest(manifest)
+}
+
+// StartDrain refuses new sessions and asks senders to open new flows elsewhere.
+func (g *Gateway) StartDrain(now machine.Time) {
+	g.isDraining.Store(true)
+	g.registry.StartDrain(now)
+}
+
+// Close breaks every flow and tells the senders.
+func (g *Gateway) Close(now machine.Time) {
+	g.isDraining.Store(true)
+	g.shards[0].closeSessions(now)
+	for _, shard := range g.shards[1:] {
+		shard.host.Post(shard.closeSessions)
+	}
+}
+
+// GetStatus returns a snapshot that is at most 250 ms old. It is safe for concurrent use.
+func (g *Gateway) GetStatus() Status {
+	status := Status{
+		SessionCount: int(g.sessionCount.Load()), FlowCount: int(g.flowCount.Load()),
+		Saturated: g.getLoadLevel() != loadNormal, Draining: g.isDraining.Load(),
+	}
+	for _, shard := range g.shards {
+		shard.statusMutex.Lock()
+		status.BufferedBytes += shard.status.BufferedBytes
+		status.HandshakeCount += shard.status.HandshakeCount
+		status.BlackholeCount += shard.status.BlackholeCount
+		status.activeSessionCount += shard.status.activeSessionCount
+		status.backloggedCount += shard.status.backloggedCount
+		status.Transport.Add(shard.status.Transport)
+		shard.statusMutex.Unlock()
+	}
+	return status
+}

@@ -1,0 +1,154 @@
+package gateway
+
+import (
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/handshake"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	maxRunningHandshakes = 4
+	maxWaitingHandshakes = 4096
+	// maxWaitingPerRelay keeps a flood through one relay from filling the queue.
+	maxWaitingPerRelay = 128
+	maxReturnPathCount = 4
+	maxLimitCount      = 1 << 17
+	// handshakeLifetime is how long a response is repeated, and its session waits for a first packet.
+	handshakeLifetime = 10 * time.Second
+)
+
+// attachmentLimit bounds the handshakes, and the resets, that one attachment of one relay causes.
+var attachmentLimit = machine.RateLimit{PerSecond: 1, Burst: 3}
+
+// returnPath leads back to a sender that has no session.
+type returnPath struct {
+	relay netip.AddrPort
+	route wire.Route
+}
+
+// pendingHandshake merges the copies of one request, which arrive through several relays.
+type pendingHandshake struct {
+	request     string
+	returnPaths []returnPath
+	response    []byte
+	expiresAt   machine.Time
+}
+
+// handshakeQueue keeps public-key operations off the event loop.
+type handshakeQueue struct {
+	byRequest         map[string]*pendingHandshake
+	waiting, answered []*pendingHandshake
+	waitingByRelay    map[netip.AddrPort]int
+	limits            map[returnPath]machine.TokenBucket
+	runningCount      int
+}
+
+func newHandshakeQueue() handshakeQueue {
+	return handshakeQueue{
+		byRequest: map[string]*pendingHandshake{}, waitingByRelay: map[netip.AddrPort]int{}, limits: map[returnPath]machine.TokenBucket{},
+	}
+}
+
+func (q *handshakeQueue) admit(now machine.Time, relay netip.AddrPort, route wire.Route) bool {
+	route.Session = 0
+	key := returnPath{relay, route}
+	bucket := q.limits[key]
+	if !bucket.Take(now, attachmentLimit, 1) {
+		return false
+	}
+	if len(q.limits) == maxLimitCount {
+		clear(q.limits)
+	}
+	q.limits[key] = bucket
+	return true
+}
+
+func (q *handshakeQueue) expire(now machine.Time) {
+	for len(q.answered) > 0 && now >= q.answered[0].expiresAt {
+		delete(q.byRequest, q.answered[0].request)
+		q.answered[0] = nil
+		q.answered = q.answered[1:]
+	}
+}
+
+func (s *shard) handleHandshake(relay netip.AddrPort, route wire.Route, request []byte) {
+	queue, path := &s.handshakes, returnPath{relay, route}
+	switch pending := queue.byRequest[string(request)]; {
+	case pending == nil && len(queue.waiting) < maxWaitingHandshakes && queue.waitingByRelay[relay] < maxWaitingPerRelay:
+		pending = &pendingHandshake{request: string(request), returnPaths: []returnPath{path}}
+		queue.byRequest[pending.request] = pending
+		queue.waiting = append(queue.waiting, pending)
+		queue.waitingByRelay[relay]++
+		s.startHandshakes()
+	case pending == nil:
+		s.totals.Transport.RejectedPackets++
+	case pending.response != nil:
+		s.sendHandshakeResponse(path, pending.response)
+	case len(pending.returnPaths) < maxReturnPathCount:
+		pending.returnPaths = append(pending.returnPaths, path)
+	}
+}
+
+func (s *shard) startHandshakes() {
+	for queue := &s.handshakes; queue.runningCount < maxRunningHandshakes && len(queue.waiting) > 0; {
+		pending := queue.waiting[0]
+		queue.waiting[0] = nil
+		queue.waiting = queue.waiting[1:]
+		relay := pending.returnPaths[0].relay
+		if queue.waitingByRelay[relay]--; queue.waitingByRelay[relay] == 0 {
+			delete(queue.waitingByRelay, relay)
+		}
+		queue.runningCount++
+		s.runHandshake(pending)
+	}
+}
+
+func (s *shard) runHandshake(pending *pendingHandshake) {
+	gateway, refusal := s.gateway, wire.ReasonNone
+	if gateway.isDraining.Load() {
+		refusal = wire.ReasonDraining
+	} else if gateway.sessionCount.Load() >= int64(gateway.config.Limits.MaxSessionCount) {
+		refusal = wire.ReasonOverloaded
+	}
+	id, seed := s.drawSessionID(), drawSeed(s.entropy)
+	var acceptance handshake.Acceptance
+	var err error
+	s.host.Offload(func() {
+		acceptance, err = handshake.Respond(gateway.config.Key.Exchange, gateway.manifest.Load(), []byte(pending.request), id, refusal, seed)
+	}, func(now machine.Time) {
+		queue := &s.handshakes
+		queue.runningCount--
+		defer s.startHandshakes()
+		if err != nil || s.sessionsByID[id] != nil {
+			s.totals.Transport.RejectedPackets++
+			delete(queue.byRequest, pending.request)
+			return
+		}
+		s.totals.HandshakeCount++
+		if acceptance.Reason == wire.ReasonNone {
+			s.addSession(now, id, acceptance)
+		}
+		pending.response, pending.expiresAt = acceptance.Response, now.Add(handshakeLifetime/2)
+		queue.answered = append(queue.answered, pending)
+		for _, path := range pending.returnPaths {
+			s.sendHandshakeResponse(path, pending.response)
+		}
+	})
+}
+
+// drawSessionID returns a random ID that belongs to this shard.
+func (s *shard) drawSessionID() wire.SessionID {
+	for {
+		if id := wire.SessionID(s.random.Uint32()); int(byte(id))%len(s.gateway.shards) == s.index {
+			return id
+		}
+	}
+}
+
+func (s *shard) sendHandshakeResponse(path returnPath, response []byte) {
+	path.route.Type = wire.TypeHandshakeResponse
+	s.host.Send(path.relay, append(path.route.Append(s.host.GetSendBuffer()), response...))
+}

@@ -1,0 +1,207 @@
+package gateway
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/handshake"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaystate"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// activeTimeout is the silence after which a session no longer counts as a user of the cell.
+	activeTimeout = 10 * time.Second
+	// flowTimeout ends a silent session that has flows. It outlasts the sender's own timeout.
+	flowTimeout = 65 * time.Second
+	// idleTimeout ends a silent session without flows.
+	idleTimeout    = 30 * time.Minute
+	adviceInterval = 5 * time.Second
+)
+
+var (
+	introductionLimit = machine.RateLimit{PerSecond: 3, Burst: 48}
+	openLimit         = machine.RateLimit{PerSecond: 1000, Burst: 2000}
+)
+
+// session is the gateway's end of one sender's session.
+type session struct {
+	*transport.Session
+	shard  *shard
+	userID wire.UserID
+	// user is nil until the first authentic packet shows that the handshake was not a replay.
+	user  *user
+	timer machine.Timer[*session]
+
+	introductions, opens machine.TokenBucket
+	adviceAt             machine.Time
+	isWoken, isRemoved   bool
+	knowsOfDrain         bool
+}
+
+func (s *shard) addSession(now machine.Time, id wire.SessionID, acceptance handshake.Acceptance) {
+	added := &session{shard: s, userID: acceptance.User, adviceAt: now.Add(time.Duration(s.random.Int64N(int64(adviceInterval))))}
+	added.timer.Owner = added
+	added.Session = transport.NewSession(now, transport.Config{
+		ID: id, SendKey: acceptance.Keys.Send, ReceiveKey: acceptance.Keys.Receive, Host: s.host,
+		Resources: s.resources, Counters: &s.totals.Transport, Random: s.random, Owner: added, Acceptor: added,
+	})
+	s.sessionsByID[id] = added
+	s.sessions = append(s.sessions, added)
+	s.gateway.sessionCount.Add(1)
+}
+
+func (s *session) handlePacket(now machine.Time, source netip.AddrPort, route wire.Route, datagram []byte) {
+	s.markWoken()
+	s.HandlePacket(now, source, route, datagram)
+}
+
+func (s *session) markWoken() {
+	if !s.isWoken {
+		s.isWoken = true
+		s.shard.woken = append(s.shard.woken, s)
+	}
+}
+
+// Wake implements transport.Owner.
+func (s *session) Wake() {
+	if !s.isWoken {
+		s.markWoken()
+		s.shard.host.Wake()
+	}
+}
+
+func (s *session) advance(now machine.Time) {
+	// A timer that fires early costs less than moving it after every packet.
+	s.shard.timers.ScheduleEarlier(&s.timer, s.Advance(now))
+	s.isWoken = false
+	if s.GetCloseReason() == wire.ReasonNone || s.isRemoved {
+		return
+	}
+	s.isRemoved = true
+	s.shard.timers.Cancel(&s.timer)
+	delete(s.shard.sessionsByID, s.ID)
+	s.shard.gateway.sessionCount.Add(-1)
+	if s.user != nil {
+		s.shard.gateway.users.removeSession(now, s)
+	}
+}
+
+func (s *session) runHousekeeping(now machine.Time) {
+	silence := now.Sub(s.GetLastReceiveTime())
+	switch {
+	case s.user == nil && silence > handshakeLifetime, s.GetFlowCount() > 0 && silence > flowTimeout, silence > idleTimeout:
+		s.Close(now, wire.ReasonSessionLost, false)
+	case silence > flowTimeout:
+		s.RemoveAllPaths(now)
+	case s.user != nil && silence < activeTimeout:
+		s.shard.totals.activeSessionCount++
+		if s.isBacklogged(now) {
+			s.shard.totals.backloggedCount++
+		}
+	}
+	if now >= s.adviceAt || s.knowsOfDrain != s.shard.gateway.isDraining.Load() {
+		s.adviseSender(now, silence)
+	}
+}
+
+// adviseSender applies revocations and tells the sender of a drain, a better cell or saturation.
+func (s *session) adviseSender(now machine.Time, silence time.Duration) {
+	gateway := s.shard.gateway
+	s.adviceAt, s.knowsOfDrain = now.Add(adviceInterval), gateway.isDraining.Load()
+	switch {
+	case gateway.manifest.Load().IsRevoked(s.userID):
+		s.Close(now, wire.ReasonUnauthorized, true)
+	case silence > activeTimeout:
+	case s.knowsOfDrain:
+		s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect})
+	default:
+		if target := gateway.registry.PickUserRedirect(now, s.userID); target != 0 {
+			s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect, Subject: uint64(target)})
+		}
+		if gateway.getLoadLevel() != loadNormal && s.IsBusy() {
+			s.SendMessage(now, wire.Message{Kind: wire.MessageSaturated})
+		}
+	}
+}
+
+// FindRelay implements transport.Acceptor.
+func (s *session) FindRelay(address netip.AddrPort) (wire.RelayID, *relaystate.Relay, bool) {
+	switch relay := s.shard.gateway.registry.FindByAddress(address); {
+	case relay == nil:
+		return 0, nil, false
+	case s.shard.gateway.config.DisablePooledState:
+		return relay.ID, nil, true
+	default:
+		return relay.ID, relay.State, true
+	}
+}
+
+// ConfirmUser implements transport.Acceptor.
+func (s *session) ConfirmUser() *relaystate.User {
+	if s.user == nil {
+		s.user = s.shard.gateway.users.addSession(s, s.shard.gateway.config.Limits.UserRate)
+	}
+	return &s.user.User
+}
+
+// HandlePathFailed implements transport.Owner.
+func (s *session) HandlePathFailed(now machine.Time, path *transport.Path) {
+	verdict := wire.VerdictDead
+	if relay := s.shard.gateway.registry.FindByID(path.Relay); relay != nil && !relay.State.WasSilent(now) {
+		verdict = wire.VerdictBlackhole
+	}
+	s.recordVerdict(now, path, verdict)
+	s.ClosePath(now, path, verdict)
+}
+
+func (s *session) recordVerdict(now machine.Time, path *transport.Path, verdict wire.Verdict) {
+	if verdict == wire.VerdictBlackhole {
+		s.shard.totals.BlackholeCount++
+	}
+	if verdict != wire.VerdictRetired {
+		path.ReportFailure(now)
+	}
+}
+
+// HandleMessage implements transport.Owner.
+func (s *session) HandleMessage(now machine.Time, message wire.Message) {
+	switch message.Kind {
+	case wire.MessageClosePath:
+		if path := s.FindPath(wire.PathID(message.Subject)); path != nil {
+			s.recordVerdict(now, path, wire.Verdict(message.Value))
+			s.RemovePath(now, path)
+		} else {
+			s.recordUnseenPath(now, message)
+		}
+	case wire.MessageIntroduce:
+		s.introduce(now, discovery.Introduction{Relay: wire.RelayID(message.Subject), Sealed: bytes.Clone(message.Payload)})
+	default:
+	}
+}
+
+// recordUnseenPath counts a relay that let no packet of a path through.
+func (s *session) recordUnseenPath(now machine.Time, message wire.Message) {
+	gateway, reader := s.shard.gateway, wire.NewReader(message.Payload)
+	if !s.RetirePathID(wire.PathID(message.Subject)) || wire.Verdict(message.Value) != wire.VerdictBlackhole {
+		return
+	}
+	s.shard.totals.BlackholeCount++
+	if relay := gateway.registry.FindByID(wire.RelayID(reader.ReadUint(8))); relay != nil && !gateway.config.DisablePooledState {
+		relay.State.Accuse(now, &s.user.User)
+	}
+}
+
+func (s *session) introduce(now machine.Time, introduction discovery.Introduction) {
+	gateway := s.shard.gateway
+	relay := gateway.registry.FindByID(introduction.Relay)
+	if !s.introductions.Take(now, introductionLimit, 1) || relay == nil || relay.State.GetVerdict(now) != wire.VerdictNone {
+		s.SendMessage(now, wire.Message{Kind: wire.MessageDecline, Subject: uint64(introduction.Relay)})
+		return
+	}
+	gateway.shards[0].host.Post(func(now machine.Time) { gateway.Introduce(now, introduction) })
+}

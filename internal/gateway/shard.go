@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaystate"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+const trimInterval = 5 * time.Second
+
+// resetLimit bounds the CPU time of a shard's signatures at about 10%.
+var resetLimit = machine.RateLimit{PerSecond: 4000, Burst: 200}
+
+// shard is the machine.Machine of one event loop, with the sessions that hash to it.
+type shard struct {
+	gateway   *Gateway
+	index     int
+	host      machine.Host
+	dialer    Dialer
+	entropy   *rand.ChaCha8
+	random    *rand.Rand
+	resources *transport.Resources
+
+	sessionsByID map[wire.SessionID]*session
+	// sessions gives housekeeping a deterministic order. It also removes the closed ones.
+	sessions []*session
+	// woken holds the sessions that need an Advance now.
+	woken      []*session
+	timers     machine.TimerQueue[*session]
+	throttled  machine.TimerQueue[*limitedSocket]
+	handshakes handshakeQueue
+	resets     machine.TokenBucket
+
+	// now is the time of the running Advance.
+	now                    machine.Time
+	housekeepingAt, trimAt machine.Time
+	// totals is updated on the loop, and copied to status for other goroutines.
+	totals      Status
+	statusMutex sync.Mutex
+	status      Status
+}
+
+func newShard(gateway *Gateway, index int, environment ShardEnvironment, seed [32]byte) *shard {
+	entropy := rand.NewChaCha8(seed)
+	return &shard{
+		gateway: gateway, index: index, host: environment.Host, dialer: environment.Dialer,
+		entropy: entropy, random: rand.New(entropy), sessionsByID: map[wire.SessionID]*session{},
+		resources:  transport.NewResources(gateway.config.Limits.MemoryBytes / int64(len(gateway.config.Shards))),
+		handshakes: newHandshakeQueue(),
+	}
+}
+
+// HandleDatagram implements machine.Machine.
+func (s *shard) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
+	route, err := wire.ParseRoute(datagram)
+	if session := s.sessionsByID[route.Session]; route.Type == wire.TypeData && session != nil {
+		session.handlePacket(now, source, route, datagram)
+		return
+	}
+	switch owner := s.gateway.shards[int(byte(route.Session))%len(s.gateway.shards)]; {
+	case err != nil && (len(datagram) == 0 || wire.Type(datagram[0]) < wire.FirstRelayControlType):
+		s.totals.Transport.RejectedPackets++
+	case owner != s:
+		s.handOver(owner, source, bytes.Clone(datagram))
+	case err != nil:
+		s.gateway.registry.HandleDatagram(now, source, datagram)
+	default:
+		s.handleSessionless(now, source, route, datagram)
+	}
+}
+
+func (s *shard) handOver(owner *shard, source netip.AddrPort, datagram []byte) {
+	owner.host.Post(func(now machine.Time) { owner.HandleDatagram(now, source, datagram) })
+}
+
+func (s *shard) handleSessionless(now machine.Time, source netip.AddrPort, route wire.Route, datagram []byte) {
+	registry := s.gateway.registry
+	switch {
+	case registry.FindByAddress(source) == nil:
+		if s.index == 0 {
+			registry.RequestRegistration(now, source)
+		}
+	case route.Type == wire.TypeHandshakeRequest && s.handshakes.admit(now, source, route):
+		s.handleHandshake(source, route, datagram[wire.RouteSize:])
+		return
+	case route.Type == wire.TypeData && len(datagram) >= wire.PacketHeaderSize+wire.TagSize &&
+		s.handshakes.admit(now, source, route) && s.resets.Take(now, resetLimit, 1):
+		s.host.Send(source, wire.AppendStatelessReset(s.host.GetSendBuffer(), route, wire.GetPacketTag(datagram), s.gateway.config.Key.Signing))
+	}
+	s.totals.Transport.RejectedPackets++
+}
+
+// Advance implements machine.Machine.
+func (s *shard) Advance(now machine.Time) machine.Time {
+	if now >= s.housekeepingAt {
+		s.runHousekeeping(now)
+	}
+	for socket, found := s.throttled.PopExpired(now); found; socket, found = s.throttled.PopExpired(now) {
+		socket.resume(now)
+	}
+	for session, found := s.timers.PopExpired(now); found; session, found = s.timers.PopExpired(now) {
+		session.markWoken()
+	}
+	s.now = now
+	for index := 0; index < len(s.woken); index++ {
+		s.woken[index].advance(now)
+	}
+	clear(s.woken)
+	s.woken = s.woken[:0]
+	deadline := min(s.housekeepingAt, s.timers.GetNextDeadline(), s.throttled.GetNextDeadline())
+	if s.index == 0 {
+		deadline = min(deadline, s.gateway.registry.Advance(now))
+	}
+	return deadline
+}
+
+func (s *shard) runHousekeeping(now machine.Time) {
+	s.housekeepingAt = now.Add(relaystate.UpdateInterval)
+	s.sessions = slices.DeleteFunc(s.sessions, func(session *session) bool { return session.isRemoved })
+	s.totals.activeSessionCount, s.totals.backloggedCount = 0, 0
+	for _, session := range s.sessions {
+		session.runHousekeeping(now)
+	}
+	s.handshakes.expire(now)
+	if now >= s.trimAt {
+		s.trimAt = now.Add(trimInterval)
+		s.resources.Trim()
+		clear(s.handshakes.limits)
+	}
+	s.totals.BufferedBytes = s.resources.GetBufferedBytes()
+	s.statusMutex.Lock()
+	s.status = s.totals
+	s.statusMutex.Unlock()
+	if s.index == 0 {
+		s.gateway.updateLoadLevel(s.gateway.relayState.Update(now))
+		s.gateway.users.expire(now)
+	}
+}
+
+func (s *shard) closeSessions(now machine.Time) {
+	for _, session := range s.sessions {
+		session.Close(now, wire.ReasonShutdown, true)
+		session.Advance(now)
+	}
+}

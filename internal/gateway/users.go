@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lirra.example/lirra/internal/congestion"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaystate"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// maxUserSessionCount is the most sessions of one credential. A further one ends the oldest.
+	maxUserSessionCount = 16
+	// userRetention keeps a user's budgets after the last session, so that reconnecting does not refill them.
+	userRetention = 5 * time.Minute
+)
+
+// user is what all sessions of one credential share, across shards.
+type user struct {
+	relaystate.User
+	flowCount atomic.Int64
+	// pacer enforces Limits.UserRate.
+	pacer congestion.Pacer
+	// sessions and leftAt are guarded by the table's mutex.
+	sessions []*session
+	leftAt   machine.Time
+}
+
+type userTable struct {
+	mutex    sync.Mutex
+	users    map[wire.UserID]*user
+	expireAt machine.Time
+}
+
+func (t *userTable) addSession(added *session, rate wire.Rate) *user {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry := t.users[added.userID]
+	if entry == nil {
+		entry = &user{User: relaystate.User{ID: added.userID}}
+		entry.pacer.SetRate(rate)
+		t.users[added.userID] = entry
+	}
+	if len(entry.sessions) == maxUserSessionCount {
+		oldest := entry.sessions[0]
+		entry.sessions = slices.Delete(entry.sessions, 0, 1)
+		oldest.shard.host.Post(func(now machine.Time) { oldest.Close(now, wire.ReasonUserLimit, true) })
+	}
+	entry.sessions = append(entry.sessions, added)
+	return entry
+}
+
+func (t *userTable) removeSession(now machine.Time, removed *session) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	removed.user.sessions = slices.DeleteFunc(removed.user.sessions, func(other *session) bool { return other == removed })
+	removed.user.leftAt = now
+}
+
+func (t *userTable) expire(now machine.Time) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if now >= t.expireAt {
+		t.expireAt = now.Add(time.Minute)
+		maps.DeleteFunc(t.users, func(_ wire.UserID, entry *user) bool {
+			return len(entry.sessions) == 0 && now.Sub(entry.leftAt) > userRetention
+		})
+	}
+}

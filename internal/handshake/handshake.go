@@ -1,0 +1,140 @@
+// Package handshake implements the Noise IK exchange between a sender and a gateway.
+package handshake
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"fmt"
+	"io"
+	"math/rand/v2"
+
+	"github.com/flynn/noise"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
+)
+
+var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+
+// Keys protects the packets of one session.
+type Keys struct{ Send, Receive cipher.AEAD }
+
+func deriveKeys(send, receive *noise.CipherState) (Keys, error) {
+	var ciphers [2]cipher.AEAD
+	for index, state := range [...]*noise.CipherState{send, receive} {
+		key := state.UnsafeKey()
+		block, err := aes.NewCipher(key[:16])
+		if err != nil {
+			return Keys{}, err
+		}
+		if ciphers[index], err = cipher.NewGCM(block); err != nil {
+			return Keys{}, err
+		}
+	}
+	return Keys{Send: ciphers[0], Receive: ciphers[1]}, nil
+}
+
+func newState(key identity.KeyPair, gateway []byte, seed [32]byte) (*noise.HandshakeState, error) {
+	return noise.NewHandshakeState(noise.Config{
+		CipherSuite: cipherSuite, Pattern: noise.HandshakeIK, Prologue: []byte("lirra session"), Random: rand.NewChaCha8(seed),
+		Initiator: gateway != nil, StaticKeypair: noise.DHKey{Private: key.Private[:], Public: key.Public[:]}, PeerStatic: gateway,
+	})
+}
+
+// Initiator is the sender's side of one handshake.
+type Initiator struct {
+	credential identity.Credential
+	gateway    wire.PublicKey
+	seed       [32]byte
+	request    []byte
+	state      *noise.HandshakeState
+}
+
+// NewInitiator starts a handshake with the gateway that owns the given key.
+func NewInitiator(credential identity.Credential, gateway wire.PublicKey, random io.Reader) (*Initiator, error) {
+	initiator := &Initiator{credential: credential, gateway: gateway}
+	if _, err := io.ReadFull(random, initiator.seed[:]); err != nil {
+		return nil, fmt.Errorf("generate ephemeral key: %w", err)
+	}
+	return initiator, initiator.start()
+}
+
+// start computes the state after the request. It gives the same request every time.
+func (i *Initiator) start() (err error) {
+	if i.state, err = newState(i.credential.Key, i.gateway[:], i.seed); err != nil {
+		return err
+	}
+	certificate := i.credential.Certificate
+	payload := append(wire.AppendUint([]byte{wire.ProtocolVersion}, uint64(certificate.User), 8), certificate.Signature[:]...)
+	i.request, _, _, err = i.state.WriteMessage(nil, payload)
+	return err
+}
+
+// GetRequest returns the first message.
+func (i *Initiator) GetRequest() []byte { return i.request }
+
+// Outcome is a gateway's authenticated answer. Unless Reason is ReasonNone, it is a refusal.
+type Outcome struct {
+	Session     wire.SessionID
+	Reason      wire.Reason
+	PeerVersion uint8
+	Keys        Keys
+}
+
+// Finish processes the second message. After an error it can be called again.
+func (i *Initiator) Finish(response []byte) (Outcome, error) {
+	if i.state == nil {
+		if err := i.start(); err != nil {
+			return Outcome{}, err
+		}
+	}
+	payload, send, receive, err := i.state.ReadMessage(nil, response)
+	i.state = nil // A failed read can leave the state modified.
+	if err != nil {
+		return Outcome{}, fmt.Errorf("read handshake response: %w", err)
+	}
+	reader := wire.NewReader(payload)
+	outcome := Outcome{PeerVersion: uint8(reader.ReadUint(1)), Reason: wire.Reason(reader.ReadUint(1)), Session: wire.SessionID(reader.ReadUint(4))}
+	if reader.Err() != nil {
+		return Outcome{}, reader.Err()
+	}
+	outcome.Keys, err = deriveKeys(send, receive)
+	return outcome, err
+}
+
+// Acceptance is the gateway's result of a handshake. Unless Reason is ReasonNone, Response is a refusal.
+type Acceptance struct {
+	User     wire.UserID
+	Reason   wire.Reason
+	Keys     Keys
+	Response []byte
+}
+
+// Respond answers request. It refuses a wrong version or credential, and
+// otherwise applies refusal. It is safe for concurrent use.
+func Respond(key identity.KeyPair, manifest *identity.Manifest, request []byte, session wire.SessionID, refusal wire.Reason, seed [32]byte) (Acceptance, error) {
+	state, err := newState(key, nil, seed)
+	if err != nil {
+		return Acceptance{}, err
+	}
+	payload, _, _, err := state.ReadMessage(nil, request)
+	if err != nil {
+		return Acceptance{}, fmt.Errorf("read handshake request: %w", err)
+	}
+	reader := wire.NewReader(payload)
+	version, certificate := reader.ReadUint(1), identity.Certificate{User: wire.UserID(reader.ReadUint(8))}
+	reader.ReadInto(certificate.Signature[:])
+	acceptance := Acceptance{User: certificate.User, Reason: refusal}
+	if version != wire.ProtocolVersion {
+		acceptance.Reason = wire.ReasonVersionMismatch
+	} else if !certificate.Verify(manifest.RootKey, wire.PublicKey(state.PeerStatic())) || manifest.IsRevoked(certificate.User) {
+		acceptance.Reason = wire.ReasonUnauthorized
+	}
+	response, receive, send, err := state.WriteMessage(nil, wire.AppendUint([]byte{wire.ProtocolVersion, byte(acceptance.Reason)}, uint64(session), 4))
+	if err != nil {
+		return Acceptance{}, fmt.Errorf("write handshake response: %w", err)
+	}
+	acceptance.Response = response
+	acceptance.Keys, err = deriveKeys(send, receive)
+	return acceptance, err
+}

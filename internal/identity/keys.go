@@ -1,0 +1,44 @@
+// Package identity holds keys, credentials and the signed manifest.
+package identity
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"io"
+
+	"golang.org/x/crypto/curve25519"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+// KeyPair is an X25519 key pair.
+type KeyPair struct {
+	Private [32]byte
+	Public  wire.PublicKey
+}
+
+// GenerateKeyPair draws a key pair from random.
+func GenerateKeyPair(random io.Reader) (KeyPair, error) {
+	var pair KeyPair
+	if _, err := io.ReadFull(random, pair.Private[:]); err != nil {
+		return KeyPair{}, fmt.Errorf("generate exchange key: %w", err)
+	}
+	curve25519.ScalarBaseMult((*[32]byte)(&pair.Public), &pair.Private)
+	return pair, nil
+}
+
+// NodeKey is the private identity of a gateway or directory.
+type NodeKey struct {
+	Exchange KeyPair
+	Signing  ed25519.PrivateKey
+}
+
+// GenerateNodeKey draws a node key from random.
+func GenerateNodeKey(random io.Reader) (NodeKey, error) {
+	seed := make([]byte, ed25519.SeedSize)
+	if _, err := io.ReadFull(random, seed); err != nil {
+		return NodeKey{}, fmt.Errorf("generate signing key: %w", err)
+	}
+	exchange, err := GenerateKeyPair(random)
+	return NodeKey{Exchange: exchange, Signing: ed25519.NewKeyFromSeed(seed)}, err
+}

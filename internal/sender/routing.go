@@ -1,0 +1,150 @@
+package sender
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// pendingTimeout bounds the wait of an open for a gateway.
+	pendingTimeout  = 9 * time.Second
+	maxPendingCount = transport.MaxFlowCount
+	// failoverDelay is the time without a delivering relay after which the next
+	// gateway is tried in parallel, and connectDelay the same for a first connection.
+	failoverDelay = 2 * time.Second
+	connectDelay  = 4 * time.Second
+	// failoverCheckInterval is the period of those checks.
+	failoverCheckInterval = 250 * time.Millisecond
+)
+
+// Route sends the flows for a domain and its subdomains to the gateways of a region.
+type Route struct{ Domain, Region string }
+
+type pendingFlow struct {
+	flow     *transport.Flow
+	deadline machine.Time
+}
+
+// region selects the gateway for new flows among the gateways of one region.
+type region struct {
+	name string
+	// active gets the new flows. standby is being connected to replace it.
+	active, standby *destination
+	// pending holds the opens that have not been transmitted. Only those may change gateways.
+	pending []pendingFlow
+}
+
+// findRegion returns the region of the longest route that matches host, or the default region.
+func (s *Sender) findRegion(host string) *region {
+	var best Route
+	for _, route := range s.config.Routes {
+		suffix := "." + strings.ToLower(strings.Trim(route.Domain, "."))
+		if len(route.Domain) > len(best.Domain) && strings.HasSuffix("."+strings.ToLower(strings.TrimSuffix(host, ".")), suffix) {
+			best = route
+		}
+	}
+	index := slices.IndexFunc(s.regions, func(r *region) bool { return r.name == best.Region })
+	if index < 0 {
+		index, s.regions = len(s.regions), append(s.regions, &region{name: best.Region})
+	}
+	return s.regions[index]
+}
+
+func (s *Sender) isSelected(selected *destination) bool {
+	return slices.ContainsFunc(s.regions, func(r *region) bool { return r.active == selected || r.standby == selected })
+}
+
+func (s *Sender) advanceRegion(now machine.Time, r *region) machine.Time {
+	deadline, refusal := machine.Never, wire.ReasonShutdown
+	if !s.isClosed {
+		refusal = s.selectGateway(now, r)
+		if r.active != nil && !r.active.isSuspended && !r.active.isPreferable() {
+			deadline = now.Add(failoverCheckInterval)
+		}
+	}
+	// An observer may open further flows, which wait for the next Advance.
+	for range len(r.pending) {
+		next := r.pending[0]
+		reason := refusal
+		switch {
+		case reason != wire.ReasonNone || r.active.window.IsDelivering():
+		case now >= next.deadline || len(r.pending) > maxPendingCount:
+			reason = wire.ReasonGatewayUnreachable
+		default:
+			return min(deadline, next.deadline)
+		}
+		r.pending[0] = pendingFlow{}
+		r.pending = r.pending[1:]
+		if reason == wire.ReasonNone {
+			r.active.session.AddFlow(now, next.flow)
+		} else {
+			next.flow.Fail(now, reason)
+		}
+	}
+	return deadline
+}
+
+// selectGateway updates r's active and standby destinations. It returns the
+// reason for which r refuses flows at once, or ReasonNone.
+func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
+	if r.active == nil {
+		if r.active = s.connectAfter(now, r, 0); r.active == nil {
+			return wire.ReasonGatewayUnreachable
+		}
+	}
+	if len(r.pending) > 0 {
+		r.active.markUsed(now)
+	}
+	switch {
+	case r.active.isPreferable() || r.active.isSuspended:
+		r.standby = nil
+	case r.standby == nil && r.active.isRedirected:
+		if r.standby = s.connect(now, r, r.active.redirectTarget); r.standby == nil && r.active.redirectTarget == 0 {
+			r.standby = s.connectAfter(now, r, r.active.gateway.ID)
+		}
+	case r.standby == nil:
+		if r.active.hasFailed(now) {
+			r.standby = s.connectAfter(now, r, r.active.gateway.ID)
+		}
+	case r.standby.window.IsDelivering() && (!r.standby.isRedirected || !r.active.window.IsDelivering()):
+		r.active, r.standby = r.standby, nil
+	case r.standby.hasFailed(now) || r.standby.isRedirected:
+		r.standby = s.connectAfter(now, r, r.standby.gateway.ID)
+	}
+	if r.active.session == nil && (r.standby == nil || r.active.refusal == wire.ReasonUnauthorized || r.standby.refusal != wire.ReasonNone) {
+		return r.active.refusal
+	}
+	return wire.ReasonNone
+}
+
+// connectAfter returns the destination of the next gateway of r, other than the
+// active one, that follows previous in the user's rendezvous order.
+func (s *Sender) connectAfter(now machine.Time, r *region, previous wire.GatewayID) *destination {
+	ranking := s.config.Manifest.RankGateways(uint64(s.config.Credential.Certificate.User))
+	start := slices.Index(ranking, previous) + 1
+	for offset := range ranking {
+		if found := s.connect(now, r, ranking[(start+offset)%len(ranking)]); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// connect returns the destination of a gateway, or nil if that gateway is r's active one or not in r.
+func (s *Sender) connect(now machine.Time, r *region, id wire.GatewayID) *destination {
+	entry := s.config.Manifest.FindGateway(id)
+	if entry == nil || r.name != "" && !strings.EqualFold(entry.Region, r.name) || r.active != nil && r.active.gateway.ID == id {
+		return nil
+	}
+	index := slices.IndexFunc(s.destinations, func(d *destination) bool { return d.gateway.ID == id })
+	if index < 0 {
+		index, s.destinations = len(s.destinations), append(s.destinations, newDestination(s, entry))
+	}
+	s.destinations[index].markUsed(now)
+	return s.destinations[index]
+}

@@ -1,0 +1,172 @@
+// Package sender implements a user's node: it chooses gateways, keeps one
+// session and relay window for each, and opens flows on them.
+package sender
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/window"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	defaultMemoryLimit = 1 << 30
+	trimInterval       = 10 * time.Second
+	// addressRequestInterval is the period at which a sender without a delivering relay tests its own link.
+	addressRequestInterval = time.Second
+)
+
+// Config describes a sender.
+type Config struct {
+	Credential identity.Credential
+	Manifest   *identity.Manifest
+	Directory  discovery.Directory
+	Routes     []Route
+	// Policy defaults to window.Adaptive.
+	Policy window.Policy
+	// Seed must be secret and unique: it generates the session keys.
+	Seed   [32]byte
+	Logger *slog.Logger
+	// Resources may be shared by the senders of one event loop.
+	Resources *transport.Resources
+}
+
+// Sender is a machine.Machine. All its methods run on its event loop.
+type Sender struct {
+	host         machine.Host
+	config       Config
+	windowConfig window.Config
+	nat          window.NAT
+	counters     Counters
+
+	// regions[0] is the default region, which includes every gateway.
+	regions      []*region
+	destinations []*destination
+	brokenFlows  []BrokenFlow
+
+	addressToken     wire.AttachToken
+	addressRequestAt machine.Time
+	trimAt           machine.Time
+	isClosed         bool
+}
+
+// New returns a sender that starts connecting to its home gateway at its first Advance.
+func New(host machine.Host, config Config) *Sender {
+	if config.Policy == nil {
+		config.Policy = window.Adaptive{}
+	}
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	sender := &Sender{host: host, config: config, regions: []*region{{}}, trimAt: machine.Never}
+	if config.Resources == nil {
+		sender.config.Resources, sender.trimAt = transport.NewResources(defaultMemoryLimit), 0
+	}
+	entropy := rand.NewChaCha8(config.Seed)
+	sender.windowConfig = window.Config{
+		Host: host, Directory: config.Directory, Policy: config.Policy, NAT: &sender.nat,
+		Random: rand.New(entropy), Entropy: entropy, Counters: &sender.counters.Window,
+	}
+	sender.addressToken = wire.AttachToken(entropy.Uint64())
+	return sender
+}
+
+// Open starts a flow to target. The observer learns its outcome.
+func (s *Sender) Open(now machine.Time, target wire.Target, observer transport.FlowObserver) *transport.Flow {
+	flow := transport.NewFlow(target, &recordingObserver{observer, s}, &s.counters.Transport)
+	region := s.findRegion(target.Host)
+	region.pending = append(region.pending, pendingFlow{flow, now.Add(pendingTimeout)})
+	s.host.Wake()
+	return flow
+}
+
+// SetManifest replaces the manifest.
+func (s *Sender) SetManifest(manifest *identity.Manifest) {
+	s.config.Manifest = manifest
+	for _, destination := range s.destinations {
+		if entry := manifest.FindGateway(destination.gateway.ID); entry != nil {
+			destination.gateway = entry
+		} else {
+			destination.isRedirected = true
+		}
+	}
+	s.host.Wake()
+}
+
+// Close breaks every flow and tells the gateways and relays. Later opens are refused.
+func (s *Sender) Close(now machine.Time) {
+	s.isClosed = true
+	s.Advance(now)
+}
+
+// HandleDatagram implements machine.Machine.
+func (s *Sender) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
+	if route, err := wire.ParseRoute(datagram); err == nil {
+		for _, destination := range s.destinations {
+			if destination.handleForwarded(now, source, route, datagram) {
+				return
+			}
+		}
+	} else if signal, err := wire.ParseSignal(datagram); err == nil && s.handleSignal(now, source, signal) {
+		for _, destination := range s.destinations {
+			destination.recordLocalLink(now)
+		}
+		return
+	}
+	s.counters.Transport.RejectedPackets++
+}
+
+func (s *Sender) handleSignal(now machine.Time, source netip.AddrPort, signal wire.Signal) bool {
+	if signal.Type == wire.TypeAddressResponse && signal.Token == s.addressToken {
+		s.nat.Observe(source, signal.ObservedAddress)
+		return true
+	}
+	return slices.ContainsFunc(s.destinations, func(d *destination) bool { return d.window.HandleSignal(now, source, signal) })
+}
+
+// Advance implements machine.Machine.
+func (s *Sender) Advance(now machine.Time) machine.Time {
+	if now >= s.trimAt {
+		s.trimAt = now.Add(trimInterval)
+		s.config.Resources.Trim()
+	}
+	deadline := machine.Never
+	for _, region := range s.regions {
+		deadline = min(deadline, s.advanceRegion(now, region))
+	}
+	for index, destination := range slices.Backward(s.destinations) {
+		if s.isClosed || destination.getFlowCount() == 0 && !s.isSelected(destination) {
+			s.destinations = slices.Delete(s.destinations, index, index+1)
+			destination.close(now)
+			continue
+		}
+		deadline = min(deadline, destination.advance(now))
+		if !destination.isSuspended && !destination.window.IsDelivering() {
+			deadline = min(deadline, s.requestAddress(now))
+		}
+	}
+	return deadline
+}
+
+// requestAddress asks the directories for the sender's public address. An
+// answer also shows that the local link works. It returns the next time to ask.
+func (s *Sender) requestAddress(now machine.Time) machine.Time {
+	if now >= s.addressRequestAt {
+		s.addressRequestAt = now.Add(addressRequestInterval)
+		directories := s.config.Manifest.Directories
+		for _, index := range s.windowConfig.Random.Perm(len(directories))[:min(len(directories), 2)] {
+			for _, address := range directories[index].Addresses {
+				s.host.Send(address, wire.Signal{Type: wire.TypeAddressRequest, Token: s.addressToken}.Append(s.host.GetSendBuffer()))
+			}
+		}
+	}
+	return s.addressRequestAt
+}

@@ -1,0 +1,89 @@
+package sender
+
+import (
+	"slices"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/window"
+	"lirra.example/lirra/internal/wire"
+)
+
+const maxBrokenFlowCount = 32
+
+// Status is a snapshot of a sender. It names no origin.
+type Status struct {
+	// Connected reports whether a relay is delivering to the gateway that gets new flows.
+	Connected    bool                `json:"connected"`
+	Reachability string              `json:"reachability"`
+	LastError    string              `json:"last_error,omitempty"`
+	Destinations []DestinationStatus `json:"destinations"`
+	BrokenFlows  []BrokenFlow        `json:"broken_flows"`
+	Counters     Counters            `json:"counters"`
+}
+
+// DestinationStatus is a snapshot of the window for one gateway.
+type DestinationStatus struct {
+	Gateway   string               `json:"gateway"`
+	Region    string               `json:"region"`
+	Connected bool                 `json:"connected"`
+	FlowCount int                  `json:"flow_count"`
+	Relays    []window.RelayStatus `json:"relays"`
+	Evictions []window.Eviction    `json:"evictions"`
+}
+
+// BrokenFlow records an accepted flow that ended with an error.
+type BrokenFlow struct {
+	Time            machine.Time `json:"time_unix_ns"`
+	Reason          string       `json:"reason"`
+	DeliveredOffset wire.Offset  `json:"delivered_offset"`
+}
+
+// Counters are a sender's cumulative totals.
+type Counters struct {
+	Transport transport.Counters `json:"transport"`
+	Window    window.Counters    `json:"window"`
+}
+
+// GetStatus returns a snapshot of the sender.
+func (s *Sender) GetStatus(machine.Time) Status {
+	status := Status{Reachability: s.nat.GetReachability().String(), BrokenFlows: slices.Clone(s.brokenFlows), Counters: s.counters}
+	for _, destination := range s.destinations {
+		relays, evictions := destination.window.GetStatus()
+		status.Destinations = append(status.Destinations, DestinationStatus{
+			Gateway: destination.gateway.Name, Region: destination.gateway.Region, Connected: destination.window.IsDelivering(),
+			FlowCount: destination.getFlowCount(), Relays: relays, Evictions: evictions,
+		})
+	}
+	switch home := s.regions[0].active; {
+	case home == nil:
+		status.LastError = "the manifest lists no gateway"
+	case home.window.IsDelivering():
+		status.Connected = true
+	case home.isSuspended:
+		status.LastError = "idle: relays are attached again at the next flow"
+	case home.refusal != wire.ReasonNone:
+		status.LastError = "the gateway refused the session: " + home.refusal.String()
+	case home.window.GetLookupError() != nil:
+		status.LastError = "no relay delivers, and the directory lookup failed: " + home.window.GetLookupError().Error()
+	default:
+		status.LastError = "no relay delivers"
+	}
+	return status
+}
+
+// recordingObserver adds broken flows to the sender's status.
+type recordingObserver struct {
+	transport.FlowObserver
+	sender *Sender
+}
+
+func (o *recordingObserver) HandleFlowClosed(now machine.Time, result transport.FlowResult) {
+	if sender := o.sender; result.Opened && result.Reason != wire.ReasonNone {
+		if len(sender.brokenFlows) == maxBrokenFlowCount {
+			sender.brokenFlows = slices.Delete(sender.brokenFlows, 0, 1)
+		}
+		sender.brokenFlows = append(sender.brokenFlows, BrokenFlow{now, result.Reason.String(), result.DeliveredOffset})
+	}
+	o.FlowObserver.HandleFlowClosed(now, result)
+}

@@ -1,0 +1,268 @@
+package window
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	attachInterval    = 500 * time.Millisecond
+	maxAttachAttempts = 5
+	// maxMemberCount leaves room for replacements beside a full window that has stopped delivering.
+	maxMemberCount = 24
+	// rescueBatchSize relays are attached in parallel while none delivers.
+	rescueBatchSize   = 4
+	minRescueInterval = 700 * time.Millisecond
+	maxRescueInterval = 1500 * time.Millisecond
+	// rescueLookupDelay is the time that cached candidates get before the directory is asked.
+	rescueLookupDelay = 1200 * time.Millisecond
+)
+
+// challengeLimit bounds the answers that a hostile relay can draw from a sender.
+var challengeLimit = machine.RateLimit{PerSecond: 2, Burst: 6}
+
+// member is a relay in the window, from the first Attach on.
+type member struct {
+	candidate  discovery.Candidate
+	address    netip.AddrPort
+	token      wire.AttachToken
+	cookie     wire.Cookie
+	attachment wire.AttachmentID
+	isAttached bool
+	// path is set while the member is attached and the window has a session.
+	path *transport.Path
+
+	joinedAt, attachAt machine.Time
+	attemptCount       int
+	challenges         machine.TokenBucket
+	// introducedAddress is the sender's address in the last introduction.
+	introducedAddress netip.AddrPort
+
+	receiptAt    machine.Time
+	receiptBytes uint64
+	receiptRate  wire.Rate
+}
+
+// fill draws candidates until the window has its target size.
+func (w *Window) fill(now machine.Time) {
+	for len(w.members) < w.targetSize {
+		if !w.admitCandidate(now, false) {
+			// An idle sender tolerates a small window: idleness alone never causes a lookup.
+			if len(w.members) < w.Policy.GetSize().Min || now.Sub(w.lastBusyAt) < idleShrinkDelay {
+				w.requestLookup(now, false)
+			}
+			return
+		}
+	}
+}
+
+// rescue runs while no relay delivers. The sender's address may have changed,
+// so it renews every attachment, and it tries further relays in parallel.
+func (w *Window) rescue(now machine.Time) {
+	duration := now.Sub(w.rescueSince)
+	w.rescueAt = now.Add(min(max(duration/4, minRescueInterval), maxRescueInterval))
+	if duration == 0 && len(w.members) > 0 {
+		w.NAT.Invalidate()
+	}
+	answeringCount := 0
+	for _, member := range slices.Backward(w.members) {
+		if member.receiptAt > w.rescueSince {
+			answeringCount++
+		}
+		switch {
+		case !member.isAttached:
+		case len(w.members) > maxMemberCount-rescueBatchSize && member.joinedAt >= w.rescueSince && now.Sub(member.joinedAt) > 3*time.Second:
+			w.remove(now, member, wire.VerdictRetired)
+			w.cache.candidates = append(w.cache.candidates, member.candidate)
+		default:
+			w.sendAttach(member)
+			if now.Sub(member.receiptAt) > 2*maxRescueInterval && duration >= rescueLookupDelay {
+				member.introducedAddress = netip.AddrPort{}
+			}
+		}
+	}
+	admittedCount := 0
+	for admittedCount < rescueBatchSize && len(w.members) < maxMemberCount &&
+		(w.admitCandidate(now, true) || w.admitCandidate(now, false)) {
+		admittedCount++
+	}
+	// If many relays answer and none delivers, the gateway is the likely fault, and its users must not stampede.
+	lookupDelay := rescueLookupDelay
+	if answeringCount >= rescueBatchSize {
+		lookupDelay = 6 * time.Second
+	}
+	if len(w.members) == 0 || duration >= lookupDelay {
+		w.requestLookup(now, true)
+	}
+}
+
+// admitCandidate starts attaching the next cached candidate, and reports whether there was one.
+func (w *Window) admitCandidate(now machine.Time, isPublicOnly bool) bool {
+	index := slices.IndexFunc(w.cache.candidates, func(candidate discovery.Candidate) bool {
+		return (!isPublicOnly || candidate.Reachability == wire.ReachabilityPublic) &&
+			w.isAdmissible(now, candidate) && w.countGroupMembers(candidate.Group) < maxMembersPerGroup
+	})
+	if index < 0 && !isPublicOnly {
+		index = slices.IndexFunc(w.cache.candidates, func(candidate discovery.Candidate) bool { return w.isAdmissible(now, candidate) })
+	}
+	if index < 0 {
+		return false
+	}
+	candidate := w.cache.candidates[index]
+	w.cache.candidates = slices.Delete(w.cache.candidates, index, index+1)
+	w.members = append(w.members, &member{
+		candidate: candidate, address: candidate.Address, token: wire.AttachToken(w.Random.Uint64()), joinedAt: now, attachAt: now,
+	})
+	w.Counters.Attaches++
+	return true
+}
+
+func (w *Window) expireAttaches(now machine.Time) {
+	for _, member := range slices.Backward(w.members) {
+		if member.isAttached || now < member.attachAt || member.attemptCount < maxAttachAttempts {
+			continue
+		}
+		w.remove(now, member, wire.VerdictRetired)
+		if w.rescueSince != 0 {
+			// The sender's own link may be at fault.
+			w.cache.candidates = append(w.cache.candidates, member.candidate)
+		} else if member.candidate.Reachability == wire.ReachabilitySymmetric {
+			w.NAT.recordSymmetricAttach(false)
+		}
+	}
+}
+
+// sendAttaches sends the due introductions and attach requests, and returns when the next is due.
+func (w *Window) sendAttaches(now machine.Time) machine.Time {
+	deadline := machine.Never
+	var introductions []discovery.Introduction
+	// The directory introduces only when no public relay is in prospect, or none has helped.
+	usesDirectory := w.rescueSince != 0 && (now.Sub(w.rescueSince) >= rescueLookupDelay ||
+		!slices.ContainsFunc(w.members, func(m *member) bool { return m.candidate.Reachability == wire.ReachabilityPublic }))
+	canIntroduce := w.rescueSince == 0 || usesDirectory && now >= w.cache.introductions.GetAvailableTime(introductionLimit, 1)
+	for _, member := range w.members {
+		if !member.isAttached && now >= member.attachAt {
+			member.attemptCount++
+			member.attachAt = now.Add(attachInterval)
+			w.sendAttach(member)
+			if member.attemptCount == 3 {
+				// The hop from the gateway to the relay is not reliable.
+				member.introducedAddress = netip.AddrPort{}
+			}
+		}
+		if !member.isAttached {
+			deadline = min(deadline, member.attachAt)
+		}
+		if canIntroduce && member.candidate.Reachability != wire.ReachabilityPublic && !w.NAT.isSymmetric && member.introducedAddress != w.NAT.address {
+			member.introducedAddress = w.NAT.address
+			if sealed, err := identity.SealIntroduction(member.candidate.Key, w.NAT.address, member.token, w.Entropy); err == nil {
+				introductions = append(introductions, discovery.Introduction{Relay: member.candidate.ID, Sealed: sealed})
+			}
+		}
+	}
+	w.sendIntroductions(now, introductions)
+	return deadline
+}
+
+func (w *Window) sendIntroductions(now machine.Time, introductions []discovery.Introduction) {
+	if w.rescueSince == 0 {
+		for _, introduction := range introductions {
+			w.session.SendMessage(now, wire.Message{Kind: wire.MessageIntroduce, Subject: uint64(introduction.Relay), Payload: introduction.Sealed})
+		}
+	} else if len(introductions) > 0 && w.cache.introductions.Take(now, introductionLimit, 1) {
+		w.Directory.Introduce(w.gateway, introductions)
+	}
+}
+
+func (w *Window) sendAttach(member *member) {
+	w.sendSignal(member, wire.Signal{Type: wire.TypeAttach, Gateway: w.gateway, Cookie: member.cookie})
+}
+
+func (w *Window) sendSignal(member *member, signal wire.Signal) {
+	signal.Token = member.token
+	w.Host.Send(member.address, signal.Append(w.Host.GetSendBuffer()))
+}
+
+// HandleSignal processes a relay's signal and reports whether its token belongs to this window.
+func (w *Window) HandleSignal(now machine.Time, source netip.AddrPort, signal wire.Signal) bool {
+	index := slices.IndexFunc(w.members, func(member *member) bool { return member.token == signal.Token })
+	if index < 0 {
+		return false
+	}
+	member := w.members[index]
+	if source != member.address {
+		// Behind a symmetric NAT the relay's hole punch comes from a port that only this sender sees.
+		if member.isAttached || signal.Type != wire.TypeChallenge || source.Addr() != member.address.Addr() {
+			return false
+		}
+		member.address = source
+	}
+	switch signal.Type {
+	case wire.TypeChallenge:
+		if member.cookie = signal.Cookie; member.challenges.Take(now, challengeLimit, 1) {
+			w.sendAttach(member)
+		}
+	case wire.TypeAttached:
+		w.handleAttached(now, member, signal)
+	case wire.TypeReceipt:
+		member.receiptRate = max(member.receiptRate, wire.ComputeRate(int64(signal.ReceivedBytes-member.receiptBytes), now.Sub(member.receiptAt)))
+		member.receiptBytes = signal.ReceivedBytes
+	case wire.TypeDetached:
+		if member.isAttached {
+			w.evict(now, member, wire.VerdictDetached)
+		} else {
+			w.remove(now, member, wire.VerdictRetired)
+		}
+	default:
+	}
+	member.receiptAt = now
+	return true
+}
+
+func (w *Window) handleAttached(now machine.Time, member *member, signal wire.Signal) {
+	w.NAT.Observe(member.address, signal.ObservedAddress)
+	w.deadline = now
+	switch {
+	case !member.isAttached:
+		if member.address != member.candidate.Address {
+			w.NAT.recordSymmetricAttach(true)
+		}
+	case member.attachment == signal.Attachment:
+		return
+	case w.rescueSince == 0:
+		// A new path would erase the old one's record, so only an outage excuses an expired attachment.
+		w.evict(now, member, wire.VerdictDetached)
+		return
+	case member.path != nil:
+		w.session.ClosePath(now, member.path, wire.VerdictRetired)
+	}
+	member.isAttached, member.attachment = true, signal.Attachment
+	w.addPath(now, member)
+}
+
+func (w *Window) addPath(now machine.Time, member *member) {
+	if w.session != nil && member.isAttached {
+		isOnProbation := w.quarantine.find(member.candidate.ID).offenseCount > 0
+		member.path = w.session.AddPath(now, member.candidate.ID, member.address, member.attachment, isOnProbation)
+	}
+}
+
+// SendHandshake sends request through up to count attached relays drawn at random, and returns how many it used.
+func (w *Window) SendHandshake(tag wire.SessionID, request []byte, count int) int {
+	sentCount := 0
+	for _, index := range w.Random.Perm(len(w.members)) {
+		if member := w.members[index]; member.isAttached && sentCount < count {
+			route := wire.Route{Type: wire.TypeHandshakeRequest, Attachment: member.attachment, Session: tag}
+			w.Host.Send(member.address, append(route.Append(w.Host.GetSendBuffer()), request...))
+			sentCount++
+		}
+	}
+	return sentCount
+}

@@ -1,0 +1,96 @@
+package window
+
+import (
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/machine"
+)
+
+const (
+	maxMembersPerGroup = 2
+	// lookupJitter spreads the lookups of senders that lose relays at the same moment.
+	lookupJitter = 10 * time.Second
+	// minLookupInterval separates the lookups of a window that still delivers.
+	minLookupInterval = 25 * time.Second
+	// refreshInterval is the age at which a busy sender replaces its candidates.
+	refreshInterval = 100 * time.Second
+	// largeBatchSize distinguishes a sample of a cell from a list of all its relays.
+	largeBatchSize = 48
+)
+
+var (
+	lookupLimit       = machine.RateLimit{PerSecond: 0.2, Burst: 5}
+	introductionLimit = machine.RateLimit{PerSecond: 0.2, Burst: 3}
+)
+
+// candidateCache holds the unused part of the last lookup, in the directory's weighted random order.
+type candidateCache struct {
+	candidates []discovery.Candidate
+	// isSample is set if the cell has more relays than the last lookup returned.
+	isSample    bool
+	isLookingUp bool
+	lastError   error
+
+	lookupAt, answeredAt, retryAt machine.Time
+	lookups, introductions        machine.TokenBucket
+}
+
+func (w *Window) isAdmissible(now machine.Time, candidate discovery.Candidate) bool {
+	return w.NAT.canReach(candidate.Reachability) && w.findMember(candidate.ID) == nil && now >= w.quarantine.find(candidate.ID).until
+}
+
+func (w *Window) countGroupMembers(group uint32) int {
+	count := 0
+	for _, member := range w.members {
+		if member.candidate.Group == group {
+			count++
+		}
+	}
+	return count
+}
+
+// GetLookupError returns the error of the last lookup, or nil.
+func (w *Window) GetLookupError() error { return w.cache.lastError }
+
+func (w *Window) refreshCandidates(now machine.Time) {
+	if w.cache.isSample && now.Sub(w.cache.answeredAt) > refreshInterval {
+		w.requestLookup(now, false)
+	}
+}
+
+func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
+	cache := &w.cache
+	earliest := max(now, cache.retryAt, cache.lookups.GetAvailableTime(lookupLimit, 1))
+	switch {
+	case cache.isLookingUp:
+	case isUrgent:
+		cache.lookupAt = min(cache.lookupAt, earliest.Add(w.drawJitter(min(now.Sub(w.rescueSince)/2, lookupJitter))))
+	case cache.lookupAt == machine.Never:
+		cache.lookupAt = max(earliest, cache.answeredAt.Add(minLookupInterval)).Add(w.drawJitter(lookupJitter))
+	}
+}
+
+func (w *Window) lookUp() {
+	w.cache.isLookingUp, w.cache.lookupAt = true, machine.Never
+	w.Counters.Lookups++
+	request := discovery.LookupRequest{Gateway: w.gateway, Reachability: w.NAT.GetReachability()}
+	w.Directory.Lookup(w.Policy.PrepareLookup(request), w.handleLookup)
+}
+
+func (w *Window) handleLookup(now machine.Time, response discovery.LookupResponse, err error) {
+	cache := &w.cache
+	cache.lookups.Take(now, lookupLimit, 1)
+	cache.isLookingUp, cache.lastError, cache.answeredAt = false, err, now
+	cache.retryAt = now.Add(response.RetryAfter + w.drawJitter(response.RetryAfter))
+	w.deadline = now
+	if len(response.Candidates) == 0 {
+		return
+	}
+	cache.isSample = len(response.Candidates) >= largeBatchSize
+	cache.candidates = slices.DeleteFunc(response.Candidates, func(candidate discovery.Candidate) bool { return w.findMember(candidate.ID) != nil })
+	if w.rescueSince != 0 {
+		w.rescueAt = now
+	}
+}

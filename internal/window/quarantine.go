@@ -1,0 +1,41 @@
+package window
+
+import (
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	initialQuarantine      = 30 * time.Second
+	maxQuarantineDoublings = 7
+	maxQuarantineCount     = 128
+)
+
+type quarantineEntry struct {
+	relay        wire.RelayID
+	until        machine.Time
+	offenseCount int
+}
+
+// quarantine remembers the most recently evicted relays, oldest first.
+type quarantine []quarantineEntry
+
+// find returns the relay's entry, or the zero entry.
+func (q quarantine) find(relay wire.RelayID) quarantineEntry {
+	if index := slices.IndexFunc(q, func(entry quarantineEntry) bool { return entry.relay == relay }); index >= 0 {
+		return q[index]
+	}
+	return quarantineEntry{}
+}
+
+func (q *quarantine) add(now machine.Time, relay wire.RelayID) {
+	count := q.find(relay).offenseCount
+	*q = slices.DeleteFunc(*q, func(entry quarantineEntry) bool { return entry.relay == relay })
+	if len(*q) == maxQuarantineCount {
+		*q = slices.Delete(*q, 0, 1)
+	}
+	*q = append(*q, quarantineEntry{relay, now.Add(initialQuarantine << min(count, maxQuarantineDoublings)), count + 1})
+}

@@ -1,0 +1,303 @@
+// Package window implements a sender's adaptive set of relays for one gateway:
+// candidates, attachment, growth, eviction and quarantine.
+package window
+
+import (
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	reviewInterval = time.Second
+	// busyReviewsPerRedraw is the number of busy seconds after which the worst member is redrawn.
+	busyReviewsPerRedraw = 4
+	// minRedrawAge is the time that a member gets to show its delivery.
+	minRedrawAge = 10 * time.Second
+	// idleShrinkDelay is the idle time after which a grown window returns to its base size.
+	idleShrinkDelay = 30 * time.Second
+	// SaturationValidity is how long a gateway's report of saturation stops the window's growth.
+	SaturationValidity = 8 * time.Second
+	maxEvictionCount   = 16
+)
+
+// Counters are cumulative totals of the windows that share them.
+type Counters struct {
+	Lookups            uint64 `json:"lookups"`
+	Attaches           uint64 `json:"attaches"`
+	BlackholeEvictions uint64 `json:"blackhole_evictions"`
+	DeadEvictions      uint64 `json:"dead_evictions"`
+}
+
+// Config holds what all windows of a sender share.
+type Config struct {
+	Host      machine.Host
+	Directory discovery.Directory
+	Policy    Policy
+	NAT       *NAT
+	Random    *rand.Rand
+	// Entropy is the source of Random as a byte stream.
+	Entropy  io.Reader
+	Counters *Counters
+}
+
+// Window is the set of relays through which a sender reaches one gateway.
+type Window struct {
+	Config
+	gateway wire.GatewayID
+	session *transport.Session
+
+	members    []*member
+	cache      candidateCache
+	quarantine quarantine
+	evictions  []Eviction
+	targetSize int
+
+	busyReviewCount int
+	lastBusyAt      machine.Time
+	saturatedUntil  machine.Time
+	// rescueSince is when the window last lost, or first lacked, a delivering relay. It is zero while it has one.
+	rescueSince machine.Time
+	isSuspended bool
+
+	reviewAt, rescueAt, deadline machine.Time
+}
+
+// New returns an empty window that starts to fill at its first Advance.
+func New(config Config, gateway wire.GatewayID) *Window {
+	return &Window{Config: config, gateway: gateway, targetSize: config.Policy.GetSize().Base, cache: candidateCache{lookupAt: machine.Never}}
+}
+
+// SetSession makes the attached relays paths of session, which may be nil.
+func (w *Window) SetSession(now machine.Time, session *transport.Session) {
+	w.session, w.deadline = session, now
+	for _, member := range w.members {
+		member.path = nil
+		w.addPath(now, member)
+	}
+}
+
+// SetSuspended detaches every relay and stops all traffic, or resumes.
+func (w *Window) SetSuspended(now machine.Time, isSuspended bool) {
+	if isSuspended == w.isSuspended {
+		return
+	}
+	w.isSuspended, w.rescueSince, w.deadline = isSuspended, 0, now
+	for _, member := range slices.Clone(w.members) {
+		w.remove(now, member, wire.VerdictRetired)
+		w.cache.candidates = slices.Insert(w.cache.candidates, 0, member.candidate)
+	}
+	if w.session != nil {
+		w.session.RemoveAllPaths(now)
+	}
+}
+
+// IsDelivering reports whether the gateway confirms packets through at least one relay.
+func (w *Window) IsDelivering() bool { return w.session != nil && w.session.HasHealthyPath() }
+
+// GetRescueDuration returns for how long the window has been searching for a delivering relay.
+func (w *Window) GetRescueDuration(now machine.Time) time.Duration {
+	if w.rescueSince == 0 {
+		return 0
+	}
+	return now.Sub(w.rescueSince)
+}
+
+// needsRescue tolerates a moment without healthy paths, which a burst of loss can cause.
+func (w *Window) needsRescue() bool {
+	return !w.IsDelivering() && (w.rescueSince != 0 || w.session == nil || len(w.session.GetPaths()) == 0 || w.session.GetOutageStart() != 0)
+}
+
+// GetDeadline returns when Advance next has work.
+func (w *Window) GetDeadline(now machine.Time) machine.Time {
+	switch {
+	case w.isSuspended:
+		return machine.Never
+	case w.needsRescue() != (w.rescueSince != 0):
+		return now
+	default:
+		return w.deadline
+	}
+}
+
+// Advance runs expired timers.
+func (w *Window) Advance(now machine.Time) {
+	if now < w.GetDeadline(now) {
+		return
+	}
+	if needsRescue := w.needsRescue(); needsRescue != (w.rescueSince != 0) {
+		w.rescueSince, w.rescueAt, w.cache.lookupAt = 0, machine.Never, machine.Never
+		if needsRescue {
+			w.rescueSince, w.rescueAt = now, now
+		}
+	}
+	if now >= w.reviewAt {
+		w.review(now)
+	}
+	w.expireAttaches(now)
+	if w.rescueSince == 0 {
+		w.fill(now)
+	} else if now >= w.rescueAt {
+		w.rescue(now)
+	}
+	attachAt := w.sendAttaches(now)
+	if now >= w.cache.lookupAt {
+		w.lookUp()
+	}
+	w.deadline = min(w.reviewAt, w.rescueAt, attachAt, w.cache.lookupAt)
+}
+
+// review applies the policy to every member and adapts the window's size to demand.
+func (w *Window) review(now machine.Time) {
+	w.reviewAt = now.Add(reviewInterval*3/4 + w.drawJitter(reviewInterval/4))
+	if w.rescueSince != 0 {
+		return
+	}
+	healthyCount := 0
+	for _, member := range slices.Backward(w.members) {
+		if member.path != nil && w.applyPolicy(now, member, false) && member.path.IsHealthy() {
+			healthyCount++
+		}
+	}
+	size := w.Policy.GetSize()
+	if w.session.IsBusy() {
+		w.adaptToDemand(now, size)
+	} else if now.Sub(w.lastBusyAt) > idleShrinkDelay {
+		w.targetSize = size.Base
+	}
+	for ; healthyCount > w.targetSize; healthyCount-- {
+		worst := w.findWorstMember(now)
+		w.remove(now, worst, wire.VerdictRetired)
+		w.cache.candidates = append(w.cache.candidates, worst.candidate)
+	}
+}
+
+func (w *Window) adaptToDemand(now machine.Time, size Size) {
+	wasBusy := now.Sub(w.lastBusyAt) <= reviewInterval
+	w.lastBusyAt = now
+	if now < w.saturatedUntil || size.Max == size.Base {
+		return
+	}
+	if wasBusy {
+		w.targetSize = min(w.targetSize+1, size.Max)
+	}
+	if w.busyReviewCount++; w.busyReviewCount%busyReviewsPerRedraw == 0 && len(w.members) == w.targetSize {
+		// The newcomer is drawn, not chosen. Once it delivers, the next review retires the worst member.
+		w.admitCandidate(now, false)
+		w.refreshCandidates(now)
+	}
+}
+
+// applyPolicy reviews member and reports whether it stays.
+func (w *Window) applyPolicy(now machine.Time, member *member, hasFailed bool) bool {
+	decision := w.Policy.Review(Observation{
+		Candidate: member.candidate, Age: now.Sub(member.joinedAt), HasFailed: hasFailed,
+		ReceiptAge: now.Sub(member.receiptAt), ReceiptRate: member.receiptRate,
+	})
+	if decision.Verdict != wire.VerdictNone {
+		w.evict(now, member, decision.Verdict)
+		return false
+	}
+	w.session.SetPreference(now, member.path, decision.Preference)
+	if decision.NeedsReceipt || !member.path.IsHealthy() {
+		w.sendSignal(member, wire.Signal{Type: wire.TypeReceiptRequest})
+	}
+	return true
+}
+
+// findWorstMember returns the healthy member with the lowest delivery, preferring those old enough to judge.
+func (w *Window) findWorstMember(now machine.Time) *member {
+	var worst *member
+	var worstRate wire.Rate
+	for _, member := range w.members {
+		if member.path == nil || !member.path.IsHealthy() {
+			continue
+		}
+		status, age := member.path.GetStatus(), now.Sub(member.joinedAt)
+		rate := wire.ComputeRate(int64(status.SentBytes+status.ReceivedBytes), age)
+		// Members are in order of age, so the first is old enough if any is.
+		if worst == nil || rate < worstRate && (age >= minRedrawAge || now.Sub(worst.joinedAt) < minRedrawAge) {
+			worst, worstRate = member, rate
+		}
+	}
+	return worst
+}
+
+// HandlePathFailed applies the policy to the member whose path failed.
+func (w *Window) HandlePathFailed(now machine.Time, path *transport.Path) {
+	if member := w.findMember(path.Relay); member != nil {
+		w.applyPolicy(now, member, true)
+	}
+}
+
+// HandleMessage applies what the gateway reports about relays.
+func (w *Window) HandleMessage(now machine.Time, message wire.Message) {
+	switch message.Kind {
+	case wire.MessageClosePath:
+		if path := w.session.FindPath(wire.PathID(message.Subject)); path != nil {
+			member := w.findMember(path.Relay)
+			w.session.RemovePath(now, path)
+			member.path = nil
+			w.evict(now, member, wire.Verdict(message.Value))
+		}
+	case wire.MessageDecline:
+		if member := w.findMember(wire.RelayID(message.Subject)); member != nil && !member.isAttached {
+			w.remove(now, member, wire.VerdictRetired)
+		}
+	case wire.MessageSaturated:
+		w.saturatedUntil = now.Add(SaturationValidity)
+	default:
+	}
+}
+
+func (w *Window) findMember(relay wire.RelayID) *member {
+	for _, member := range w.members {
+		if member.candidate.ID == relay {
+			return member
+		}
+	}
+	return nil
+}
+
+// evict removes and quarantines member. Every verdict has the same penalty, so
+// a relay gains nothing by withholding receipts or by detaching.
+func (w *Window) evict(now machine.Time, member *member, verdict wire.Verdict) {
+	w.remove(now, member, verdict)
+	w.quarantine.add(now, member.candidate.ID)
+	if verdict == wire.VerdictDead && !w.cache.isSample {
+		// In a small cell a relay that only paused is worth another try without a lookup.
+		w.cache.candidates = append(w.cache.candidates, member.candidate)
+	}
+	switch verdict {
+	case wire.VerdictBlackhole:
+		w.Counters.BlackholeEvictions++
+	case wire.VerdictDead:
+		w.Counters.DeadEvictions++
+	default:
+	}
+	if len(w.evictions) == maxEvictionCount {
+		w.evictions = slices.Delete(w.evictions, 0, 1)
+	}
+	w.evictions = append(w.evictions, Eviction{Time: now, Relay: member.candidate.ID.String(), Verdict: verdict.String()})
+}
+
+func (w *Window) remove(now machine.Time, removed *member, verdict wire.Verdict) {
+	w.members = slices.DeleteFunc(w.members, func(other *member) bool { return other == removed })
+	w.deadline = now
+	if removed.path != nil {
+		w.session.ClosePath(now, removed.path, verdict)
+	}
+	if removed.isAttached {
+		w.sendSignal(removed, wire.Signal{Type: wire.TypeDetach})
+	}
+}
+
+func (w *Window) drawJitter(limit time.Duration) time.Duration {
+	return time.Duration(w.Random.Float64() * float64(limit))
+}
