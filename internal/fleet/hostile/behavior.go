@@ -36,8 +36,7 @@ var behaviors = map[string]behavior{
 
 func dropDatagram(w *Wrapper, intercepted interception) {
 	if w.config.OnDrop != nil {
-		cycle, _ := w.getCycle()
-		w.config.OnDrop(w.now, Drop{User: intercepted.pair.user, Size: len(intercepted.datagram), Cycle: cycle})
+		w.config.OnDrop(w.now, intercepted.pair.user, len(intercepted.datagram)+wire.IPOverhead)
 	}
 }
 

@@ -15,11 +15,11 @@ import (
 
 // Config describes the behavior of one relay. A group shares all of it but Seed.
 type Config struct {
-	// Behavior is drop, throttle, corrupt, replay or close.
+	// Behavior is drop, throttle, corrupt, replay or close. If it is empty, the
+	// wrapper forwards everything and only identifies users.
 	Behavior string
-	// The behavior starts at StartTime, in cycles unless either duration is zero.
-	StartTime                        machine.Time
-	ActiveDuration, InactiveDuration time.Duration
+	// IsActive selects the times at which the behavior applies. Nil selects all.
+	IsActive func(now machine.Time) bool
 	// StartAfterPairBytes is forwarded faithfully for each user first.
 	StartAfterPairBytes int64
 	// SkipToUser and SkipToGateway exempt a direction.
@@ -33,17 +33,8 @@ type Config struct {
 	ThrottleRate          wire.Rate
 	ThrottleQueueDuration time.Duration
 	Seed                  uint64
-	// OnDrop, unless nil, observes every discarded datagram.
-	OnDrop func(now machine.Time, drop Drop)
-}
-
-// Drop describes a datagram that a behavior discarded.
-type Drop struct {
-	User User
-	// Size is the UDP payload size.
-	Size int
-	// Cycle numbers the active intervals from 0.
-	Cycle int
+	// OnDrop, unless nil, observes every discarded datagram. wireSize includes wire.IPOverhead.
+	OnDrop func(now machine.Time, user User, wireSize int)
 }
 
 // pair is the state that a relay keeps per user, across attachments.
@@ -81,7 +72,7 @@ type Wrapper struct {
 // NewWrapper returns a wrapper around host. Create the relay on it, then call SetRelay.
 func NewWrapper(host machine.Host, config Config) (*Wrapper, error) {
 	selected, found := behaviors[config.Behavior]
-	if !found {
+	if !found && config.Behavior != "" {
 		return nil, fmt.Errorf("unknown hostile behavior %q", config.Behavior)
 	}
 	return &Wrapper{
@@ -92,6 +83,16 @@ func NewWrapper(host machine.Host, config Config) (*Wrapper, error) {
 
 // SetRelay binds the wrapped relay.
 func (w *Wrapper) SetRelay(relay machine.Machine) { w.relay = relay }
+
+// FindUserIndex returns the user of a forwarded datagram, or -1 for any other datagram.
+func (w *Wrapper) FindUserIndex(datagram []byte) int {
+	if route, err := wire.ParseRoute(datagram); err == nil {
+		if current, found := w.attachments[route.Attachment]; found {
+			return int(current.pair.user.Index)
+		}
+	}
+	return -1
+}
 
 // HandleDatagram implements machine.Machine.
 func (w *Wrapper) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
@@ -114,7 +115,7 @@ func (w *Wrapper) Advance(now machine.Time) machine.Time {
 func (w *Wrapper) Send(destination netip.AddrPort, datagram []byte) {
 	if hasType(datagram, wire.TypeAttached) {
 		w.recordAttachment(destination, datagram)
-	} else if route, err := wire.ParseRoute(datagram); err == nil {
+	} else if route, err := wire.ParseRoute(datagram); err == nil && w.behavior != nil {
 		if current, found := w.attachments[route.Attachment]; found {
 			isAffected := w.isAffected(current, destination, len(datagram))
 			current.pair.forwardedBytes += int64(len(datagram))
@@ -145,16 +146,7 @@ func (w *Wrapper) isAffected(current attachment, destination netip.AddrPort, siz
 	if destination == current.address {
 		isSkipped = config.SkipToUser
 	}
-	_, isActive := w.getCycle()
+	isActive := config.IsActive == nil || config.IsActive(w.now)
 	return isActive && !isSkipped && current.pair.isVictim && size >= config.MinAffectedSize &&
 		current.pair.forwardedBytes >= config.StartAfterPairBytes && w.random.Float64() < config.AffectedFraction
-}
-
-func (w *Wrapper) getCycle() (cycle int, isActive bool) {
-	elapsed := w.now.Sub(w.config.StartTime)
-	if elapsed < 0 || w.config.ActiveDuration == 0 || w.config.InactiveDuration == 0 {
-		return 0, elapsed >= 0
-	}
-	period := w.config.ActiveDuration + w.config.InactiveDuration
-	return int(elapsed / period), elapsed%period < w.config.ActiveDuration
 }

@@ -30,13 +30,17 @@ type Config struct {
 	IsOperator    func(peer netip.AddrPort) bool
 	// Seed determines the jitter and the losses.
 	Seed uint64
+	// OnInbound, unless nil, observes every datagram that passes the NAT.
+	OnInbound func(now machine.Time, datagram []byte)
 }
 
 // Counters are the cumulative totals of one host.
 type Counters struct {
 	Uplink, Downlink DirectionCounters
 	// FilteredPackets were rejected by the NAT and did not reach the downlink.
-	FilteredPackets   uint64
+	FilteredPackets uint64
+	// OperatorBytes were offered to or by an operator's address.
+	OperatorBytes     uint64
 	CollapsedDuration time.Duration
 }
 
@@ -51,9 +55,10 @@ type Host struct {
 	handler         machine.Machine
 	handlerDeadline machine.Time
 	// runTime is the time of the current call of run, and zero outside of one.
-	runTime                         machine.Time
-	isReady, needsAdvance, isClosed bool
+	runTime                          machine.Time
+	isReady, needsAdvance, isStopped bool
 
+	operatorBytes           uint64
 	rateFactor              float64
 	resumeTime, restoreTime machine.Time
 	collapse                collapseDetector
@@ -84,11 +89,17 @@ func (h *Host) Start(handler machine.Machine) {
 	h.Wake()
 }
 
-// Close discards the packets in transit and closes the sockets. The machine gets no further call.
-func (h *Host) Close() {
-	h.isClosed = true
-	h.disconnect()
+// Stop ends all transmission and all calls of the machine. The sockets stay
+// open until Close, so that OnInbound sees what peers still send.
+func (h *Host) Stop() {
+	h.isStopped = true
 	h.emulator.timers.Cancel(&h.timer)
+}
+
+// Close stops the host and releases its packets and sockets.
+func (h *Host) Close() {
+	h.Stop()
+	h.disconnect()
 }
 
 // SetRateFactor sets the multiplier of both nominal rates. It also applies to queued packets.
@@ -118,7 +129,7 @@ func (h *Host) IsDown(now machine.Time) bool { return now < h.restoreTime }
 func (h *Host) GetCounters(now machine.Time) Counters {
 	h.uplink.updateCounters(now)
 	h.downlink.updateCounters(now)
-	counters := Counters{h.uplink.counters, h.downlink.counters, h.nat.filteredPackets, h.collapsedDuration}
+	counters := Counters{h.uplink.counters, h.downlink.counters, h.nat.filteredPackets, h.operatorBytes, h.collapsedDuration}
 	if h.isCollapsed {
 		counters.CollapsedDuration += now.Sub(h.collapseStartTime)
 	}
@@ -160,7 +171,7 @@ func (h *Host) Offload(work func(), done func(now machine.Time)) {
 
 func (h *Host) wrapCallback(callback func(now machine.Time)) func(now machine.Time) {
 	return func(now machine.Time) {
-		if !h.isClosed {
+		if !h.isStopped {
 			callback(now)
 			h.Wake()
 		}
@@ -174,10 +185,13 @@ func (h *Host) disconnect() {
 }
 
 func (h *Host) enqueue(now machine.Time, direction *pipe, peer netip.AddrPort, datagram []byte) {
-	if h.isClosed || h.IsDown(now) {
+	if h.isStopped || h.IsDown(now) {
 		return
 	}
 	isOperator := h.config.IsOperator != nil && h.config.IsOperator(peer)
+	if isOperator {
+		h.operatorBytes += uint64(len(datagram) + wire.IPOverhead)
+	}
 	deliveryTime := direction.enqueue(now, makePeerKey(peer), isOperator, datagram)
 	if h.runTime == 0 {
 		h.emulator.scheduleHost(h, deliveryTime)
@@ -195,7 +209,7 @@ func (h *Host) reschedulePipes(now machine.Time) {
 }
 
 func (h *Host) run(now machine.Time) {
-	if h.isClosed || h.handler == nil {
+	if h.isStopped || h.handler == nil {
 		h.isReady = false
 		return
 	}
@@ -205,12 +219,12 @@ func (h *Host) run(now machine.Time) {
 		h.deliverDue(now)
 	}
 	h.isReady = false
-	if now >= h.resumeTime && !h.isClosed && (h.needsAdvance || now >= h.handlerDeadline) {
+	if now >= h.resumeTime && !h.isStopped && (h.needsAdvance || now >= h.handlerDeadline) {
 		h.needsAdvance = false
 		h.handlerDeadline = h.handler.Advance(now)
 	}
 	h.runTime = 0
-	if h.isClosed {
+	if h.isStopped {
 		return
 	}
 	if now >= h.nat.sweepTime {

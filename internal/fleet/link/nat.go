@@ -142,6 +142,9 @@ func (m *mapping) HandleDatagram(now machine.Time, source netip.AddrPort, datagr
 		return
 	}
 	n.refreshMapping(now, m, peer)
+	if observe := n.host.config.OnInbound; observe != nil {
+		observe(now, datagram)
+	}
 	n.host.enqueue(now, &n.host.downlink, source, datagram)
 }
 
