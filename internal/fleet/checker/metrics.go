@@ -94,5 +94,9 @@ func PlanMeasurement(s *scenario.Scenario, criterion scenario.Criterion) Measure
 	case criterion.RelativeToIdeal:
 		return Measurement{FormulaStatistic, newQuery(CompletionSeconds, scope), newQuery(IdealSeconds, scope), 1}
 	}
-	return Measurement{Formula: FormulaStatistic, Numerator: newQuery(directMetrics[metric], scope)}
+	query := newQuery(directMetrics[metric], scope)
+	if criterion.Statistic == "mean" && !query.Quantity.IsSampled() {
+		query.BucketS = 1 // The mean of a count is its mean per second.
+	}
+	return Measurement{Formula: FormulaStatistic, Numerator: query}
 }

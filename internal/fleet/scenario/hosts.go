@@ -173,6 +173,25 @@ func (s *Scenario) GetMedianRelayRTT() time.Duration {
 	return (values[(len(values)-1)/2] + values[len(values)/2]) / 2
 }
 
+// ComputeHonestCapacity returns the honest relays' mean total uplink rate in bytes per second, net of pauses.
+func (s *Scenario) ComputeHonestCapacity() float64 {
+	nominalRates := make([]float64, len(s.RelayClasses))
+	for index := range s.Population.RelayCount {
+		if relay := s.GetRelay(index); relay.Group == nil {
+			nominalRates[relay.ClassIndex] += relay.Link.UplinkBytesPerS
+		}
+	}
+	var total float64
+	for index, rate := range nominalRates {
+		class := &s.RelayClasses[index]
+		if class.PauseIntervalS > 0 {
+			rate *= class.PauseIntervalS / (class.PauseIntervalS + class.PauseDurationS.GetMean())
+		}
+		total += rate * class.RateFactor.GetMean()
+	}
+	return total
+}
+
 // Destination holds the drawn parameters of one destination.
 type Destination struct {
 	RTT time.Duration

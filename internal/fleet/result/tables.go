@@ -1,0 +1,122 @@
+package result
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"text/tabwriter"
+)
+
+// Table is a part of the result as text, for the terminal and the report.
+type Table struct {
+	Title   string
+	Columns []string
+	Rows    [][]string
+}
+
+func (t *Table) addRow(cells ...any) {
+	row := make([]string, len(cells))
+	for index, cell := range cells {
+		row[index] = fmt.Sprint(cell)
+	}
+	t.Rows = append(t.Rows, row)
+}
+
+// BuildCriteriaTable returns one row for each criterion.
+func (r *Result) BuildCriteriaTable() Table {
+	table := Table{Title: "Criteria", Columns: []string{"metric", "scope", "statistic", "window (s)", "value", "limit", "basis", "result"}}
+	for _, criterion := range r.Criteria {
+		value := criterion.Value.String()
+		if criterion.NoSamples {
+			value += " (no samples)"
+		} else if criterion.RelativeToIdeal {
+			value += " x ideal"
+		}
+		table.addRow(criterion.Metric, criterion.Scope, criterion.Statistic, fmt.Sprintf("%v-%v", criterion.WindowS[0], criterion.WindowS[1]),
+			value, criterion.Operator+" "+Number(criterion.Limit).String(), criterion.Basis, criterion.GetVerdict())
+	}
+	return table
+}
+
+// BuildDetailTables returns the summary's tables that have rows.
+func (r *Result) BuildDetailTables() []Table {
+	summary := &r.Summary
+	traffic := Table{Title: "Traffic classes", Columns: []string{
+		"traffic class", "requests", "p50 (s)", "p99 (s)", "failed", "late", "offered (Mbit/s)", "goodput (Mbit/s)", "per request (Mbit/s)",
+	}}
+	for _, class := range summary.TrafficClasses {
+		traffic.addRow(class.Name, class.RequestCount, class.P50S, class.P99S, class.FailedFraction, class.LateFraction,
+			class.OfferedMbitS, class.GoodputMbitS, class.RequestGoodputMbitS)
+	}
+	relays := Table{Title: "Relay classes", Columns: []string{"relay class", "capacity (Mbit/s)", "utilization", "collapsed"}}
+	for _, class := range summary.RelayClasses {
+		relays.addRow(class.Name, class.CapacityMbitS, class.Utilization, class.CollapsedTimeFraction)
+	}
+	failures := Table{Title: "Failed requests in the whole run", Columns: []string{"failure reason", "requests"}}
+	for _, reason := range slices.Sorted(maps.Keys(summary.FailureReasons)) {
+		failures.addRow(reason, summary.FailureReasons[reason])
+	}
+	return slices.DeleteFunc([]Table{traffic, relays, r.buildProbeTable(), failures}, func(table Table) bool { return len(table.Rows) == 0 })
+}
+
+func (r *Result) buildProbeTable() Table {
+	slowest, all := r.Summary.SlowestProbes, r.Summary.AllProbes
+	table := Table{
+		Title:   "The slowest 1% of completed probes",
+		Columns: []string{"probes", fmt.Sprint("slowest ", slowest.Count), "their ideal", fmt.Sprint("all ", all.Count), "their ideal"},
+	}
+	if all.Count == 0 {
+		return table
+	}
+	for index, phase := range slowest.Phases {
+		table.addRow(phase.Name+" (mean s)", phase.MeanS, phase.IdealS, all.Phases[index].MeanS, all.Phases[index].IdealS)
+	}
+	for _, name := range slices.Sorted(maps.Keys(all.UserClassShares)) {
+		table.addRow("share of class "+name, slowest.UserClassShares[name], "", all.UserClassShares[name], "")
+	}
+	for _, name := range slices.Sorted(maps.Keys(all.NATShares)) {
+		table.addRow("share with NAT type "+name, slowest.NATShares[name], "", all.NATShares[name], "")
+	}
+	return table
+}
+
+// ListHeadlines returns the main figures as lines of text.
+func (r *Result) ListHeadlines() []string {
+	s := &r.Summary
+	var lines []string
+	if s.IdealProbeP99S > 0 {
+		lines = append(lines, fmt.Sprintf("Probes: p50 %v s, p99 %v s, %v x the ideal p99 of %v s",
+			s.ProbeP50S, s.ProbeP99S, s.ProbeP99S/s.IdealProbeP99S, s.IdealProbeP99S))
+	}
+	return append(lines,
+		fmt.Sprintf("Traffic: goodput %v of %v Mbit/s offered, %v open flows, %v of %v flows broken",
+			s.GoodputMbitS, s.OfferedMbitS, s.OpenFlowCount, s.BrokenFlowCount, s.AcceptedFlowCount),
+		fmt.Sprintf("Relays: %v wire bytes per goodput byte, %v%% swallowed, eviction p99 %v s and max %v s",
+			s.RelayBytesPerGoodputByte, s.SwallowedByteFraction*100, s.EvictionP99S, s.EvictionMaxS),
+		fmt.Sprintf("Operator: %v Gbit/s per core, %v MiB resident", s.OperatorGbitSPerCore, s.OperatorRSSBytes/(1<<20)),
+		fmt.Sprintf("Harness: p99 lag %v ms (load) and %v ms (links), busiest host at %v%% CPU",
+			s.GeneratorLagP99S*1000, s.LinkLagP99S*1000, s.HostCPUFractionMax*100),
+	)
+}
+
+// WriteTable writes the tables, the main figures and the verdict for a terminal.
+func (r *Result) WriteTable(writer io.Writer) error {
+	var lines []string
+	for _, table := range append(r.BuildDetailTables(), r.BuildCriteriaTable()) {
+		for _, row := range slices.Insert(table.Rows, 0, table.Columns) {
+			lines = append(lines, strings.Join(row, "\t"))
+		}
+		lines = append(lines, "")
+	}
+	lines = append(lines, r.ListHeadlines()...)
+	for _, reason := range r.InvalidReasons {
+		lines = append(lines, "Invalid: "+reason)
+	}
+	aligned := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
+	if _, err := fmt.Fprintf(aligned, "%s\nResult: %s\n", strings.Join(lines, "\n"), r.GetVerdict()); err != nil {
+		return err
+	}
+	return aligned.Flush()
+}
