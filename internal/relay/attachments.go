@@ -1,0 +1,171 @@
+package relay
+
+import (
+	"iter"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// idleTimeout ends an attachment whose sender is silent.
+	idleTimeout = 90 * time.Second
+	// unconfirmedTimeout applies instead while the gateway has never sent on it.
+	unconfirmedTimeout = 10 * time.Second
+	sweepInterval      = time.Second
+	minSlotCount       = 8
+)
+
+// attachment connects one sender to the gateway. The queues hold both addresses.
+type attachment struct {
+	toSender, toGateway packetQueue
+	lastSenderTime      machine.Time
+	receivedBytes       uint64
+	id                  wire.AttachmentID
+	// isConfirmed means that the gateway has sent on the attachment.
+	isConfirmed bool
+	token       wire.AttachToken
+	// closeTime is set once the sender has been told that the relay leaves.
+	closeTime machine.Time
+}
+
+func (a *attachment) isClosing() bool { return a.closeTime != 0 }
+
+func (a *attachment) getExpiryTime() machine.Time {
+	switch {
+	case a.isClosing():
+		return a.closeTime
+	case a.isConfirmed:
+		return a.lastSenderTime.Add(idleTimeout)
+	default:
+		return a.lastSenderTime.Add(unconfirmedTimeout)
+	}
+}
+
+// attachmentTable indexes attachments by the low bits of their IDs. IDs increase,
+// so one is reused only after the 16-bit counter wraps, while the array stays small.
+type attachmentTable struct {
+	limit int
+	// slots has a power-of-two length and is at most half full.
+	slots     []*attachment
+	nextID    wire.AttachmentID
+	byToken   map[wire.AttachToken]*attachment
+	countByIP map[netip.Addr]int
+	// dominantIPCount is the number of IP addresses above getFairIPShare.
+	dominantIPCount int
+	sweepTime       machine.Time
+}
+
+func newAttachmentTable(limit int, firstID wire.AttachmentID) attachmentTable {
+	return attachmentTable{limit: limit, nextID: firstID, sweepTime: machine.Never}
+}
+
+func (t *attachmentTable) getCount() int { return len(t.byToken) }
+
+// getFairIPShare returns the number of attachments that one IP address keeps
+// when the table is full and other addresses ask for room.
+func (t *attachmentTable) getFairIPShare() int { return max(maxEndpointAttachmentCount, t.limit/8) }
+
+// isFull reports whether a sender from a new IP address would be refused.
+func (t *attachmentTable) isFull() bool { return t.getCount() >= t.limit && t.dominantIPCount == 0 }
+
+func (t *attachmentTable) getSlot(id wire.AttachmentID) **attachment {
+	return &t.slots[int(id)&(len(t.slots)-1)]
+}
+
+func (t *attachmentTable) findByID(id wire.AttachmentID) *attachment {
+	if len(t.slots) > 0 {
+		if found := *t.getSlot(id); found != nil && found.id == id {
+			return found
+		}
+	}
+	return nil
+}
+
+// iterate yields the attachments in slot order. The caller may remove them.
+func (t *attachmentTable) iterate() iter.Seq[*attachment] {
+	slots := t.slots
+	return func(yield func(*attachment) bool) {
+		for _, a := range slots {
+			if a != nil && !yield(a) {
+				return
+			}
+		}
+	}
+}
+
+func (t *attachmentTable) add(now machine.Time, token wire.AttachToken, sender, gateway netip.AddrPort) *attachment {
+	if t.byToken == nil {
+		t.byToken, t.countByIP = map[wire.AttachToken]*attachment{}, map[netip.Addr]int{}
+	}
+	if 2*t.getCount() >= len(t.slots) {
+		existing := t.iterate()
+		t.slots = make([]*attachment, max(minSlotCount, 2*len(t.slots)))
+		for a := range existing {
+			*t.getSlot(a.id) = a
+		}
+	}
+	for *t.getSlot(t.nextID) != nil {
+		t.nextID++
+	}
+	added := &attachment{id: t.nextID, token: token, lastSenderTime: now}
+	added.toSender.destination, added.toGateway.destination = sender, gateway
+	t.nextID++
+	*t.getSlot(added.id), t.byToken[token] = added, added
+	t.adjustIPCount(sender.Addr(), 1)
+	t.sweepTime = min(t.sweepTime, added.getExpiryTime())
+	return added
+}
+
+func (t *attachmentTable) move(a *attachment, sender netip.AddrPort) {
+	t.adjustIPCount(a.toSender.destination.Addr(), -1)
+	t.adjustIPCount(sender.Addr(), 1)
+	a.toSender.destination = sender
+}
+
+// remove frees a's slot. The shaper still sends the packets that a has queued.
+func (t *attachmentTable) remove(a *attachment) {
+	*t.getSlot(a.id) = nil
+	delete(t.byToken, a.token)
+	t.adjustIPCount(a.toSender.destination.Addr(), -1)
+}
+
+func (t *attachmentTable) adjustIPCount(ip netip.Addr, delta int) {
+	before := t.countByIP[ip]
+	if share := t.getFairIPShare(); (before > share) != (before+delta > share) {
+		t.dominantIPCount += delta
+	}
+	if t.countByIP[ip] = before + delta; before+delta == 0 {
+		delete(t.countByIP, ip)
+	}
+}
+
+func (t *attachmentTable) removeExpired(now machine.Time) {
+	earliest := machine.Never
+	for a := range t.iterate() {
+		if expiryTime := a.getExpiryTime(); expiryTime <= now {
+			t.remove(a)
+		} else {
+			earliest = min(earliest, expiryTime)
+		}
+	}
+	if t.sweepTime = max(earliest, now.Add(sweepInterval)); t.getCount() == 0 {
+		*t = newAttachmentTable(t.limit, t.nextID)
+	}
+}
+
+// findFirstToExpire returns the matching attachment with the earliest expiry
+// time, and the number of matches.
+func (t *attachmentTable) findFirstToExpire(matches func(sender netip.AddrPort) bool) (first *attachment, matchCount int) {
+	for a := range t.iterate() {
+		if !matches(a.toSender.destination) {
+			continue
+		}
+		if matchCount++; first == nil || a.getExpiryTime() < first.getExpiryTime() {
+			first = a
+		}
+	}
+	return first, matchCount
+}

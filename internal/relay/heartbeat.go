@@ -1,0 +1,77 @@
+package relay
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaywire"
+)
+
+const (
+	busyHeartbeatInterval     = 100 * time.Millisecond
+	attachedHeartbeatInterval = 200 * time.Millisecond
+	overdueHeartbeatInterval  = 400 * time.Millisecond
+	idleHeartbeatInterval     = time.Second
+	// replyOverdueTimeout is the gateway's silence that indicates a lost reply.
+	replyOverdueTimeout = 1900 * time.Millisecond
+
+	// A relay is busy while it has forwarded more than busyByteCount in activityWindow.
+	busyByteCount  = 4000
+	activityWindow = time.Second
+)
+
+// activityMeter samples the forwarded byte count at each heartbeat.
+type activityMeter struct {
+	samples [activityWindow / busyHeartbeatInterval]struct {
+		time           machine.Time
+		forwardedBytes uint64
+	}
+	nextIndex int
+	// windowStartBytes is the oldest sample within activityWindow.
+	windowStartBytes uint64
+}
+
+func (m *activityMeter) addSample(now machine.Time, forwardedBytes uint64) {
+	m.samples[m.nextIndex].time, m.samples[m.nextIndex].forwardedBytes = now, forwardedBytes
+	m.nextIndex = (m.nextIndex + 1) % len(m.samples)
+	m.windowStartBytes = forwardedBytes
+	for _, sample := range m.samples {
+		if now.Sub(sample.time) < activityWindow {
+			m.windowStartBytes = min(m.windowStartBytes, sample.forwardedBytes)
+		}
+	}
+}
+
+func (r *Relay) getHeartbeatTime() machine.Time {
+	link, interval := r.link, idleHeartbeatInterval
+	switch silence := link.lastHeartbeatTime.Sub(link.lastHeardTime); {
+	case link.isHeartbeatRequested || r.counters.ForwardedBytes-r.activity.windowStartBytes > busyByteCount:
+		interval = busyHeartbeatInterval
+	case r.attachments.getCount() > 0:
+		interval = attachedHeartbeatInterval
+	case silence >= replyOverdueTimeout && silence < failoverTimeout:
+		interval = overdueHeartbeatInterval
+	}
+	return link.lastHeartbeatTime.Add(interval)
+}
+
+// advanceHeartbeat sends a heartbeat if one is due and returns the time of the next.
+func (r *Relay) advanceHeartbeat(now machine.Time) machine.Time {
+	if dueTime := r.getHeartbeatTime(); now < dueTime {
+		return dueTime
+	}
+	r.sendHeartbeat(now)
+	return r.getHeartbeatTime()
+}
+
+func (r *Relay) sendHeartbeat(now machine.Time) {
+	r.link.lastHeartbeatTime, r.link.isHeartbeatRequested = now, false
+	r.activity.addSample(now, r.counters.ForwardedBytes)
+	r.sendMessage(now, relaywire.Message{Kind: relaywire.KindHeartbeat, Heartbeat: relaywire.Heartbeat{
+		SendTime:     now,
+		SentBytes:    r.counters.SentBytes,
+		QueuedBytes:  r.shaper.queuedBytes,
+		Full:         r.attachments.isFull(),
+		ReplyOverdue: now.Sub(r.link.lastHeardTime) >= replyOverdueTimeout,
+	}})
+}

@@ -1,0 +1,167 @@
+// Package relay is the state machine of a volunteer relay. It registers with one
+// gateway, admits senders and forwards their opaque datagrams within a rate limit.
+package relay
+
+import (
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaywire"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// LeaveDuration is how long a relay keeps forwarding after it has told its
+	// senders that it leaves.
+	LeaveDuration = time.Second
+	// processPauseThreshold is the timer lateness that indicates a process pause.
+	processPauseThreshold = time.Second
+)
+
+// Config configures a Relay.
+type Config struct {
+	Key identity.KeyPair
+	// Manifest lists the gateways. If it is nil the relay waits for SetManifest.
+	Manifest *identity.Manifest
+	// Rate limits all sent bytes, IP and UDP headers included. Zero means no limit.
+	Rate wire.Rate
+	// MaxSenderCount limits the attachments, up to 4,096. Zero selects 32 plus
+	// 48 per Mbit/s of Rate, or 1,024 without a Rate.
+	MaxSenderCount int
+	// OnFiltered, unless nil, is called once, when the gateway's unsolicited
+	// probes first fail to arrive. The classification then waits for
+	// RepeatClassification, so that the caller can request a port mapping.
+	OnFiltered func()
+	Seed       [32]byte
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Relay is a machine.Machine. All methods must be called on its event loop.
+type Relay struct {
+	host    machine.Host
+	config  Config
+	id      wire.RelayID
+	entropy *rand.ChaCha8
+	random  *rand.Rand
+	mac     *relaywire.AddressMAC
+
+	// link is nil while the relay has no gateway, and search while it seeks none.
+	// Both exist during a move: the old gateway is left after the new one accepts.
+	link   *gatewayLink
+	search *gatewaySearch
+	// placement is the most recent acceptance.
+	placement placement
+	instance  relaywire.Token
+	nat       natHistory
+	lastError string
+
+	attachments attachmentTable
+	admission   admission
+	shaper      shaper
+	activity    activityMeter
+
+	counters         Counters
+	trafficLimit     uint64
+	isPaused, isLeft bool
+	// deadline is the last result of Advance.
+	deadline machine.Time
+}
+
+// New returns a Relay that starts to register at its first Advance.
+func New(host machine.Host, config Config) *Relay {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	entropy := rand.NewChaCha8(config.Seed)
+	r := &Relay{
+		host:         host,
+		config:       config,
+		id:           wire.DeriveRelayID(config.Key.Public),
+		entropy:      entropy,
+		random:       rand.New(entropy),
+		mac:          relaywire.NewAddressMAC(entropy),
+		trafficLimit: math.MaxUint64,
+		deadline:     machine.Never,
+	}
+	r.attachments = newAttachmentTable(computeSenderLimit(config), wire.AttachmentID(entropy.Uint64()))
+	r.applyShapingRate(0)
+	return r
+}
+
+// HandleDatagram implements machine.Machine.
+func (r *Relay) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
+	r.counters.TrafficBytes += uint64(getLinkSize(source, datagram))
+	var isAccepted bool
+	switch {
+	case len(datagram) == 0:
+	case wire.Type(datagram[0]).IsForwarded():
+		isAccepted = r.forwardDatagram(now, source, datagram)
+	case wire.Type(datagram[0]) >= wire.FirstRelayControlType:
+		isAccepted = r.handleControl(now, source, datagram)
+	default:
+		isAccepted = r.handleSignal(now, source, datagram)
+	}
+	if !isAccepted {
+		r.counters.RejectedPackets++
+	}
+}
+
+// Advance implements machine.Machine.
+func (r *Relay) Advance(now machine.Time) machine.Time {
+	deadline := r.drainShaper(now)
+	if r.link != nil {
+		if lateness := now.Sub(r.deadline); lateness > processPauseThreshold {
+			r.link.lastHeardTime = min(now, r.link.lastHeardTime.Add(lateness))
+		}
+		deadline = min(deadline, r.advanceLink(now))
+	}
+	if r.link == nil && r.search == nil && !r.isPaused && r.config.Manifest != nil {
+		r.startSearch(now, r.placement)
+	}
+	if r.search != nil {
+		deadline = min(deadline, r.advanceSearch(now))
+	}
+	if now >= r.attachments.sweepTime {
+		r.attachments.removeExpired(now)
+	}
+	r.deadline = min(deadline, r.attachments.sweepTime)
+	return r.deadline
+}
+
+// Leave tells the gateway and all senders that the relay exits. The caller
+// should keep the host running for LeaveDuration. It cannot be undone.
+func (r *Relay) Leave(now machine.Time) {
+	r.SetPaused(now, true)
+	r.isLeft = true
+}
+
+// SetPaused leaves the network like Leave, or joins it again.
+func (r *Relay) SetPaused(now machine.Time, isPaused bool) {
+	if r.isLeft || isPaused == r.isPaused {
+		return
+	}
+	if r.isPaused = isPaused; isPaused {
+		r.search = nil
+		r.leaveGateway(now)
+	}
+	r.host.Wake()
+}
+
+// SetManifest replaces the manifest. The relay leaves a gateway that it no longer lists.
+func (r *Relay) SetManifest(manifest *identity.Manifest) {
+	r.config.Manifest, r.search = manifest, nil
+	if r.link != nil {
+		r.link.isRevoked = !r.link.isListedIn(manifest)
+	}
+	r.host.Wake()
+}
+
+// SetTrafficLimit makes the relay drop forwarded datagrams and ignore senders'
+// requests while Counters.TrafficBytes exceeds totalBytes.
+func (r *Relay) SetTrafficLimit(totalBytes uint64) { r.trafficLimit = totalBytes }

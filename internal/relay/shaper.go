@@ -1,0 +1,185 @@
+package relay
+
+import (
+	"net/netip"
+	"sync"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	maxLinkSize = wire.MaxDatagramSize + ipv6Overhead
+	// burstDuration exceeds minDrainInterval plus the usual timer lateness, so
+	// that a late timer loses no tokens.
+	burstDuration = 4 * time.Millisecond
+	// queueDuration is the total backlog at which packets are dropped.
+	queueDuration = 300 * time.Millisecond
+	// minQueuePacketCount and maxQueuePacketCount bound the backlog at extreme rates.
+	minQueuePacketCount = 6
+	maxQueuePacketCount = 4096
+	// maxDebtSeconds bounds how far control datagrams can overdraw the bucket.
+	maxDebtSeconds = 10
+)
+
+type packet struct {
+	next             *packet
+	length, linkSize int
+	data             [wire.MaxDatagramSize]byte
+}
+
+func (p *packet) getDatagram() []byte { return p.data[:p.length] }
+
+// packetPool is shared by all relays of a process, so an idle relay holds no buffer.
+var packetPool = sync.Pool{New: func() any { return new(packet) }}
+
+// packetQueue is the FIFO queue of one direction of an attachment.
+type packetQueue struct {
+	destination netip.AddrPort
+	head, tail  *packet
+	// next links the queue into a queueList while isActive.
+	next               *packetQueue
+	byteCount, deficit int32
+	isActive           bool
+}
+
+type queueList struct{ head, tail *packetQueue }
+
+func (l *queueList) pushBack(queue *packetQueue) {
+	if l.head == nil {
+		l.head = queue
+	} else {
+		l.tail.next = queue
+	}
+	l.tail = queue
+}
+
+func (l *queueList) popFront() *packetQueue {
+	queue := l.head
+	if l.head, queue.next = queue.next, nil; l.head == nil {
+		l.tail = nil
+	}
+	return queue
+}
+
+// shaper is a token bucket in front of a deficit round robin scheduler. A queue
+// that has just become active is served before the backlogged ones, for one quantum.
+type shaper struct {
+	rate   wire.Rate
+	limit  machine.RateLimit
+	bucket machine.TokenBucket
+
+	newQueues, oldQueues                     queueList
+	queuedBytes, maxQueuedBytes, packetCount int
+}
+
+// setRate changes the rate. Zero removes the limit.
+func (s *shaper) setRate(rate wire.Rate) {
+	s.rate = rate
+	perSecond := float64(rate)
+	s.limit = machine.RateLimit{PerSecond: perSecond, Burst: maxLinkSize + max(maxLinkSize, perSecond*burstDuration.Seconds())}
+	s.maxQueuedBytes = maxQueuePacketCount * maxLinkSize
+	if rate > 0 {
+		s.maxQueuedBytes = int(min(max(perSecond*queueDuration.Seconds(), minQueuePacketCount*maxLinkSize), maxQueuePacketCount*maxLinkSize))
+	}
+}
+
+func (s *shaper) isEmpty() bool { return s.packetCount == 0 }
+
+func (s *shaper) takeTokens(now machine.Time, linkSize int) bool {
+	return s.rate == 0 || s.bucket.Take(now, s.limit, float64(linkSize))
+}
+
+// borrowTokens charges linkSize even if the bucket is empty.
+func (s *shaper) borrowTokens(now machine.Time, linkSize int) {
+	if s.rate > 0 {
+		s.bucket.Take(now, machine.RateLimit{PerSecond: s.limit.PerSecond, Burst: s.limit.Burst + maxDebtSeconds*s.limit.PerSecond}, float64(linkSize))
+	}
+}
+
+func (s *shaper) getSendTime(linkSize int) machine.Time {
+	return s.bucket.GetAvailableTime(s.limit, float64(linkSize))
+}
+
+// enqueue copies datagram into queue and returns the number of packets dropped to make room.
+func (s *shaper) enqueue(queue *packetQueue, datagram []byte) (droppedCount int) {
+	added, _ := packetPool.Get().(*packet)
+	added.length, added.linkSize = copy(added.data[:], datagram), getLinkSize(queue.destination, datagram)
+	if queue.head == nil {
+		queue.head = added
+	} else {
+		queue.tail.next = added
+	}
+	queue.tail = added
+	queue.byteCount += int32(added.linkSize)
+	s.queuedBytes += added.linkSize
+	s.packetCount++
+	if !queue.isActive {
+		queue.isActive, queue.deficit = true, wire.MaxDatagramSize
+		s.newQueues.pushBack(queue)
+	}
+	for ; s.queuedBytes > s.maxQueuedBytes || s.packetCount > maxQueuePacketCount; droppedCount++ {
+		s.removeHead(s.findLongestQueue())
+	}
+	return droppedCount
+}
+
+func (s *shaper) findLongestQueue() *packetQueue {
+	var longest *packetQueue
+	for _, queue := range [...]*packetQueue{s.oldQueues.head, s.newQueues.head} {
+		for ; queue != nil; queue = queue.next {
+			if longest == nil || queue.byteCount > longest.byteCount {
+				longest = queue
+			}
+		}
+	}
+	return longest
+}
+
+// selectQueue returns the queue whose head is sent next. The shaper must not be empty.
+func (s *shaper) selectQueue() *packetQueue {
+	for {
+		list := &s.newQueues
+		if list.head == nil {
+			list = &s.oldQueues
+		}
+		switch queue := list.head; {
+		case queue.deficit <= 0:
+			queue.deficit += wire.MaxDatagramSize
+			s.oldQueues.pushBack(list.popFront())
+		case queue.head != nil:
+			return queue
+		case list == &s.newQueues:
+			// An emptied queue passes through the old list, so that a sender
+			// cannot keep the priority by pacing its packets.
+			s.oldQueues.pushBack(list.popFront())
+		default:
+			list.popFront().isActive = false
+		}
+	}
+}
+
+// dequeue removes the head of the selected queue after its transmission.
+func (s *shaper) dequeue(queue *packetQueue) {
+	queue.deficit -= int32(queue.head.linkSize)
+	if s.removeHead(queue); !s.isEmpty() {
+		return
+	}
+	for _, list := range [...]*queueList{&s.newQueues, &s.oldQueues} {
+		for list.head != nil {
+			list.popFront().isActive = false
+		}
+	}
+}
+
+func (s *shaper) removeHead(queue *packetQueue) {
+	removed := queue.head
+	if queue.head, removed.next = removed.next, nil; queue.head == nil {
+		queue.tail = nil
+	}
+	queue.byteCount -= int32(removed.linkSize)
+	s.queuedBytes -= removed.linkSize
+	s.packetCount--
+	packetPool.Put(removed)
+}

@@ -1,0 +1,154 @@
+package relay
+
+import (
+	"bytes"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// cookieEpoch is the minimum lifetime of a cookie. The maximum is twice that.
+	cookieEpoch                 = 30 * time.Second
+	maxPendingIntroductionCount = 256
+)
+
+// handleSignal reports whether datagram is a well-formed request of a sender.
+func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram []byte) bool {
+	request, err := wire.ParseSignal(datagram)
+	if err != nil {
+		return false
+	}
+	existing := r.attachments.byToken[request.Token]
+	isVerified := existing != nil && existing.toSender.destination == source
+	switch request.Type {
+	case wire.TypeDetach:
+		if existing != nil {
+			r.attachments.remove(existing)
+		}
+		return true
+	case wire.TypeAttach:
+		isVerified = isVerified || r.isCookieValid(now, source, request)
+	case wire.TypeReceiptRequest:
+	default:
+		return false
+	}
+	budget := &r.admission.unverified
+	if isVerified {
+		budget = &r.admission.verified
+	}
+	if !r.takeReplyToken(now, budget, source) {
+		return true
+	}
+	switch {
+	case r.isPaused || existing != nil && existing.isClosing():
+		r.sendSignal(now, source, buildDetached(request.Token, wire.DetachLeaving))
+	case existing == nil && request.Type == wire.TypeAttach:
+		r.admitSender(now, source, request, isVerified)
+	case existing == nil:
+		r.sendSignal(now, source, buildDetached(request.Token, wire.DetachUnknown))
+	case !isVerified:
+		r.sendChallenge(now, source, request.Token)
+	case request.Type == wire.TypeAttach:
+		existing.lastSenderTime = now
+		r.attachments.move(existing, source)
+		r.sendAttached(now, existing)
+	default:
+		existing.lastSenderTime = now
+		r.sendSignal(now, source, wire.Signal{Type: wire.TypeReceipt, Token: request.Token, ReceivedBytes: existing.receivedBytes})
+	}
+	return true
+}
+
+// admitSender answers an Attach with an unknown token.
+func (r *Relay) admitSender(now machine.Time, source netip.AddrPort, request wire.Signal, isVerified bool) {
+	switch {
+	case r.link == nil:
+		// The sender retransmits, and the registration may complete before then.
+	case request.Gateway != r.link.gateway.ID:
+		r.sendSignal(now, source, buildDetached(request.Token, wire.DetachWrongGateway))
+	case !isVerified && !r.attachments.isFull():
+		r.sendChallenge(now, source, request.Token)
+	case !isVerified || !r.reserveSlot(now, source):
+		r.counters.RefusedAttachCount++
+		r.sendSignal(now, source, buildDetached(request.Token, wire.DetachFull))
+	default:
+		if r.attachments.getCount() == 0 {
+			r.link.isHeartbeatRequested = true
+		}
+		r.sendAttached(now, r.attachments.add(now, request.Token, source, r.link.address))
+	}
+}
+
+func (r *Relay) computeCookie(issueTime machine.Time, sender netip.AddrPort, token wire.AttachToken) wire.Cookie {
+	return wire.Cookie(r.mac.Compute(sender, uint64(token), uint64(issueTime)/uint64(cookieEpoch)))
+}
+
+func (r *Relay) isCookieValid(now machine.Time, source netip.AddrPort, request wire.Signal) bool {
+	return request.Cookie != 0 && (request.Cookie == r.computeCookie(now, source, request.Token) ||
+		request.Cookie == r.computeCookie(now.Add(-cookieEpoch), source, request.Token))
+}
+
+func buildDetached(token wire.AttachToken, cause wire.DetachCause) wire.Signal {
+	return wire.Signal{Type: wire.TypeDetached, Token: token, Cause: cause}
+}
+
+func (r *Relay) sendChallenge(now machine.Time, sender netip.AddrPort, token wire.AttachToken) {
+	r.sendSignal(now, sender, wire.Signal{Type: wire.TypeChallenge, Token: token, Cookie: r.computeCookie(now, sender, token)})
+}
+
+func (r *Relay) sendAttached(now machine.Time, a *attachment) {
+	sender := a.toSender.destination
+	r.sendSignal(now, sender, wire.Signal{Type: wire.TypeAttached, Token: a.token, Attachment: a.id, ObservedAddress: sender})
+}
+
+func (r *Relay) sendSignal(now machine.Time, destination netip.AddrPort, signal wire.Signal) {
+	r.sendUnqueued(now, destination, signal.Append(r.host.GetSendBuffer()))
+}
+
+// closeAttachments tells all senders that the relay leaves. Their datagrams are
+// forwarded for LeaveDuration.
+func (r *Relay) closeAttachments(now machine.Time) {
+	for a := range r.attachments.iterate() {
+		if !a.isClosing() {
+			a.closeTime = now.Add(LeaveDuration)
+			r.attachments.sweepTime = min(r.attachments.sweepTime, a.closeTime)
+			r.sendSignal(now, a.toSender.destination, buildDetached(a.token, wire.DetachLeaving))
+		}
+	}
+}
+
+// handleIntroduction opens the relay's NAT mapping toward an introduced sender.
+func (r *Relay) handleIntroduction(now machine.Time, sealed []byte) {
+	if r.admission.pendingIntroductionCount >= maxPendingIntroductionCount || !r.admission.introductions.Take(now, r.admission.totalLimit, 1) {
+		return
+	}
+	r.admission.pendingIntroductionCount++
+	var (
+		sender netip.AddrPort
+		token  wire.AttachToken
+		err    error
+	)
+	key, retained := r.config.Key, bytes.Clone(sealed)
+	r.host.Offload(func() { sender, token, err = identity.OpenIntroduction(key, retained) }, func(now machine.Time) {
+		r.admission.pendingIntroductionCount--
+		if err != nil || r.link == nil || !isAllowedSender(sender, r.link.address.Addr()) {
+			r.counters.RejectedPackets++
+		} else if existing := r.attachments.byToken[token]; existing == nil || existing.toSender.destination != sender {
+			r.sendChallenge(now, sender, token)
+		}
+	})
+}
+
+// isAllowedSender keeps introductions from reaching the volunteer's own host and
+// LAN. Local addresses are allowed only in a network whose gateway has one too.
+func isAllowedSender(sender netip.AddrPort, gateway netip.Addr) bool {
+	isLocal := func(ip netip.Addr) bool { return ip.IsLoopback() || ip.IsPrivate() }
+	if isLocal(sender.Addr()) {
+		return sender.Port() != 0 && isLocal(gateway)
+	}
+	return sender.Port() != 0 && sender.Addr().IsGlobalUnicast()
+}

@@ -1,0 +1,66 @@
+package relay
+
+import (
+	"net/netip"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Counters are totals since New.
+type Counters struct {
+	// ForwardedBytes counts the UDP payload of ForwardedPackets, in both directions.
+	ForwardedBytes, ForwardedPackets uint64
+	// SentBytes counts all sent datagrams, each with wire.IPOverhead.
+	SentBytes uint64
+	// TrafficBytes counts all sent and received datagrams with their IP and UDP headers.
+	TrafficBytes uint64
+	// DroppedPackets exceeded the queue limit or the traffic limit.
+	DroppedPackets uint64
+	// RejectedPackets were malformed, unauthenticated or not part of an attachment.
+	RejectedPackets uint64
+	// ServedSenderCount counts the attachments on which the gateway has sent.
+	ServedSenderCount uint64
+	// RefusedAttachCount counts the requests that exceeded the admission limit.
+	RefusedAttachCount uint64
+	// RegistrationCount counts the accepted registrations.
+	RegistrationCount uint64
+}
+
+// Status is a snapshot of a Relay.
+type Status struct {
+	ID wire.RelayID
+	// Gateway is zero while the relay has none.
+	Gateway wire.GatewayID
+	// Registered means that Gateway has answered within the failover timeout.
+	Registered bool
+	Paused     bool
+	// Reachability and ObservedAddress are the gateway's view of the relay.
+	Reachability    wire.Reachability
+	ObservedAddress netip.AddrPort
+	AttachmentCount int
+	QueuedBytes     int
+	// Rate is the lower of the configured rate and the gateway's shaping rate, or zero.
+	Rate wire.Rate
+	// LastError describes the last failed attempt since the last accepted registration.
+	LastError string
+	Counters  Counters
+}
+
+// GetStatus returns the current Status.
+func (r *Relay) GetStatus(now machine.Time) Status {
+	status := Status{
+		ID:              r.id,
+		Paused:          r.isPaused,
+		AttachmentCount: r.attachments.getCount(),
+		QueuedBytes:     r.shaper.queuedBytes,
+		Rate:            r.shaper.rate,
+		LastError:       r.lastError,
+		Counters:        r.counters,
+	}
+	if link := r.link; link != nil {
+		status.Gateway, status.Registered = link.gateway.ID, !link.isSilent(now)
+		status.Reachability, status.ObservedAddress = link.classification.result, link.observedAddress
+	}
+	return status
+}

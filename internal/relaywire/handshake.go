@@ -1,0 +1,153 @@
+package relaywire
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/flynn/noise"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// MaxUnavailableCount bounds Registration.Unavailable.
+	MaxUnavailableCount = 8
+	// responseSize is the size of the second Noise message: an ephemeral key and a tag.
+	responseSize = 48
+)
+
+// Registration is the encrypted payload of the first handshake message.
+type Registration struct {
+	// Instance changes whenever the relay has discarded its attachments.
+	Instance Token
+	// Time is the relay's clock. A gateway ignores a registration that is not
+	// newer than the relay's current one, so a replay replaces nothing.
+	Time machine.Time
+	// Rate is the configured rate limit, or zero.
+	Rate wire.Rate
+	// Ticket is the proof of placement from an earlier verdict, or empty.
+	Ticket []byte
+	// Unavailable lists gateways that did not answer or refused the relay.
+	Unavailable []wire.GatewayID
+}
+
+func (r Registration) append(buffer []byte) []byte {
+	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(r.Instance), 8), uint64(r.Time), 8)
+	buffer = append(wire.AppendShortBytes(appendRate(buffer, r.Rate), r.Ticket), byte(len(r.Unavailable)))
+	for _, gateway := range r.Unavailable {
+		buffer = wire.AppendUint(buffer, uint64(gateway), 4)
+	}
+	return buffer
+}
+
+func parseRegistration(payload []byte) (Registration, error) {
+	reader := wire.NewReader(payload)
+	r := Registration{
+		Instance: Token(reader.ReadUint(8)),
+		Time:     machine.Time(reader.ReadUint(8)),
+		Rate:     readRate(&reader),
+		Ticket:   reader.ReadShortBytes(),
+	}
+	count := reader.ReadUint(1)
+	if count > MaxUnavailableCount {
+		return Registration{}, wire.ErrMalformed
+	}
+	for range count {
+		r.Unavailable = append(r.Unavailable, wire.GatewayID(reader.ReadUint(4)))
+	}
+	return r, reader.Err()
+}
+
+// newHandshakeState returns an initiator if peer is not nil. The prologue
+// separates this handshake from the senders', which uses the same gateway key.
+func newHandshakeState(key identity.KeyPair, peer []byte, random io.Reader) (*noise.HandshakeState, error) {
+	return noise.NewHandshakeState(noise.Config{
+		CipherSuite:   noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256),
+		Pattern:       noise.HandshakeIK,
+		Prologue:      append([]byte("lirra relay registration"), wire.ProtocolVersion),
+		Initiator:     peer != nil,
+		StaticKeypair: noise.DHKey{Private: key.Private[:], Public: key.Public[:]},
+		PeerStatic:    peer,
+		Random:        random,
+	})
+}
+
+// Initiator is the relay's side of a Noise IK handshake.
+type Initiator struct {
+	state   *noise.HandshakeState
+	channel *Channel
+	// Request is the Handshake field of TypeRegister.
+	Request []byte
+}
+
+// NewInitiator starts a handshake with the gateway that owns gatewayKey.
+func NewInitiator(key identity.KeyPair, gatewayKey wire.PublicKey, registration Registration, random io.Reader) (*Initiator, error) {
+	state, err := newHandshakeState(key, gatewayKey[:], random)
+	if err != nil {
+		return nil, fmt.Errorf("start registration handshake: %w", err)
+	}
+	request, _, _, err := state.WriteMessage(nil, registration.append(nil))
+	if err != nil {
+		return nil, fmt.Errorf("write registration request: %w", err)
+	}
+	return &Initiator{state: state, Request: request}, nil
+}
+
+// Finish authenticates the Handshake field of TypeRegisterReply and returns the
+// channel and the gateway's verdict. A corrupt reply leaves i usable.
+func (i *Initiator) Finish(reply []byte) (*Channel, Message, error) {
+	if len(reply) < responseSize+minSealedSize {
+		return nil, Message{}, wire.ErrMalformed
+	}
+	if i.channel == nil {
+		_, send, receive, err := i.state.ReadMessage(nil, reply[:responseSize])
+		if err != nil {
+			return nil, Message{}, fmt.Errorf("read registration reply: %w", err)
+		}
+		if i.channel, err = newChannel(i.state.ChannelBinding(), send.UnsafeKey(), receive.UnsafeKey()); err != nil {
+			return nil, Message{}, err
+		}
+	}
+	verdict, err := i.channel.Open(reply[responseSize:])
+	return i.channel, verdict, err
+}
+
+// Responder is the gateway's side of a completed key exchange.
+type Responder struct {
+	RelayKey     wire.PublicKey
+	Registration Registration
+	Channel      *Channel
+	response     []byte
+}
+
+// NewResponder performs all public-key operations for request. It is goroutine-safe.
+func NewResponder(key identity.KeyPair, request []byte, random io.Reader) (*Responder, error) {
+	state, err := newHandshakeState(key, nil, random)
+	if err != nil {
+		return nil, fmt.Errorf("start registration handshake: %w", err)
+	}
+	payload, _, _, err := state.ReadMessage(nil, request)
+	if err != nil {
+		return nil, fmt.Errorf("read registration request: %w", err)
+	}
+	registration, err := parseRegistration(payload)
+	if err != nil {
+		return nil, err
+	}
+	response, receive, send, err := state.WriteMessage(nil, nil)
+	if err != nil {
+		return nil, fmt.Errorf("write registration reply: %w", err)
+	}
+	channel, err := newChannel(state.ChannelBinding(), send.UnsafeKey(), receive.UnsafeKey())
+	if err != nil {
+		return nil, err
+	}
+	return &Responder{wire.PublicKey(state.PeerStatic()), registration, channel, response}, nil
+}
+
+// BuildReply returns the Handshake field of TypeRegisterReply.
+func (r *Responder) BuildReply(verdict Message) []byte {
+	return r.Channel.Seal(r.response[:responseSize:responseSize], verdict)
+}

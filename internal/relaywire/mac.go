@@ -1,0 +1,39 @@
+package relaywire
+
+import (
+	"encoding/binary"
+	"hash"
+	"math/rand/v2"
+	"net/netip"
+
+	"golang.org/x/crypto/blake2s"
+)
+
+// AddressMAC is a keyed hash of an address, for stateless cookies and for
+// collision-resistant bucket indexes. It is not safe for concurrent use.
+type AddressMAC struct {
+	digest  hash.Hash
+	scratch [34]byte
+}
+
+// NewAddressMAC draws a key from random.
+func NewAddressMAC(random *rand.ChaCha8) *AddressMAC {
+	key := DrawSeed(random)
+	digest, _ := blake2s.New256(key[:]) // Only a key of more than 32 bytes is an error.
+	return &AddressMAC{digest: digest}
+}
+
+// DrawSeed returns 32 bytes from random.
+func DrawSeed(random *rand.ChaCha8) (seed [32]byte) {
+	_, _ = random.Read(seed[:]) // ChaCha8.Read never fails.
+	return seed
+}
+
+// Compute returns the nonzero MAC of its arguments without allocating.
+func (m *AddressMAC) Compute(address netip.AddrPort, token, epoch uint64) uint64 {
+	ip := address.Addr().As16()
+	input := binary.BigEndian.AppendUint16(append(m.scratch[:0], ip[:]...), address.Port())
+	m.digest.Reset()
+	m.digest.Write(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(input, token), epoch))
+	return max(1, binary.BigEndian.Uint64(m.digest.Sum(m.scratch[:0])))
+}

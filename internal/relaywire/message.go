@@ -1,0 +1,163 @@
+package relaywire
+
+import (
+	"encoding/binary"
+	"math"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Kind is the first plaintext byte of a sealed datagram.
+type Kind uint8
+
+// Messages from a relay to its gateway.
+const (
+	KindHeartbeat Kind = 1 + iota
+	KindLeaving
+	// KindProbeRequest asks for one TypeProbe and one KindProbeSent.
+	KindProbeRequest
+	// KindProbeEcho proves that a TypeProbe arrived.
+	KindProbeEcho
+)
+
+// Messages from a gateway to a relay. The verdict on a registration is
+// KindAccepted, KindRefused or KindRedirect.
+const (
+	KindAccepted Kind = 0x10 + iota
+	KindRefused
+	KindRedirect
+	KindHeartbeatReply
+	KindIntroduction
+	KindProbeSent
+	KindClassified
+)
+
+const (
+	flagFull = 1 << iota
+	flagReplyOverdue
+)
+
+// MaxRate is the largest rate that a message can carry.
+const MaxRate = 1_000_000 * wire.Mbit
+
+// Heartbeat is a relay's periodic report.
+type Heartbeat struct {
+	// SendTime is the relay's clock, with microsecond precision.
+	SendTime machine.Time
+	// SentBytes counts all earlier datagrams, each with wire.IPOverhead.
+	SentBytes uint64
+	// QueuedBytes is the backlog of the relay's shaper.
+	QueuedBytes int
+	// Full means that the relay admits no more senders.
+	Full bool
+	// ReplyOverdue asks for a reply ahead of the regular interval.
+	ReplyOverdue bool
+}
+
+// Message is the plaintext of a sealed datagram. The comment on each field lists
+// its kinds. Parsed byte slices alias the datagram.
+type Message struct {
+	Kind Kind
+	// Heartbeat (Heartbeat) is the report.
+	Heartbeat Heartbeat
+	// Token is the probe's (ProbeEcho) or the one for the mapping test (Accepted).
+	Token Token
+	// ObservedAddress (Accepted) is the source address of the registration.
+	ObservedAddress netip.AddrPort
+	// ProbePort (Accepted) is zero if the gateway has no probe socket.
+	ProbePort uint16
+	// Gateway (Redirect) is the gateway to register with.
+	Gateway wire.GatewayID
+	// Ticket (Accepted, Redirect) is an opaque proof of placement. It may be empty.
+	Ticket []byte
+	// ShapingRate (HeartbeatReply) limits the relay's total rate. Zero means no limit.
+	ShapingRate wire.Rate
+	// Introduction (Introduction) is a sender's address and token, sealed to the relay.
+	Introduction []byte
+	// Reachability (Classified) is the result of the NAT classification.
+	Reachability wire.Reachability
+}
+
+func (m *Message) append(buffer []byte) []byte {
+	buffer = append(buffer, byte(m.Kind))
+	switch m.Kind {
+	case KindHeartbeat:
+		return m.Heartbeat.append(buffer)
+	case KindProbeEcho:
+		return wire.AppendUint(buffer, uint64(m.Token), 8)
+	case KindAccepted:
+		buffer = wire.AppendAddress(wire.AppendUint(buffer, uint64(m.Token), 8), m.ObservedAddress)
+		return wire.AppendShortBytes(wire.AppendUint(buffer, uint64(m.ProbePort), 2), m.Ticket)
+	case KindRedirect:
+		return wire.AppendShortBytes(wire.AppendUint(buffer, uint64(m.Gateway), 4), m.Ticket)
+	case KindHeartbeatReply:
+		return appendRate(buffer, m.ShapingRate)
+	case KindIntroduction:
+		return wire.AppendShortBytes(buffer, m.Introduction)
+	case KindClassified:
+		return append(buffer, byte(m.Reachability))
+	default:
+		return buffer
+	}
+}
+
+func parseMessage(plaintext []byte) (Message, error) {
+	reader := wire.NewReader(plaintext)
+	m := Message{Kind: Kind(reader.ReadUint(1))}
+	switch m.Kind {
+	case KindHeartbeat:
+		m.Heartbeat = readHeartbeat(&reader)
+	case KindProbeEcho:
+		m.Token = Token(reader.ReadUint(8))
+	case KindAccepted:
+		m.Token, m.ObservedAddress = Token(reader.ReadUint(8)), reader.ReadAddress()
+		m.ProbePort, m.Ticket = uint16(reader.ReadUint(2)), reader.ReadShortBytes()
+	case KindRedirect:
+		m.Gateway, m.Ticket = wire.GatewayID(reader.ReadUint(4)), reader.ReadShortBytes()
+	case KindHeartbeatReply:
+		m.ShapingRate = readRate(&reader)
+	case KindIntroduction:
+		m.Introduction = reader.ReadShortBytes()
+	case KindClassified:
+		m.Reachability = wire.Reachability(reader.ReadUint(1))
+	case KindLeaving, KindProbeRequest, KindRefused, KindProbeSent:
+	default:
+		reader.Fail()
+	}
+	return m, reader.Err()
+}
+
+func (h Heartbeat) append(buffer []byte) []byte {
+	var flags byte
+	if h.Full {
+		flags |= flagFull
+	}
+	if h.ReplyOverdue {
+		flags |= flagReplyOverdue
+	}
+	buffer = wire.AppendUint(append(buffer, flags), uint64(h.SendTime)/uint64(time.Microsecond), 7)
+	return binary.AppendUvarint(binary.AppendUvarint(buffer, h.SentBytes), uint64(h.QueuedBytes))
+}
+
+func readHeartbeat(reader *wire.Reader) Heartbeat {
+	const microsecond = machine.Time(time.Microsecond)
+	flags := reader.ReadUint(1)
+	return Heartbeat{
+		SendTime:     min(machine.Time(reader.ReadUint(7)), machine.Never/microsecond) * microsecond,
+		SentBytes:    reader.ReadVarint(),
+		QueuedBytes:  int(min(reader.ReadVarint(), math.MaxInt32)),
+		Full:         flags&flagFull != 0,
+		ReplyOverdue: flags&flagReplyOverdue != 0,
+	}
+}
+
+func appendRate(buffer []byte, rate wire.Rate) []byte {
+	return binary.AppendUvarint(buffer, uint64(max(rate, 0)))
+}
+
+func readRate(reader *wire.Reader) wire.Rate {
+	return wire.Rate(min(reader.ReadVarint(), uint64(MaxRate)))
+}

@@ -1,0 +1,160 @@
+package relaywire
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"testing"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
+)
+
+var (
+	testRegistration = Registration{Instance: 7, Time: 99, Rate: wire.Mbit, Ticket: []byte("ticket"), Unavailable: []wire.GatewayID{3, 4}}
+	testPackets      = []Packet{
+		{Type: TypeHello, Token: 1, Version: 2},
+		{Type: TypeCookie, Token: 1, Version: 2, Cookie: Cookie{3, 4}},
+		{Type: TypeRegister, Token: 1, Cookie: Cookie{3, 4}, Handshake: []byte("request")},
+		{Type: TypeRegisterReply, Token: 1, Handshake: []byte("reply")},
+		{Type: TypeUnregistered, Channel: 5},
+		{Type: TypeProbe, Token: 1, Channel: 5},
+		{Type: TypeMappingTest, Token: 1, Relay: 6},
+	}
+	testMessages = []Message{
+		{Kind: KindHeartbeat, Heartbeat: Heartbeat{SendTime: 1_800_000_000_000_001_000, SentBytes: 1 << 40, QueuedBytes: 9000, Full: true}},
+		{Kind: KindHeartbeat, Heartbeat: Heartbeat{ReplyOverdue: true}},
+		{Kind: KindLeaving},
+		{Kind: KindProbeRequest},
+		{Kind: KindProbeEcho, Token: 8},
+		{Kind: KindAccepted, Token: 8, ObservedAddress: netip.MustParseAddrPort("[2001:db8::1]:9"), ProbePort: 10, Ticket: []byte("ticket")},
+		{Kind: KindRefused},
+		{Kind: KindRedirect, Gateway: 11, Ticket: []byte("ticket")},
+		{Kind: KindHeartbeatReply, ShapingRate: 3 * wire.Mbit},
+		{Kind: KindIntroduction, Introduction: []byte("sealed")},
+		{Kind: KindProbeSent},
+		{Kind: KindClassified, Reachability: wire.ReachabilitySymmetric},
+	}
+)
+
+// fuzzCodec checks that samples, and every input that parses, survive a round trip.
+func fuzzCodec[T any](f *testing.F, samples []T, encode func(T, []byte) []byte, parse func([]byte) (T, error)) {
+	checkRoundTrip := func(test testing.TB, expected T) {
+		if actual, err := parse(encode(expected, nil)); err != nil || !reflect.DeepEqual(actual, expected) {
+			test.Fatalf("round trip of %+v = %+v, %v", expected, actual, err)
+		}
+	}
+	for _, sample := range samples {
+		checkRoundTrip(f, sample)
+		encoded := encode(sample, nil)
+		f.Add(encoded)
+		f.Add(encoded[:len(encoded)/2])
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if parsed, err := parse(input); err == nil {
+			checkRoundTrip(t, parsed)
+		}
+	})
+}
+
+func FuzzPacket(f *testing.F) { fuzzCodec(f, testPackets, Packet.Append, ParsePacket) }
+
+func FuzzMessage(f *testing.F) {
+	fuzzCodec(f, testMessages, func(m Message, buffer []byte) []byte { return m.append(buffer) }, parseMessage)
+}
+
+func FuzzRegistration(f *testing.F) {
+	fuzzCodec(f, []Registration{testRegistration}, Registration.append, parseRegistration)
+}
+
+type testHandshake struct {
+	gatewayKey identity.KeyPair
+	initiator  *Initiator
+	responder  *Responder
+	reply      []byte
+}
+
+func startHandshake(test testing.TB) testHandshake {
+	random := rand.NewChaCha8([32]byte{})
+	relayKey, _ := identity.GenerateKeyPair(random)
+	gatewayKey, _ := identity.GenerateKeyPair(random)
+	initiator, err := NewInitiator(relayKey, gatewayKey.Public, testRegistration, random)
+	if err != nil {
+		test.Fatal(err)
+	}
+	responder, err := NewResponder(gatewayKey, initiator.Request, random)
+	if err != nil || responder.RelayKey != relayKey.Public || !reflect.DeepEqual(responder.Registration, testRegistration) {
+		test.Fatalf("NewResponder = %+v, %v", responder, err)
+	}
+	return testHandshake{gatewayKey, initiator, responder, responder.BuildReply(Message{Kind: KindRefused})}
+}
+
+func FuzzHandshake(f *testing.F) {
+	valid := startHandshake(f)
+	for _, input := range [][]byte{nil, valid.initiator.Request, valid.initiator.Request[:70], valid.reply, valid.reply[1:], make([]byte, 100)} {
+		f.Add(input)
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		h := startHandshake(t)
+		if _, err := NewResponder(h.gatewayKey, input, rand.NewChaCha8([32]byte{1})); (err == nil) != bytes.Equal(input, h.initiator.Request) {
+			t.Fatalf("NewResponder(%x) returned error %v", input, err)
+		}
+		if _, _, err := h.initiator.Finish(bytes.Clone(input)); (err == nil) != bytes.Equal(input, h.reply) {
+			t.Fatalf("Finish(%x) returned error %v", input, err)
+		}
+	})
+}
+
+func TestCorruptReplyLeavesInitiatorUsable(t *testing.T) {
+	for index := range startHandshake(t).reply {
+		h := startHandshake(t)
+		corrupt := bytes.Clone(h.reply)
+		corrupt[index] ^= 1
+		if _, _, err := h.initiator.Finish(corrupt); err == nil {
+			t.Fatalf("Finish accepted a flipped bit in byte %d", index)
+		}
+		if _, verdict, err := h.initiator.Finish(h.reply); err != nil || verdict.Kind != KindRefused {
+			t.Fatalf("Finish after a flipped bit in byte %d = %+v, %v", index, verdict, err)
+		}
+	}
+}
+
+func TestChannelRejectsCorruptionReplayAndReflection(t *testing.T) {
+	h := startHandshake(t)
+	channel, _, err := h.initiator.Finish(h.reply)
+	if err != nil {
+		t.Fatal(err)
+	}
+	sealed := channel.Seal(nil, testMessages[0])
+	for index := range sealed {
+		corrupt := bytes.Clone(sealed)
+		corrupt[index] ^= 0x80
+		if _, err := h.responder.Channel.Open(corrupt); err == nil {
+			t.Fatalf("Open accepted a flipped bit in byte %d", index)
+		}
+	}
+	if opened, err := h.responder.Channel.Open(bytes.Clone(sealed)); err != nil || opened.Heartbeat != testMessages[0].Heartbeat {
+		t.Fatalf("Open = %+v, %v", opened, err)
+	}
+	if _, err := h.responder.Channel.Open(sealed); err == nil {
+		t.Fatal("Open accepted a replay")
+	}
+	if _, err := channel.Open(channel.Seal(nil, testMessages[0])); err == nil {
+		t.Fatal("Open accepted a reflected datagram")
+	}
+	buffer := make([]byte, 0, wire.MaxDatagramSize)
+	if count := testing.AllocsPerRun(100, func() { _, err = h.responder.Channel.Open(channel.Seal(buffer, testMessages[0])) }); count != 0 || err != nil {
+		t.Fatalf("%v allocations per heartbeat, error %v", count, err)
+	}
+}
+
+func TestAnswersToUnverifiedAddressesDoNotAmplify(t *testing.T) {
+	hello, cookie := Packet{Type: TypeHello}.Append(nil), Packet{Type: TypeCookie}.Append(nil)
+	if _, err := ParsePacket(hello[:len(cookie)-1]); err == nil {
+		t.Error("a Hello that is smaller than its answer parses")
+	}
+	if size := len(Packet{Type: TypeUnregistered}.Append(nil)); size > wire.RouteSize {
+		t.Errorf("Unregistered has %d bytes, more than the smallest forwarded datagram", size)
+	}
+}
