@@ -176,12 +176,15 @@ func (s *StreamMonitor) GetSentBytes() int64 { return s.sentBytes }
 // GetReceivedBytes returns the total of RecordReceive.
 func (s *StreamMonitor) GetReceivedBytes() int64 { return s.receivedBytes }
 
+// HasPendingBytes reports whether the reader lacks some of the sent bytes.
+func (s *StreamMonitor) HasPendingBytes() bool { return s.receivedBytes < s.sentBytes }
+
 // HasEOF reports whether the reader has seen a clean EOF.
 func (s *StreamMonitor) HasEOF() bool { return s.hasEOF }
 
 // GetStall returns how long pending bytes have waited with a ready reader and a working access link.
 func (s *StreamMonitor) GetStall(now machine.Time) time.Duration {
-	if !s.flow.isOpen || s.isReaderBlocked || s.receivedBytes >= s.sentBytes {
+	if !s.flow.isOpen || s.isReaderBlocked || !s.HasPendingBytes() {
 		return 0
 	}
 	return now.Sub(s.waitTime) - (s.flow.user.getDownDuration(now) - s.waitDownDuration)
@@ -206,7 +209,7 @@ func (s *StreamMonitor) restartWait(now machine.Time) {
 // RecordSend records that the writer has byteCount more bytes to send. They are
 // pending from now on, even while its socket accepts none of them.
 func (s *StreamMonitor) RecordSend(now machine.Time, byteCount int64) {
-	if s.receivedBytes >= s.sentBytes {
+	if !s.HasPendingBytes() {
 		s.restartWait(now)
 	}
 	s.sentBytes += byteCount
@@ -238,7 +241,7 @@ func (s *StreamMonitor) RecordReceive(now machine.Time, data []byte) {
 // RecordEOF records a clean EOF at a reader that has seen no error on its socket.
 func (s *StreamMonitor) RecordEOF(now machine.Time) {
 	s.hasEOF = true
-	if s.receivedBytes < s.sentBytes {
+	if s.HasPendingBytes() {
 		s.flow.RecordTruncation(now)
 	}
 }

@@ -103,7 +103,7 @@ func (c *connection) receiveEOF(now machine.Time) {
 	}
 	upload := &c.exchange.Monitor.Upload
 	upload.RecordEOF(now)
-	if upload.GetReceivedBytes() < upload.GetSentBytes() {
+	if upload.HasPendingBytes() {
 		c.releaseSocket(c.socket.Reset)
 	}
 }

@@ -81,7 +81,7 @@ func (e *Exchange) AddRequest(request Request) { e.requests = append(e.requests,
 
 // Release reads what has arrived for the flow, then stops accepting a connection for it.
 func (e *Exchange) Release(now machine.Time) {
-	if upload := &e.Monitor.Upload; e.connection != nil && upload.GetReceivedBytes() < upload.GetSentBytes() {
+	if e.connection != nil && e.Monitor.Upload.HasPendingBytes() {
 		e.connection.HandleSocketEvents(now, machine.Readable)
 	}
 	delete(e.server.exchanges, e.Tag)
@@ -128,7 +128,12 @@ func (s *Server) HandleDatagram(machine.Time, netip.AddrPort, []byte) {}
 // Advance implements machine.Machine.
 func (s *Server) Advance(now machine.Time) machine.Time {
 	for expired, found := s.timers.PopExpired(now); found; expired, found = s.timers.PopExpired(now) {
-		expired.sendResponses(now)
+		// A failed write makes the error sticky, so read first whatever may have arrived.
+		var events machine.SocketEvents
+		if expired.exchange.Monitor.Upload.HasPendingBytes() {
+			events = machine.Readable
+		}
+		expired.HandleSocketEvents(now, events)
 	}
 	return s.timers.GetNextDeadline()
 }

@@ -102,8 +102,12 @@ func (s *Socket) updateStreams(now machine.Time) machine.Time {
 		s.pendingEvents = 0
 		s.handler.HandleSocketEvents(now, events)
 	}
-	if now < s.readyTime {
+	switch {
+	case s.hasReachedCancel():
+		return now
+	case now < s.readyTime:
 		return s.readyTime
+	default:
+		return s.resumeTime
 	}
-	return s.resumeTime
 }
