@@ -47,10 +47,11 @@ type replyBudget struct {
 // admission holds the rate limits on senders' requests. Verified addresses have
 // their own budget, which a flood with spoofed sources cannot exhaust.
 type admission struct {
-	totalLimit, ipLimit      machine.RateLimit
-	unverified, verified     replyBudget
-	introductions            machine.TokenBucket
-	pendingIntroductionCount int
+	totalLimit, ipLimit         machine.RateLimit
+	unverified, verified        replyBudget
+	introductions               machine.TokenBucket
+	pendingIntroductionCount    int
+	unansweredIntroductionCount int
 }
 
 func (a *admission) setLimits(rate wire.Rate, senderLimit int) {

@@ -38,7 +38,7 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 	}
 	budget := &r.admission.unverified
 	if isVerified {
-		budget = &r.admission.verified
+		budget, r.admission.unansweredIntroductionCount = &r.admission.verified, 0
 	}
 	if !r.takeReplyToken(now, budget, source) {
 		return true
@@ -138,6 +138,7 @@ func (r *Relay) handleIntroduction(now machine.Time, sealed []byte) {
 		if err != nil || r.link == nil || !isAllowedSender(sender, r.link.address.Addr()) {
 			r.counters.RejectedPackets++
 		} else if existing := r.attachments.byToken[token]; existing == nil || existing.toSender.destination != sender {
+			r.admission.unansweredIntroductionCount++
 			r.sendChallenge(now, sender, token)
 		}
 	})

@@ -31,7 +31,8 @@ type Counters struct {
 type Status struct {
 	ID wire.RelayID
 	// Gateway is zero while the relay has none.
-	Gateway wire.GatewayID
+	Gateway     wire.GatewayID
+	GatewayName string
 	// Registered means that Gateway has answered within the failover timeout.
 	Registered bool
 	Paused     bool
@@ -40,12 +41,17 @@ type Status struct {
 	ObservedAddress netip.AddrPort
 	AttachmentCount int
 	QueuedBytes     int
+	// UnansweredIntroductionCount counts the hole punches since a sender last reached the relay.
+	UnansweredIntroductionCount int
 	// Rate is the lower of the configured rate and the gateway's shaping rate, or zero.
 	Rate wire.Rate
 	// LastError describes the last failed attempt since the last accepted registration.
 	LastError string
 	Counters  Counters
 }
+
+// GetTrafficBytes returns Counters.TrafficBytes.
+func (r *Relay) GetTrafficBytes() uint64 { return r.counters.TrafficBytes }
 
 // GetStatus returns the current Status.
 func (r *Relay) GetStatus(now machine.Time) Status {
@@ -58,8 +64,9 @@ func (r *Relay) GetStatus(now machine.Time) Status {
 		LastError:       r.lastError,
 		Counters:        r.counters,
 	}
+	status.UnansweredIntroductionCount = r.admission.unansweredIntroductionCount
 	if link := r.link; link != nil {
-		status.Gateway, status.Registered = link.gateway.ID, !link.isSilent(now)
+		status.Gateway, status.GatewayName, status.Registered = link.gateway.ID, link.gateway.Name, !link.isSilent(now)
 		status.Reachability, status.ObservedAddress = link.classification.result, link.observedAddress
 	}
 	return status

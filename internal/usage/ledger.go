@@ -15,12 +15,11 @@ import (
 
 const (
 	formatVersion = 1
-	// A reservation is 1/capDivisor of the cap within these bounds, or
-	// reservedUpdateCount times the use since the last Update if that is more.
+	// A reservation is 1/capDivisor of the cap within these bounds. A crash
+	// overcounts by at most one reservation.
 	capDivisor          = 200
 	minReservationBytes = 256 << 10
 	maxReservationBytes = 64 << 20
-	reservedUpdateCount = 8
 	// maxMarginBytes of each reservation are not part of the allowance. They
 	// cover heartbeats and the datagrams that are in flight when it runs out.
 	maxMarginBytes = 64 << 10
@@ -81,30 +80,28 @@ func (l *Ledger) getPeriodEnd(instant, now time.Time) time.Time {
 	return l.period.getEnd(instant.In(now.Location()))
 }
 
-// addUsage returns the increase of counter. A clock that goes back resets nothing.
-func (l *Ledger) addUsage(now time.Time, counter uint64) uint64 {
+// addUsage counts the increase of counter. A clock that goes back resets nothing.
+func (l *Ledger) addUsage(now time.Time, counter uint64) {
 	if !now.Before(l.getPeriodEnd(l.updateTime, now)) {
 		l.usedBytes = 0
 	}
 	if wallTime := now.Round(0); wallTime.After(l.updateTime) {
 		l.updateTime = wallTime
 	}
-	increase := counter - l.counter
-	l.usedBytes, l.counter = l.usedBytes+increase, counter
-	return increase
+	l.usedBytes, l.counter = l.usedBytes+counter-l.counter, counter
 }
 
 // Update takes the caller's byte counter, which starts at zero and never
 // decreases, and extends the reservation if less than half of it is left. After
 // an error the Allowance is still valid: it covers only what is on disk.
 func (l *Ledger) Update(now time.Time, counter uint64) (Allowance, error) {
-	increase := l.addUsage(now, counter)
+	l.addUsage(now, counter)
 	resetTime := l.getPeriodEnd(l.updateTime, now)
 	reservedBytes := l.stored.Bytes
 	if !l.getPeriodEnd(l.stored.Time, now).Equal(resetTime) {
 		reservedBytes = 0
 	}
-	size := max(min(max(l.capBytes/capDivisor, minReservationBytes), maxReservationBytes), reservedUpdateCount*increase)
+	size := min(max(l.capBytes/capDivisor, minReservationBytes), maxReservationBytes)
 	var err error
 	if target := max(l.usedBytes, min(l.usedBytes+size, l.capBytes)); reservedBytes < min(target, l.usedBytes+size/2) {
 		// Stray datagrams above the cap are written in steps, to limit flash wear.

@@ -1,0 +1,41 @@
+# The relay's rate limit and queue
+
+## Problem
+
+A relay must keep its owner's rate within 5%, with bursts small enough for a modem's queue, on timers that are 1 to 2 ms late.
+Acknowledgments and small requests share it with bulk transfers. The gateway paces downloads, but cannot stop a sender's upload.
+
+All figures are from `go test -v ./internal/relay` in virtual time, with one mechanism changed at a time.
+
+## Burst
+
+Sent rate as a fraction of the limit, under overload, in the worse of two 10 s intervals:
+
+| Burst | 500 kbit/s | 5 Mbit/s | 50 Mbit/s |
+|---|---|---|---|
+| 2 packets | 1.001 | 0.962 | 0.164 |
+| 1 packet + 2 ms, at least 2 packets | 1.001 | 0.962 | 0.860 |
+| 1 packet + 4 ms, at least 2 packets (chosen) | 1.001 | 0.999 | 0.999 |
+
+A burst equal to the timer lateness is not enough, because the relay also sleeps at least 1 ms between batches, and tokens above the burst are lost.
+
+## Scheduler
+
+Longest queueing delay of 30 single packets beside 10 backlogged senders at 1 Mbit/s:
+
+| Scheduler | Delay |
+|---|---|
+| Deficit round robin | 103 ms |
+| The same with newly active queues first (chosen) | 4.5 ms |
+
+One FIFO queue was not built: its delay under overload is the queue limit, 300 ms. Three senders that offer 20, 1.5 and
+2 Mbit/s (the last in 150-byte packets) to a 3 Mbit/s relay get 33.3, 33.3 and 33.2%. There is no CoDel, because both ends
+already react to delay, and dropping from the longest queue bounds a sender that does not.
+
+Heartbeats bypass the queue, so that their delay measures the owner's uplink; they report the shaper's backlog separately.
+Signals bypass it too, which would let an attach flood take the whole rate, so they have their own budget.
+
+## Cost
+
+With an empty queue the state machine takes 68 to 75 ns for two datagrams and one `Advance`, without an allocation and without the system calls
+(`go test -bench Forward ./internal/relay`, three runs, a shared 32-core AMD EPYC). Queued packets come from one pool per process, so a relay without a backlog holds no buffer.
