@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"lirra.example/lirra/internal/fleet/origin"
 	"lirra.example/lirra/internal/machine"
 )
 
@@ -13,7 +14,7 @@ var socksSuccess = []byte{5, 0, 0, 1, 0, 0, 0, 0, 0, 0}
 // scriptedProxy answers the two handshake messages, then hands its socket to the origin.
 type scriptedProxy struct {
 	t      *testing.T
-	system *testSystem
+	origin *origin.Server
 	socket machine.Socket
 	reply  []byte
 }
@@ -27,7 +28,7 @@ func (p *scriptedProxy) HandleSocketEvents(now machine.Time, _ machine.SocketEve
 		_, _ = p.socket.Write([][]byte{{5, 0}})
 	case bytes.Equal(buffer[:count], []byte{5, 1, 0, 1, 127, 0, 0, 1, 0, 80}):
 		_, _ = p.socket.Write([][]byte{p.reply})
-		p.system.origin.Accept(now, p.socket, netip.AddrPort{})
+		p.origin.Accept(now, p.socket, netip.AddrPort{})
 	default:
 		p.t.Errorf("unexpected handshake message %v", buffer[:count])
 	}
@@ -37,7 +38,7 @@ func newSOCKSSystem(t *testing.T, reply []byte) *testSystem {
 	system := newTestSystem(parseTestScenario(t, oneRequestPerUser), 0, 1)
 	dialer := NewSOCKSDialer(func(done func(machine.Time, machine.Socket, error)) {
 		local, remote := system.newSocketPair()
-		remote.SetHandler(&scriptedProxy{t, system, remote, reply})
+		remote.SetHandler(&scriptedProxy{t, system.origin, remote, reply})
 		system.process.Schedule(0, func(now machine.Time) { done(now, local, nil) })
 	})
 	for _, user := range system.users {

@@ -1,0 +1,52 @@
+# The checker and the load generator
+
+## Where the origin runs
+
+Three metrics need both ends of a flow. `stall_s` needs the time of every upload read at the origin,
+`overcounted_bytes` compares the sender's count with the origin's, and a second connect is visible only to
+someone who sees all connections of a flow.
+
+| Option | Assessment |
+|---|---|
+| Origins anywhere, with self-describing requests | Not built. Upload progress would have to come from the transport's own counters or from a side channel between clocks. Broken flows need a record at both ends until the merge: by estimate 120 KB for one cell's 15,000 flows, against 60 KiB for a machine's whole output. A description does not fit a 1-byte request |
+| The flow ID in the destination address | Not built. 127.0.0.0/8 has 24 bits, fewer than a 15-minute launch run needs, and works on one machine only |
+| One origin on each event loop, for that loop's users | Chosen. The gateway still dials a real TCP server in another process and every byte crosses the system, but both ends share a clock and one `FlowMonitor`. Sizes and delays pass in memory |
+
+The costs: a connection's first request has at least 4 bytes, and in a run on several machines origin traffic
+crosses the network. A second connect that carries no byte names no flow. It is found only when connections
+outnumber opens, so refused opens on the same loop can hide it.
+
+## What a recorder keeps
+
+The first design kept a 1 s series for every quantity and scope. By estimate that is 240 KB for 15 minutes,
+and it cannot answer a window with fractional bounds. Now the scenario's criteria, the summary and the report
+are translated into a list of queries, and a recorder accumulates only those. A synthetic 20-minute run with
+widely spread values encodes to 35,123 bytes (`TestOutputOfLongRunIsSmallAndDecodes`).
+
+## Choices where the format is silent
+
+- A request that succeeds on a retry stays failed, with an infinite completion time.
+- A progressing request without a timeout at the end of the run counts with an extrapolated time. Omitting it would remove the slowest requests from the percentiles.
+- Requests scheduled while a restarted user is down are skipped, and are not offered load.
+- Follow-up requests stop at `measure_end_s` too. Otherwise one scheduled just before `drain_end_s` would fail on any system.
+
+## Calibration
+
+`go test -run '^$' -bench Calibration/peak -benchtime 1x ./internal/fleet/workload` runs the whole of peak.toml
+in virtual time over lossless connections with a 100 ms RTT, without Lirra. Seeds 1 to 5:
+
+| Figure | Declared | Measured |
+|---|---|---|
+| Offered load | 750 Mbit/s | 725, 731, 744, 736, 781 |
+| Open flows | 15,000 | 14,437 to 14,740 |
+| Honest capacity | 1,250 Mbit/s | 1,252 |
+| Ideal probe p99 | 0.80 s | 0.779, 0.779, 0.869, 0.811, 0.787 |
+
+The ideal p99 varies by 12% between seeds, so compare a run with its own ideal (`relative_to_ideal`), never with 0.80 s.
+
+## A false violation that the tests found
+
+A cancel at offset 0 of a pipelined request did not wake its flow, because the system had no byte to read. The
+request stayed pending until the next timer and counted as a stall, which on a flow with 45 s between requests
+would have been reported as a broken promise. The tests of a correct system therefore bound `stall_s` by one
+RTT instead of 10 s.
