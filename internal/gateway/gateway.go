@@ -167,6 +167,7 @@ func (g *Gateway) Close(now machine.Time) {
 	for _, shard := range g.shards[1:] {
 		shard.host.Post(shard.closeSessions)
 	}
+	g.registry.Close(now)
 }
 
 // GetStatus returns a snapshot that is at most 250 ms old. It is safe for concurrent use.

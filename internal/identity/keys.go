@@ -19,12 +19,17 @@ type KeyPair struct {
 
 // GenerateKeyPair draws a key pair from random.
 func GenerateKeyPair(random io.Reader) (KeyPair, error) {
-	var pair KeyPair
-	if _, err := io.ReadFull(random, pair.Private[:]); err != nil {
+	var private [32]byte
+	if _, err := io.ReadFull(random, private[:]); err != nil {
 		return KeyPair{}, fmt.Errorf("generate exchange key: %w", err)
 	}
+	return deriveKeyPair(private), nil
+}
+
+func deriveKeyPair(private [32]byte) KeyPair {
+	pair := KeyPair{Private: private}
 	curve25519.ScalarBaseMult((*[32]byte)(&pair.Public), &pair.Private)
-	return pair, nil
+	return pair
 }
 
 // NodeKey is the private identity of a gateway or directory.

@@ -13,27 +13,29 @@ import (
 
 // GatewayEntry is a gateway's public identity.
 type GatewayEntry struct {
-	ID           wire.GatewayID
-	Name, Region string
-	Addresses    []netip.AddrPort
-	ExchangeKey  wire.PublicKey
-	SigningKey   ed25519.PublicKey
+	ID          wire.GatewayID    `json:"id"`
+	Name        string            `json:"name"`
+	Region      string            `json:"region,omitempty"`
+	Addresses   []netip.AddrPort  `json:"addresses"`
+	ExchangeKey wire.PublicKey    `json:"exchange_key"`
+	SigningKey  ed25519.PublicKey `json:"signing_key"`
 }
 
 // DirectoryEntry is a directory replica's public identity.
 type DirectoryEntry struct {
-	Name       string
-	Addresses  []netip.AddrPort
-	SigningKey ed25519.PublicKey
+	Name       string            `json:"name"`
+	Addresses  []netip.AddrPort  `json:"addresses"`
+	SigningKey ed25519.PublicKey `json:"signing_key"`
 }
 
 // Manifest lists a network's operator nodes and revoked users. It is immutable once built.
 type Manifest struct {
-	Serial       uint64
-	RootKey      ed25519.PublicKey
-	Gateways     []GatewayEntry
-	Directories  []DirectoryEntry
-	RevokedUsers []wire.UserID
+	Serial      uint64            `json:"serial"`
+	RootKey     ed25519.PublicKey `json:"root_key"`
+	Gateways    []GatewayEntry    `json:"gateways"`
+	Directories []DirectoryEntry  `json:"directories"`
+	// RevokedUsers is sorted.
+	RevokedUsers []wire.UserID `json:"revoked_users"`
 }
 
 // FindGateway returns the gateway with the given ID, or nil.
@@ -47,7 +49,10 @@ func (m *Manifest) FindGateway(id wire.GatewayID) *GatewayEntry {
 }
 
 // IsRevoked reports whether user's credential is revoked.
-func (m *Manifest) IsRevoked(user wire.UserID) bool { return slices.Contains(m.RevokedUsers, user) }
+func (m *Manifest) IsRevoked(user wire.UserID) bool {
+	_, found := slices.BinarySearch(m.RevokedUsers, user)
+	return found
+}
 
 // RankGateways returns all gateways in the rendezvous order of key.
 func (m *Manifest) RankGateways(key uint64) []wire.GatewayID {

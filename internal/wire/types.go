@@ -4,6 +4,7 @@ package wire
 
 import (
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -106,4 +107,19 @@ func getEnumName[T ~uint8](value T, names ...string) string {
 		return names[value]
 	}
 	return fmt.Sprintf("code %d", uint8(value))
+}
+
+// MarshalText encodes the key in base64.
+func (k PublicKey) MarshalText() ([]byte, error) {
+	return base64.StdEncoding.AppendEncode(nil, k[:]), nil
+}
+
+// UnmarshalText reverses MarshalText.
+func (k *PublicKey) UnmarshalText(text []byte) error {
+	decoded, err := base64.StdEncoding.AppendDecode(nil, text)
+	if err != nil || len(decoded) != len(k) {
+		return fmt.Errorf("public key %q is not %d bytes in base64", text, len(k))
+	}
+	*k = PublicKey(decoded)
+	return nil
 }

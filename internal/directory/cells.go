@@ -1,0 +1,100 @@
+package directory
+
+import (
+	"cmp"
+	"encoding/json"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// summaryLifetime is the time without a push after which a cell is not reported as live.
+	summaryLifetime = 3 * time.Second
+	// tableLifetime is longer, because a gateway that is only cut off from the
+	// directories keeps serving, and most of its relays stay for minutes.
+	tableLifetime = 3 * time.Minute
+	// summaryCacheDuration bounds the cost of answering hundreds of gateways.
+	summaryCacheDuration = 200 * time.Millisecond
+	introductionCapacity = 4096
+)
+
+type pushedTable struct {
+	summary  discovery.CellSummary
+	sampler  *discovery.Sampler
+	pushedAt time.Time
+}
+
+type cellEntry struct {
+	table         atomic.Pointer[pushedTable]
+	introductions chan discovery.Introduction
+}
+
+// cellCache holds the last table of each authenticated gateway.
+type cellCache struct {
+	entries sync.Map // wire.GatewayID to *cellEntry
+
+	encodedMutex     sync.Mutex
+	encodedSummaries []byte
+	encodedAt        time.Time
+}
+
+func (c *cellCache) find(id wire.GatewayID) *cellEntry {
+	value, _ := c.entries.Load(id)
+	entry, _ := value.(*cellEntry)
+	return entry
+}
+
+func (c *cellCache) findOrCreate(id wire.GatewayID) *cellEntry {
+	if entry := c.find(id); entry != nil {
+		return entry
+	}
+	created := &cellEntry{introductions: make(chan discovery.Introduction, introductionCapacity)}
+	created.table.Store(&pushedTable{})
+	c.entries.LoadOrStore(id, created)
+	return c.find(id)
+}
+
+// findSampler returns nil unless the cell has a fresh table.
+func (c *cellCache) findSampler(id wire.GatewayID) *discovery.Sampler {
+	if entry := c.find(id); entry != nil {
+		if table := entry.table.Load(); time.Since(table.pushedAt) < tableLifetime {
+			return table.sampler
+		}
+	}
+	return nil
+}
+
+func (c *cellCache) listSummaries() []discovery.CellSummary {
+	var summaries []discovery.CellSummary
+	for _, value := range c.entries.Range {
+		if table := value.(*cellEntry).table.Load(); time.Since(table.pushedAt) < summaryLifetime {
+			summaries = append(summaries, table.summary)
+		}
+	}
+	slices.SortFunc(summaries, func(a, b discovery.CellSummary) int { return cmp.Compare(a.Gateway, b.Gateway) })
+	return summaries
+}
+
+func (c *cellCache) storeTable(table discovery.CellTable) {
+	previous := c.findOrCreate(table.Summary.Gateway).table.Swap(&pushedTable{table.Summary, discovery.NewSampler(table), time.Now()})
+	if time.Since(previous.pushedAt) >= summaryLifetime {
+		c.encodedMutex.Lock()
+		defer c.encodedMutex.Unlock()
+		c.encodedAt = time.Time{}
+	}
+}
+
+func (c *cellCache) encodeSummaries() (encoded []byte, err error) {
+	c.encodedMutex.Lock()
+	defer c.encodedMutex.Unlock()
+	if time.Since(c.encodedAt) >= summaryCacheDuration {
+		c.encodedSummaries, err = json.Marshal(c.listSummaries())
+		c.encodedAt = time.Now()
+	}
+	return c.encodedSummaries, err
+}

@@ -1,0 +1,132 @@
+// Package directory implements one directory replica: an independent cache of
+// the gateways' relay tables that serves candidates and the signed manifest.
+package directory
+
+import (
+	"cmp"
+	"context"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/time/rate"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// defaultLookupsPerCore is a little below what one core serves on reused connections.
+	defaultLookupsPerCore = 8000
+	maxConnectionCount    = 16000
+)
+
+// Config describes a directory replica.
+type Config struct {
+	Key identity.NodeKey
+	// Store must hold a manifest.
+	Store *identity.ManifestStore
+	// Address is used for both HTTPS and UDP.
+	Address netip.AddrPort
+	// MaxLookupRate is the number of lookups per second beyond which the replica
+	// refuses. Zero selects a default in proportion to the cores.
+	MaxLookupRate int
+	Logger        *slog.Logger
+}
+
+// Server is a directory replica.
+type Server struct {
+	config    Config
+	publicKey ed25519.PublicKey
+	listener  net.Listener
+	socket    *net.UDPConn
+	limiter   *rate.Limiter
+	cells     cellCache
+	users     userTable
+	metrics   metrics
+	history   history
+}
+
+// Listen binds the replica's ports. Run serves them.
+func Listen(config Config) (*Server, error) {
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	lookupRate := cmp.Or(config.MaxLookupRate, defaultLookupsPerCore*runtime.GOMAXPROCS(0))
+	server := &Server{
+		config: config, publicKey: config.Key.Signing.Public().(ed25519.PublicKey),
+		limiter: rate.NewLimiter(rate.Limit(lookupRate), 1+lookupRate/4),
+	}
+	server.metrics = newMetrics(server)
+	template := &x509.Certificate{NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
+	certificate, err := x509.CreateCertificate(rand.Reader, template, template, server.publicKey, config.Key.Signing)
+	if err != nil {
+		return nil, fmt.Errorf("create TLS certificate: %w", err)
+	}
+	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", config.Address.String())
+	if err != nil {
+		return nil, err
+	}
+	if server.socket, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(listener.Addr().(*net.TCPAddr).AddrPort())); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	server.listener = tls.NewListener(netutil.LimitListener(listener, maxConnectionCount), &tls.Config{
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.Key.Signing}},
+		MinVersion:   tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+	})
+	return server, nil
+}
+
+// GetAddress returns the bound address.
+func (s *Server) GetAddress() netip.AddrPort { return s.listener.Addr().(*net.TCPAddr).AddrPort() }
+
+// Run serves until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	server := &http.Server{
+		Handler: s.buildHandler(), BaseContext: func(net.Listener) context.Context { return ctx }, MaxHeaderBytes: 4 << 10,
+		ReadHeaderTimeout: 3 * time.Second, ReadTimeout: 3 * discovery.IntroductionPollDuration, WriteTimeout: 3 * discovery.IntroductionPollDuration,
+		// net/http's own messages name the client's address.
+		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
+	}
+	group.Go(s.answerAddressRequests)
+	group.Go(func() {
+		s.recordHistory(ctx)
+		if err := errors.Join(server.Close(), s.socket.Close()); err != nil {
+			s.config.Logger.Warn("cannot close the directory's sockets", "error", err)
+		}
+	})
+	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
+		return err
+	}
+	return nil
+}
+
+// answerAddressRequests tells senders their public UDP address. An answer is never larger than its request.
+func (s *Server) answerAddressRequests() {
+	buffer := make([]byte, wire.MaxDatagramSize)
+	for {
+		size, source, err := s.socket.ReadFromUDPAddrPort(buffer)
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if request, err := wire.ParseSignal(buffer[:size]); err == nil && request.Type == wire.TypeAddressRequest {
+			observed := netip.AddrPortFrom(source.Addr().Unmap(), source.Port())
+			response := wire.Signal{Type: wire.TypeAddressResponse, Token: request.Token, ObservedAddress: observed}
+			_, _ = s.socket.WriteToUDPAddrPort(response.Append(buffer[:0]), source) // The sender asks again.
+		}
+	}
+}

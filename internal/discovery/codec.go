@@ -1,0 +1,127 @@
+package discovery
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math"
+	"time"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+// The paths of the directory's HTTPS API.
+const (
+	LookupPath        = "/v1/lookup"
+	IntroductionsPath = "/v1/introductions"
+	TablePath         = "/v1/table"
+	ManifestPath      = "/v1/manifest"
+)
+
+const (
+	// SerialHeader carries the serial of the directory's manifest in every response.
+	SerialHeader = "Lirra-Serial"
+	// MaxTableSize bounds an encoded table, and MaxRequestSize any request of a sender.
+	MaxTableSize   = 4 << 20
+	MaxRequestSize = 8 << 10
+
+	rateUnit = 8 * wire.Kbit
+)
+
+// IntroductionBatch is the JSON body of a sender's introductions.
+type IntroductionBatch struct {
+	Gateway       wire.GatewayID
+	Introductions []Introduction
+}
+
+// Append encodes r after buffer.
+func (r LookupRequest) Append(buffer []byte) []byte {
+	var weighting byte
+	if r.Uniform {
+		weighting = 1
+	} else if r.Advertised {
+		weighting = 2
+	}
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(r.Gateway)), byte(r.Reachability), weighting)
+}
+
+// ParseLookupRequest reverses LookupRequest.Append.
+func ParseLookupRequest(data []byte) (LookupRequest, error) {
+	reader := wire.NewReader(data)
+	request := LookupRequest{Gateway: wire.GatewayID(reader.ReadUint(4)), Reachability: readReachability(&reader)}
+	weighting := reader.ReadUint(1)
+	request.Uniform, request.Advertised = weighting == 1, weighting == 2
+	return request, reader.Err()
+}
+
+func readReachability(reader *wire.Reader) wire.Reachability {
+	value := reader.ReadUint(1)
+	if value >= uint64(reachabilityCount) {
+		reader.Fail()
+	}
+	return wire.Reachability(value)
+}
+
+func appendRate(buffer []byte, rate wire.Rate) []byte {
+	return wire.AppendUint(buffer, uint64(min(max(rate/rateUnit, 0), 1<<24-1)), 3)
+}
+
+func readRate(reader *wire.Reader) wire.Rate { return wire.Rate(reader.ReadUint(3)) * rateUnit }
+
+// Append encodes c after buffer. A lookup's response is a sequence of candidates.
+func (c *Candidate) Append(buffer []byte) []byte {
+	buffer = wire.AppendAddress(append(binary.BigEndian.AppendUint64(buffer, uint64(c.ID)), c.Key[:]...), c.Address)
+	buffer = appendRate(binary.BigEndian.AppendUint32(append(buffer, byte(c.Reachability)), c.Group), c.Capacity)
+	return binary.BigEndian.AppendUint16(buffer, uint16(min(c.RTT.Milliseconds(), math.MaxUint16)))
+}
+
+func readCandidate(reader *wire.Reader) Candidate {
+	c := Candidate{ID: wire.RelayID(reader.ReadUint(8))}
+	reader.ReadInto(c.Key[:])
+	c.Address, c.Reachability, c.Group = reader.ReadAddress(), readReachability(reader), uint32(reader.ReadUint(4))
+	c.Capacity, c.RTT = readRate(reader), time.Duration(reader.ReadUint(2))*time.Millisecond
+	return c
+}
+
+// minCandidateSize is the encoded size of a candidate with an IPv4 address.
+const minCandidateSize = 57
+
+// ParseCandidates decodes a lookup's response.
+func ParseCandidates(data []byte) ([]Candidate, error) {
+	reader, candidates := wire.NewReader(data), make([]Candidate, 0, len(data)/minCandidateSize)
+	for reader.Len() > 0 && len(candidates) < MaxCandidateCount {
+		candidates = append(candidates, readCandidate(&reader))
+	}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("decode candidates: %w", err)
+	}
+	return candidates, nil
+}
+
+// Encode returns the summary's length, the summary in JSON and the entries.
+func (t CellTable) Encode() ([]byte, error) {
+	summary, err := json.Marshal(t.Summary)
+	buffer := make([]byte, 0, 2+len(summary)+(minCandidateSize+7)*len(t.Entries))
+	buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(len(summary))), summary...)
+	for index := range t.Entries {
+		entry := &t.Entries[index]
+		buffer = appendRate(binary.BigEndian.AppendUint32(entry.Append(buffer), math.Float32bits(entry.Weight)), entry.AdvertisedRate)
+	}
+	return buffer, err
+}
+
+// ParseCellTable reverses CellTable.Encode.
+func ParseCellTable(data []byte) (CellTable, error) {
+	reader, table := wire.NewReader(data), CellTable{Entries: make([]TableEntry, 0, len(data)/(minCandidateSize+7))}
+	if err := json.Unmarshal(reader.ReadBytes(int(reader.ReadUint(2))), &table.Summary); err != nil {
+		return CellTable{}, fmt.Errorf("decode cell summary: %w", err)
+	}
+	for reader.Len() > 0 {
+		entry := TableEntry{Candidate: readCandidate(&reader), Weight: math.Float32frombits(uint32(reader.ReadUint(4))), AdvertisedRate: readRate(&reader)}
+		if isValid := entry.Weight >= 0 && entry.Weight <= math.MaxFloat32; !isValid {
+			reader.Fail()
+		}
+		table.Entries = append(table.Entries, entry)
+	}
+	return table, reader.Err()
+}

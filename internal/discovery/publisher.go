@@ -1,0 +1,112 @@
+package discovery
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"sync"
+	"time"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// PushInterval is the period of a gateway's table pushes.
+	PushInterval = 500 * time.Millisecond
+	// IntroductionPollDuration is how long a directory holds a gateway's request for introductions.
+	IntroductionPollDuration = 5 * time.Second
+)
+
+// Publisher connects a gateway to every directory replica. Its callbacks run on its own goroutines.
+type Publisher struct {
+	Gateway wire.GatewayID
+	Key     identity.NodeKey
+	// Store must hold a manifest.
+	Store  *identity.ManifestStore
+	Logger *slog.Logger
+	// Dial is optional.
+	Dial DialFunc
+
+	// BuildTable returns false if the gateway has stopped.
+	BuildTable          func() (CellTable, bool)
+	HandleCells         func(cells []CellSummary)
+	HandleIntroductions func(introductions []Introduction)
+}
+
+// Run pushes tables and polls for introductions until ctx ends.
+func (p Publisher) Run(ctx context.Context) {
+	for ctx.Err() == nil {
+		p.runWithManifest(ctx, p.Store.Get())
+	}
+}
+
+// runWithManifest serves the replicas of manifest until a newer manifest replaces it.
+func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manifest) {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	queues := make([]chan []byte, len(manifest.Directories))
+	for index, entry := range manifest.Directories {
+		queues[index] = make(chan []byte, 1)
+		replica := NewReplica(entry, BuildGatewayAuthorization(p.Gateway, p.Key.Signing, entry.SigningKey), p.Store, p.Dial)
+		group.Go(func() { p.pushTables(ctx, replica, entry.Name, queues[index]) })
+		group.Go(func() { p.pollIntroductions(ctx, replica) })
+	}
+	for isLive := true; isLive && p.Store.Get() == manifest; isLive = sleep(ctx, PushInterval) {
+		table, isRunning := p.BuildTable()
+		encoded, err := table.Encode()
+		if !isRunning || err != nil {
+			continue
+		}
+		for _, queue := range queues {
+			select {
+			case <-queue:
+			default:
+			}
+			queue <- encoded
+		}
+	}
+}
+
+func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string, tables <-chan []byte) {
+	defer replica.Close()
+	for isFailing, isSynchronized := false, false; ; {
+		var table []byte
+		select {
+		case <-ctx.Done():
+			return
+		case table = <-tables:
+		}
+		if !isSynchronized {
+			// A replica that was down or has an old disk may have missed a manifest. It refuses an older one.
+			_, _ = replica.Call(ctx, requestTimeout, http.MethodPut, ManifestPath, p.Store.GetSigned())
+		}
+		var cells []CellSummary
+		content, err := replica.Call(ctx, requestTimeout, http.MethodPost, TablePath, table)
+		if err == nil {
+			err = json.Unmarshal(content, &cells)
+		}
+		if err == nil {
+			p.HandleCells(cells)
+		} else if !isFailing && ctx.Err() == nil {
+			p.Logger.Warn("cannot push the relay table", "directory", name, "error", err)
+		}
+		isFailing, isSynchronized = err != nil, err == nil
+	}
+}
+
+func (p Publisher) pollIntroductions(ctx context.Context, replica *Replica) {
+	defer replica.Close()
+	for {
+		var introductions []Introduction
+		content, err := replica.Call(ctx, IntroductionPollDuration+requestTimeout, http.MethodGet, IntroductionsPath, nil)
+		if err == nil && json.Unmarshal(content, &introductions) == nil {
+			p.HandleIntroductions(introductions)
+		} else if !sleep(ctx, PushInterval) {
+			return
+		}
+	}
+}

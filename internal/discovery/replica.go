@@ -1,0 +1,122 @@
+package discovery
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"lirra.example/lirra/internal/identity"
+)
+
+const requestTimeout = 3 * time.Second
+
+// DialFunc opens a TCP connection to a directory, as net.Dialer.DialContext does.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// StatusError is a directory's refusal of a request.
+type StatusError struct {
+	Code       int
+	Message    string
+	RetryAfter time.Duration
+}
+
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("directory answered %d: %q", e.Code, e.Message)
+}
+
+// Replica is an HTTPS client for one directory, pinned to that directory's key.
+type Replica struct {
+	transport     *http.Transport
+	authorization string
+	store         *identity.ManifestStore
+}
+
+// NewReplica returns a client that sends authorization with each request, and
+// fetches newer manifests into store unless that is nil. A nil dial uses package net.
+func NewReplica(entry identity.DirectoryEntry, authorization string, store *identity.ManifestStore, dial DialFunc) *Replica {
+	if dial == nil {
+		dial = (&net.Dialer{Timeout: requestTimeout / time.Duration(max(len(entry.Addresses), 1))}).DialContext
+	}
+	return &Replica{authorization: authorization, store: store, transport: &http.Transport{
+		DisableCompression: true,
+		DialContext: func(ctx context.Context, network, _ string) (connection net.Conn, err error) {
+			err = errors.New("directory has no address")
+			for _, address := range entry.Addresses {
+				if connection, err = dial(ctx, network, address.String()); err == nil {
+					break
+				}
+			}
+			return connection, err
+		},
+		TLSHandshakeTimeout: requestTimeout,
+		TLSClientConfig: &tls.Config{
+			MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519},
+			// VerifyConnection replaces the chain verification with the manifest's key.
+			InsecureSkipVerify: true,
+			VerifyConnection: func(state tls.ConnectionState) error {
+				if !entry.SigningKey.Equal(state.PeerCertificates[0].PublicKey) {
+					return errors.New("directory's TLS key is not the one in the manifest")
+				}
+				return nil
+			},
+		},
+	}}
+}
+
+// Close closes the replica's idle connections.
+func (r *Replica) Close() { r.transport.CloseIdleConnections() }
+
+// Call sends one request and returns the response's body. A refusal is a *StatusError.
+func (r *Replica) Call(ctx context.Context, timeout time.Duration, method, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, "https://directory"+path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header = http.Header{"Authorization": {r.authorization}, "User-Agent": {""}}
+	response, err := r.transport.RoundTrip(request)
+	if err != nil {
+		return nil, fmt.Errorf("contact directory: %w", stripLocalAddress(err))
+	}
+	content, err := io.ReadAll(io.LimitReader(response.Body, identity.MaxManifestSize))
+	if err = errors.Join(err, response.Body.Close()); err != nil {
+		return nil, fmt.Errorf("read directory response: %w", stripLocalAddress(err))
+	}
+	if serial, _ := strconv.ParseUint(response.Header.Get(SerialHeader), 10, 64); path != ManifestPath && r.store != nil && serial > r.store.Get().Serial {
+		_ = r.fetchManifest(ctx) // The next response announces the manifest again.
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
+		return nil, &StatusError{response.StatusCode, string(bytes.TrimSpace(content[:min(len(content), 200)])), time.Duration(min(seconds, 60)) * time.Second}
+	}
+	return content, nil
+}
+
+// stripLocalAddress keeps a user's address out of logs.
+func stripLocalAddress(err error) error {
+	if operation, found := errors.AsType[*net.OpError](err); found {
+		return &net.OpError{Op: operation.Op, Net: operation.Net, Addr: operation.Addr, Err: operation.Err}
+	}
+	return err
+}
+
+// fetchManifest sends the store's serial, and stores the manifest if the directory has a newer one.
+func (r *Replica) fetchManifest(ctx context.Context) error {
+	var knownSerial []byte
+	if manifest := r.store.Get(); manifest != nil {
+		knownSerial = strconv.AppendUint(nil, manifest.Serial, 10)
+	}
+	signed, err := r.Call(ctx, 5*requestTimeout, http.MethodPost, ManifestPath, knownSerial)
+	if err != nil || len(signed) == 0 {
+		return err
+	}
+	return r.store.Update(signed)
+}
