@@ -1,0 +1,172 @@
+// Package volunteer runs a Lirra relay inside an application. The relay forwards
+// encrypted datagrams between users and the operator's gateways, and contacts
+// nothing else on their behalf.
+//
+//	relay, err := volunteer.Start(volunteer.Config{
+//		Network:            networkString,
+//		StateDirectory:     directory,
+//		RateBytesPerSecond: 250_000,
+//	})
+//	if err != nil {
+//		return err
+//	}
+//	defer relay.Close()
+package volunteer
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/portmap"
+	"lirra.example/lirra/internal/relay"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Relay is a running relay. Its methods are safe for concurrent use.
+type Relay struct {
+	config Config
+	state  *stateDirectory
+	loop   *netio.Loop
+	// stop ends the event loop and all tasks.
+	stop  context.CancelFunc
+	tasks sync.WaitGroup
+	// err is valid once done is closed.
+	done chan struct{}
+	err  error
+
+	// The other fields belong to the event loop until it has stopped.
+	core        *relay.Relay
+	dataCap     dataCap
+	isPaused    bool
+	joinTime    machine.Time
+	portMapping string
+}
+
+// Start loads or creates the relay's identity, binds its UDP port and joins the
+// network in the background. It does not wait for the network: see GetStatus.
+func Start(config Config) (*Relay, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	config.applyDefaults()
+	state, err := openStateDirectory(config)
+	if err != nil {
+		return nil, err
+	}
+	loop, err := netio.NewLoop(netio.LoopConfig{})
+	if err != nil {
+		return nil, errors.Join(err, state.close())
+	}
+	endpoint, err := loop.ListenUDP(config.ListenAddress, netio.ListenConfig{})
+	if err != nil {
+		loop.Close()
+		return nil, errors.Join(fmt.Errorf("start relay: %w", err), state.close())
+	}
+	config.ListenAddress = endpoint.GetLocalAddress()
+	ctx, stop := context.WithCancel(context.Background())
+	r := &Relay{config: config, state: state, loop: loop, stop: stop, done: make(chan struct{}), isPaused: config.StartPaused, joinTime: netio.Now()}
+	r.core = relay.New(endpoint, r.buildCoreConfig(ctx))
+	endpoint.Start(r.startDataCap(ctx))
+	r.applyPause(r.joinTime)
+	r.tasks.Go(func() { r.pollManifest(ctx) })
+	go r.runLoop(ctx)
+	return r, nil
+}
+
+func (r *Relay) buildCoreConfig(ctx context.Context) relay.Config {
+	config := relay.Config{
+		Key:            r.state.key,
+		Manifest:       r.state.manifests.Get(),
+		Rate:           wire.Rate(r.config.RateBytesPerSecond),
+		MaxSenderCount: r.config.MaxSenderCount,
+		Logger:         r.config.Logger,
+	}
+	rand.Read(config.Seed[:])
+	if r.config.EnablePortMapping && !r.config.ListenAddress.Addr().IsLoopback() {
+		config.OnFiltered = func() { r.tasks.Go(func() { r.maintainPortMapping(ctx) }) }
+	}
+	return config
+}
+
+func (r *Relay) runLoop(ctx context.Context) {
+	defer close(r.done)
+	err := r.loop.Run(ctx)
+	r.stop()
+	r.tasks.Wait()
+	r.err = errors.Join(err, r.closeLedger(), r.state.close())
+}
+
+// callOnLoop runs callback on the event loop and reports whether the loop was still running.
+func (r *Relay) callOnLoop(callback func(now machine.Time)) bool {
+	finished := make(chan struct{})
+	isPosted := r.loop.Post(func(now machine.Time) {
+		defer close(finished)
+		callback(now)
+	})
+	if isPosted {
+		<-finished
+	}
+	return isPosted
+}
+
+// Pause leaves the network gracefully, for example on battery power or a metered
+// connection. Forwarding ends one second later.
+func (r *Relay) Pause() { r.setPaused(true) }
+
+// Resume joins the network again, unless the data cap has been reached.
+func (r *Relay) Resume() { r.setPaused(false) }
+
+func (r *Relay) setPaused(isPaused bool) {
+	r.callOnLoop(func(now machine.Time) {
+		r.isPaused = isPaused
+		r.applyPause(now)
+	})
+}
+
+func (r *Relay) applyPause(now machine.Time) {
+	if r.core.GetStatus(now).Paused {
+		r.joinTime = now
+	}
+	r.core.SetPaused(now, r.isPaused || r.dataCap.isBlocking())
+}
+
+// Close leaves the network gracefully, which takes about one second, removes the
+// port mapping and stores the usage count. It can be called more than once.
+func (r *Relay) Close() error {
+	var delay time.Duration
+	r.callOnLoop(func(now machine.Time) {
+		if r.core.Leave(now); r.core.GetStatus(now).AttachmentCount > 0 {
+			delay = relay.LeaveDuration
+		}
+	})
+	time.Sleep(delay)
+	r.stop()
+	<-r.done
+	return r.err
+}
+
+// Done is closed once the relay has stopped, after Close or after a fatal error that Close returns.
+func (r *Relay) Done() <-chan struct{} { return r.done }
+
+// maintainPortMapping has the gateway test the relay again after every change of the mapping.
+func (r *Relay) maintainPortMapping(ctx context.Context) {
+	report := func(result portmap.Result) {
+		r.config.Logger.Info("port mapping", "result", result.String())
+		r.loop.Post(func(now machine.Time) {
+			r.portMapping = result.String()
+			r.core.RepeatClassification(now)
+		})
+	}
+	router, err := portmap.FindDefaultRouter()
+	if err != nil {
+		report(portmap.Result{Err: err})
+	} else if err := portmap.MaintainMapping(ctx, router, r.config.ListenAddress.Port(), report); err != nil {
+		r.config.Logger.Warn("the port mapping remains on the router", "error", err)
+	}
+}

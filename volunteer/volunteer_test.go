@@ -1,0 +1,132 @@
+package volunteer
+
+import (
+	"net/netip"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"lirra.example/lirra/internal/relay"
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func TestRelayLifecycle(t *testing.T) {
+	network := startNetwork(t)
+	r := startRelay(t, network.config)
+	waitForState(t, r, StateNoDemand)
+	attachSender(t, r)(testTimeout)
+	first := waitForState(t, r, StateRelaying)
+	if first.ForwardedBytes != 2000 || first.ServedUserCount != 1 || first.Gateway != "echo" || first.Reachability != "public" {
+		t.Fatalf("status after one echo = %+v", first)
+	}
+	if r.Pause(); r.GetStatus().State != StatePaused || r.GetStatus().Registered {
+		t.Fatalf("status after Pause = %+v", r.GetStatus())
+	}
+	r.Resume()
+	waitForState(t, r, StateNoDemand)
+	closeRelay(t, r)
+	<-r.Done()
+	r.Resume()
+	waitForState(t, r, StateStopped)
+
+	network.stopDirectory()
+	network.config.Network = ""
+	r = startRelay(t, network.config)
+	if status := waitForState(t, r, StateNoDemand); status.RelayID != first.RelayID {
+		t.Fatalf("relay ID changed from %s to %s", first.RelayID, status.RelayID)
+	}
+	closeRelay(t, r)
+
+	network.stopGateway()
+	if status := waitForState(t, startRelay(t, network.config), StateNoNetwork); !strings.Contains(status.LastError, `"echo" did not answer`) {
+		t.Fatalf("LastError = %q", status.LastError)
+	}
+}
+
+func TestDataCapSurvivesCrash(t *testing.T) {
+	const bytesPerEcho = 4 * (1000 + wire.IPOverhead)
+	config := startNetwork(t).config
+	config.DataCapBytes = 1_000_000
+	r := startRelay(t, config)
+	waitForState(t, r, StateNoDemand)
+	sendEcho, usedBytes := attachSender(t, r), int64(0)
+	useDataUntil := func(isDone func() bool) {
+		for deadline := time.Now().Add(testTimeout); !isDone() && time.Now().Before(deadline); {
+			if sendEcho(time.Second) {
+				usedBytes += bytesPerEcho
+			}
+		}
+	}
+	// A copy of a running relay's files is what a crash leaves.
+	recoverCopy := func() Status {
+		copied := config
+		copied.StartPaused, copied.StateDirectory = true, t.TempDir()
+		for os.CopyFS(copied.StateDirectory, os.DirFS(config.StateDirectory)) != nil {
+			copied.StateDirectory = t.TempDir()
+		}
+		return startRelay(t, copied).GetStatus()
+	}
+
+	useDataUntil(func() bool { return usedBytes > config.DataCapBytes/2 })
+	if recovered := recoverCopy(); recovered.DataUsedBytes < usedBytes || recovered.DataUsedBytes >= config.DataCapBytes {
+		t.Fatalf("%d bytes are counted after a crash, %d were used", recovered.DataUsedBytes, usedBytes)
+	}
+	useDataUntil(func() bool { return r.GetStatus().State == StateDataCapReached })
+	if usedBytes > config.DataCapBytes || usedBytes < config.DataCapBytes*8/10 {
+		t.Fatalf("%d bytes were used under a cap of %d", usedBytes, config.DataCapBytes)
+	}
+	closeRelay(t, r)
+	if status := startRelay(t, config).GetStatus(); status.State != StateDataCapReached || status.Registered {
+		t.Fatalf("status after a restart = %+v", status)
+	}
+}
+
+func TestStartNamesTheCauseOfAnError(t *testing.T) {
+	valid := startNetwork(t).config
+	status := waitForState(t, startRelay(t, valid), StateNoDemand)
+	for expected, modify := range map[string]func(*Config){
+		"state directory is not set":  func(c *Config) { c.StateDirectory = "" },
+		"in use by another relay":     func(c *Config) { c.StateDirectory = valid.StateDirectory },
+		"network string is required":  func(c *Config) { c.Network = "" },
+		"network string is truncated": func(c *Config) { c.Network = c.Network[:60] },
+		"rate of 2 bytes/s":           func(c *Config) { c.RateBytesPerSecond = 2 },
+		"data cap of -1":              func(c *Config) { c.DataCapBytes = -1 },
+		"period 7":                    func(c *Config) { c.DataCapPeriod = 7 },
+		"sender count 5000":           func(c *Config) { c.MaxSenderCount = 5000 },
+		status.ListenAddress:          func(c *Config) { c.ListenAddress = netip.MustParseAddrPort(status.ListenAddress) },
+		"another network": func(c *Config) {
+			c.Network = requireValue(startNetwork(t).config.Network, os.CopyFS(c.StateDirectory, os.DirFS(valid.StateDirectory)))
+		},
+	} {
+		config := valid
+		config.StateDirectory = t.TempDir()
+		modify(&config)
+		if _, err := Start(config); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error = %v, expected it to contain %q", err, expected)
+		}
+	}
+}
+
+func TestIdleStatesAreDistinguished(t *testing.T) {
+	for _, c := range []struct {
+		core      relay.Status
+		sinceJoin time.Duration
+		expected  State
+	}{
+		{relay.Status{}, time.Second, StateConnecting},
+		{relay.Status{}, time.Minute, StateNoNetwork},
+		{relay.Status{AttachmentCount: 1, Reachability: wire.ReachabilityPublic}, time.Minute, StateNoNetwork},
+		{relay.Status{Registered: true, Reachability: wire.ReachabilitySymmetric}, time.Second, StateNotReachable},
+		{relay.Status{Registered: true, Reachability: wire.ReachabilityCone, UnansweredIntroductionCount: 17}, time.Minute, StateNotReachable},
+		{relay.Status{Registered: true, Reachability: wire.ReachabilityCone}, time.Second, StateNoDemand},
+	} {
+		if state := computeState(c.core, false, c.sinceJoin); state != c.expected {
+			t.Errorf("%+v: state = %q", c, state)
+		}
+	}
+}
