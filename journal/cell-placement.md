@@ -59,3 +59,6 @@ symmetric ones, so the NAT classes are interleaved. Excluded relays stay, becaus
 
 A rolling restart of two gateways first kept 4 of 6 relays instead of 3. The initial count included two registrations whose relays
 had returned to the restarted gateway in the middle of their move. The count now covers listed relays only.
+
+With 80 relays on four gateways, the last one to restart ended with 12 of its 20: a fast restart keeps some relays, which put it just above the
+50% threshold. A cell that has just finished a drain now uses the 90% threshold.

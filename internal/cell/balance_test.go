@@ -131,6 +131,9 @@ func TestRestartedGatewayRegainsRelaysAndUsers(t *testing.T) {
 }
 
 func TestChurnFollowsDemandWithoutMoves(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the sampling error of a smaller fleet exceeds the effect")
+	}
 	n := celltest.NewNetwork(t, 1, 4, false)
 	random, relays := rand.New(n.Entropy), startRelays(n, 150, link.Config{})
 	for index, userCount := range []int{1800, 1000, 1000, 1000} {

@@ -40,6 +40,8 @@ type cellView struct {
 	demandShare, relayShare, capacityShare float64
 	// starvedTime is the start of the current large deficit, or zero.
 	starvedTime machine.Time
+	// restartTime is the end of the cell's last drain.
+	restartTime machine.Time
 }
 
 func (c *cellView) isReported(now machine.Time) bool {
@@ -113,6 +115,9 @@ func (r *Registry) SetCells(now machine.Time, cells []discovery.CellSummary) {
 	f.lastUpdateTime = now
 	for _, summary := range cells {
 		if view := f.findCell(summary.Gateway); view != nil {
+			if view.summary.Draining && !summary.Draining {
+				view.restartTime = now
+			}
 			view.summary, view.summaryTime = summary, now
 		}
 	}
