@@ -76,7 +76,13 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		close(client.done)
 	})
 	client.running.Go(func() {
-		isFailing := func() bool { return client.GetStatus().LastError != "" }
+		// Flows that are refused for lack of a gateway may mean that the manifest is outdated.
+		var refusedCount uint64
+		isFailing := func() bool {
+			status, previousCount := client.GetStatus(), refusedCount
+			refusedCount = status.Counters.Transport.RefusedFlows
+			return !status.Connected && refusedCount > previousCount
+		}
 		discovery.PollManifest(lifetime, store, invitation.Network.Directories, isFailing, client.logger)
 	})
 	return client, nil
@@ -101,7 +107,7 @@ func loadManifest(ctx context.Context, stateDirectory string, network identity.N
 // GetStatus returns a snapshot of the sender.
 func (c *Client) GetStatus() sender.Status {
 	status := sender.Status{LastError: "the sender has stopped"}
-	callOnLoop(c.loop, func(now machine.Time) { status = c.sender.GetStatus(now) })
+	c.loop.Call(func(now machine.Time) { status = c.sender.GetStatus(now) })
 	return status
 }
 

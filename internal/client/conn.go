@@ -59,7 +59,7 @@ func (c *Conn) startOrphanTimer(machine.Time) {
 // GetDeliveredOffset returns how many written bytes the origin's TCP has acknowledged.
 func (c *Conn) GetDeliveredOffset() int64 {
 	var offset wire.Offset
-	if !callOnLoop(c.flow.loop, func(machine.Time) { offset = c.flow.transport.GetDeliveredOffset() }) && c.flow.isClosed() {
+	if !c.flow.loop.Call(func(machine.Time) { offset = c.flow.transport.GetDeliveredOffset() }) && c.flow.isClosed() {
 		offset = c.flow.result.DeliveredOffset
 	}
 	return int64(offset)

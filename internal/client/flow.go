@@ -74,19 +74,6 @@ func (o *Opener) DialContext(ctx context.Context, network, address string) (net.
 	return conn, nil
 }
 
-// callOnLoop waits until callback has run on loop. It returns false if loop has stopped.
-func callOnLoop(loop *netio.Loop, callback func(now machine.Time)) bool {
-	done := make(chan struct{})
-	posted := loop.Post(func(now machine.Time) {
-		defer close(done)
-		callback(now)
-	})
-	if posted {
-		<-done
-	}
-	return posted
-}
-
 // Flow is an open flow that has no local end yet.
 type Flow struct {
 	loop           *netio.Loop

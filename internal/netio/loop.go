@@ -58,7 +58,7 @@ type postedCallback struct {
 	callback func(now machine.Time)
 }
 
-// Loop is an event loop. Only Post and Close are safe for concurrent use; call
+// Loop is an event loop. Only Post, Call and Close are safe for concurrent use; call
 // the other methods before Run or on the loop.
 type Loop struct {
 	config   LoopConfig
@@ -122,6 +122,19 @@ func (l *Loop) Close() {
 // discards callback, once the loop has stopped.
 func (l *Loop) Post(callback func(now machine.Time)) bool {
 	return l.post(postedCallback{callback: callback})
+}
+
+// Call is Post that waits until callback has run. It must not be used on the loop.
+func (l *Loop) Call(callback func(now machine.Time)) bool {
+	done := make(chan struct{})
+	posted := l.Post(func(now machine.Time) {
+		defer close(done)
+		callback(now)
+	})
+	if posted {
+		<-done
+	}
+	return posted
 }
 
 // Schedule runs callback on the loop after delay, unless cancel is called on the loop first.

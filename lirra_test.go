@@ -1,0 +1,136 @@
+package lirra_test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"lirra.example/lirra"
+	"lirra.example/lirra/internal/client/clienttest"
+)
+
+func startDialer(t *testing.T, config lirra.Config) *lirra.Dialer {
+	config.Invitation = clienttest.StartNetwork(t)
+	dialer := clienttest.RequireValue(lirra.NewDialer(t.Context(), config))
+	t.Cleanup(func() { _ = dialer.Close() })
+	return dialer
+}
+
+func dialOrigin(t *testing.T, dialer *lirra.Dialer, serve func(*net.TCPConn)) *lirra.Conn {
+	return clienttest.RequireValue(dialer.Dial("tcp", clienttest.StartOrigin(t, serve).String())).(*lirra.Conn)
+}
+
+func checkFlowError(t *testing.T, err error, expected lirra.FlowError) {
+	t.Helper()
+	if actual, found := errors.AsType[*lirra.FlowError](err); !found || *actual != expected {
+		t.Errorf("error is %v, expected %v", err, &expected)
+	}
+}
+
+func TestDialerFitsHTTPTransport(t *testing.T) {
+	t.Parallel()
+	body := clienttest.GenerateBytes(2 << 20)
+	origin := httptest.NewTLSServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) { _, _ = response.Write(body) }))
+	defer origin.Close()
+	origin.Client().Transport.(*http.Transport).DialContext = startDialer(t, lirra.Config{}).DialContext
+	response := clienttest.RequireValue(origin.Client().Get(origin.URL))
+	defer response.Body.Close()
+	if received, err := io.ReadAll(response.Body); err != nil || !bytes.Equal(received, body) {
+		t.Errorf("body differs: %d of %d bytes, error %v", len(received), len(body), err)
+	}
+}
+
+func TestHalfCloseEndsCleanly(t *testing.T) {
+	t.Parallel()
+	conn, data := dialOrigin(t, startDialer(t, lirra.Config{}), clienttest.EchoBytes), clienttest.GenerateBytes(2<<20)
+	go func() {
+		_, _ = conn.Write(data)
+		_ = conn.CloseWrite()
+	}()
+	if echoed, err := io.ReadAll(conn); err != nil || !bytes.Equal(echoed, data) {
+		t.Fatalf("echo differs: %d of %d bytes, error %v", len(echoed), len(data), err)
+	}
+	if err := conn.WaitForEnd(t.Context()); err != nil || conn.GetDeliveredOffset() != int64(len(data)) {
+		t.Errorf("flow ended with %v at offset %d, expected nil at %d", err, conn.GetDeliveredOffset(), len(data))
+	}
+}
+
+func TestOriginResetReportsDeliveredOffset(t *testing.T) {
+	t.Parallel()
+	var log bytes.Buffer
+	dialer, delivered := startDialer(t, lirra.Config{Logger: slog.New(slog.NewTextHandler(&log, nil))}), make(chan struct{})
+	conn := dialOrigin(t, dialer, func(origin *net.TCPConn) {
+		<-delivered
+		_ = origin.SetLinger(0)
+	})
+	clienttest.RequireValue(conn.Write(make([]byte, 1000)))
+	clienttest.RequireValue(0, conn.WaitForDelivery(t.Context()))
+	close(delivered)
+	_, readError := conn.Read(make([]byte, 1))
+	_, writeError := conn.Write([]byte{1})
+	for _, err := range []error{readError, writeError, conn.WaitForEnd(t.Context())} {
+		checkFlowError(t, err, lirra.FlowError{Reason: lirra.ReasonConnectionReset, Opened: true, DeliveredOffset: 1000})
+	}
+	_ = dialer.Close()
+	if !strings.Contains(log.String(), "delivered_bytes=1000") || strings.Contains(log.String(), conn.RemoteAddr().String()) {
+		t.Errorf("log must report the broken flow without its origin:\n%s", &log)
+	}
+}
+
+func TestCloseBreaksOpenFlows(t *testing.T) {
+	t.Parallel()
+	dialer, originErrors := startDialer(t, lirra.Config{}), make(chan error, 1)
+	conn := dialOrigin(t, dialer, func(origin *net.TCPConn) {
+		_, err := io.ReadAll(origin)
+		originErrors <- err
+	})
+	clienttest.RequireValue(0, dialer.Close())
+	_, err := conn.Read(make([]byte, 1))
+	checkFlowError(t, err, lirra.FlowError{Reason: lirra.ReasonShutdown, Opened: true})
+	if err := <-originErrors; err == nil || !strings.Contains(err.Error(), "reset") {
+		t.Errorf("origin read ended with %v, expected a reset", err)
+	}
+	_, err = dialer.Dial("tcp", conn.RemoteAddr().String())
+	checkFlowError(t, err, lirra.FlowError{Reason: lirra.ReasonShutdown})
+}
+
+func TestDialErrors(t *testing.T) {
+	t.Parallel()
+	dialer := startDialer(t, lirra.Config{})
+	_, err := dialer.Dial("tcp", "unknown.test:80")
+	checkFlowError(t, err, lirra.FlowError{Reason: lirra.ReasonNameNotResolved})
+	for _, test := range [][3]string{{"udp", "unknown.test:80", "unknown network"}, {"tcp", "unknown.test", "missing port"}} {
+		if conn, err := dialer.Dial(test[0], test[1]); conn != nil || !strings.Contains(err.Error(), test[2]) {
+			t.Errorf("Dial(%q, %q) returned %v, expected %q", test[0], test[1], err, test[2])
+		}
+	}
+	if _, err := lirra.NewDialer(t.Context(), lirra.Config{Invitation: "truncated"}); err == nil || !strings.Contains(err.Error(), "invitation") {
+		t.Errorf("NewDialer returned %v, expected an error about the invitation", err)
+	}
+}
+
+func TestStoredManifestStartsWithoutDirectory(t *testing.T) {
+	t.Parallel()
+	config := lirra.Config{StateDirectory: t.TempDir()}
+	t.Run("with the network", func(t *testing.T) {
+		config.Invitation = clienttest.StartNetwork(t)
+		_ = clienttest.RequireValue(lirra.NewDialer(t.Context(), config)).Close()
+	})
+	dialer := clienttest.RequireValue(lirra.NewDialer(t.Context(), config))
+	defer dialer.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), clienttest.Timeout/1000)
+	defer cancel()
+	if _, err := dialer.DialContext(ctx, "tcp", "unknown.test:80"); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("dial returned %v, expected the context's error", err)
+	}
+	if _, err := lirra.NewDialer(t.Context(), lirra.Config{Invitation: config.Invitation}); err == nil {
+		t.Error("NewDialer succeeded without a stored manifest or a directory")
+	}
+}
