@@ -9,7 +9,7 @@ import (
 
 // CoalesceInterval is the polling interval for a real event loop that runs an
 // Emulator. It bounds the error of each emulated delay.
-const CoalesceInterval = 500 * time.Microsecond
+const CoalesceInterval = 250 * time.Microsecond
 
 // Loop is an event loop whose endpoints have the concrete type E, such as a
 // netio.Loop or a simulation.Process.

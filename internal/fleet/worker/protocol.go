@@ -1,0 +1,49 @@
+package worker
+
+import (
+	"crypto/ed25519"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/fleet/checker"
+	"lirra.example/lirra/internal/fleet/population"
+	"lirra.example/lirra/internal/fleet/scenario"
+	"lirra.example/lirra/internal/identity"
+)
+
+// Assignment is the first JSON value on a worker's input.
+type Assignment struct {
+	Scenario  *scenario.Scenario
+	Policy    string
+	Partition population.Partition
+	// StartTime is second 0 of the scenario.
+	StartTime time.Time
+	WarmUp    time.Duration
+	Manifest  *identity.Manifest
+	RootKey   ed25519.PrivateKey
+	// MachineAddress is where the origin listens. With SharesAddress, all relays
+	// and users use it too; otherwise each has its own loopback address.
+	MachineAddress netip.Addr
+	SharesAddress  bool
+	// ProfilePath, unless empty, receives a CPU profile of the measurement window.
+	ProfilePath string
+}
+
+// Selection is every later value on a worker's input. It answers a Ranking.
+type Selection struct {
+	EventIndex int
+	Indexes    []int
+}
+
+// Ranking holds a worker's candidates for an event that selects by traffic.
+type Ranking struct {
+	EventIndex int
+	Traffic    []population.Traffic
+}
+
+// Report is one JSON value on a worker's output. Exactly one field is set, and Output is the last.
+type Report struct {
+	Progress *checker.Progress `json:",omitempty"`
+	Ranking  *Ranking          `json:",omitempty"`
+	Output   *checker.Output   `json:",omitempty"`
+}
