@@ -52,7 +52,7 @@ func (s *Socket) receiveSegment(segment [][]byte, hasFIN bool) {
 	for _, data := range segment {
 		s.receivedEnd += wire.Offset(len(data))
 	}
-	s.unread, s.isFINReceived = append(s.unread, segment...), hasFIN
+	s.unread, s.isFINReceived, s.segmentTime = append(s.unread, segment...), hasFIN, s.process.world.now
 	s.sendAcknowledgment()
 	s.notifyReadable()
 }

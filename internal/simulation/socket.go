@@ -43,7 +43,7 @@ type Socket struct {
 	unsent, unread                                    [][]byte
 	writtenEnd, sentEnd, acknowledgedEnd, peerReadEnd wire.Offset
 	receivedEnd, readEnd                              wire.Offset
-	lastArrivalTime                                   machine.Time
+	lastArrivalTime, segmentTime                      machine.Time
 	isWriteClosed, isFINSent, isFINReceived           bool
 	isWriteBlocked, isReleased, isReset               bool
 }
@@ -79,6 +79,14 @@ func (s *Socket) register() {
 
 // GetReceivedBytes returns the number of bytes that have arrived, read or not.
 func (s *Socket) GetReceivedBytes() wire.Offset { return s.receivedEnd }
+
+// GetFINTime returns the world's time at which the peer's FIN arrived, or machine.Never.
+func (s *Socket) GetFINTime() machine.Time {
+	if !s.isFINReceived {
+		return machine.Never
+	}
+	return s.segmentTime
+}
 
 // SetHandler implements machine.Socket.
 func (s *Socket) SetHandler(handler machine.SocketHandler) {
