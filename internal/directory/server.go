@@ -73,18 +73,33 @@ func Listen(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
-	listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", config.Address.String())
-	if err != nil {
+	var listener net.Listener
+	if listener, server.socket, err = bindPorts(config.Address); err != nil {
 		return nil, err
-	}
-	if server.socket, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(listener.Addr().(*net.TCPAddr).AddrPort())); err != nil {
-		return nil, errors.Join(err, listener.Close())
 	}
 	server.listener = tls.NewListener(netutil.LimitListener(listener, maxConnectionCount), &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.Key.Signing}},
 		MinVersion:   tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	})
 	return server, nil
+}
+
+// bindPorts binds one port number in both TCP and UDP.
+func bindPorts(address netip.AddrPort) (net.Listener, *net.UDPConn, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address.String())
+		if err != nil {
+			return nil, nil, err
+		}
+		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(listener.Addr().(*net.TCPAddr).AddrPort()))
+		if err == nil {
+			return listener, socket, nil
+		}
+		// A port that the kernel chose for TCP may be taken in UDP.
+		if err = errors.Join(err, listener.Close()); address.Port() != 0 || attemptCount == 20 {
+			return nil, nil, err
+		}
+	}
 }
 
 // GetAddress returns the bound address.

@@ -44,6 +44,8 @@ type Config struct {
 
 // Relay is a machine.Machine. All methods must be called on its event loop.
 type Relay struct {
+	introductionKey identity.IntroductionKey
+
 	host    machine.Host
 	config  Config
 	id      wire.RelayID
@@ -80,14 +82,15 @@ func New(host machine.Host, config Config) *Relay {
 	}
 	entropy := rand.NewChaCha8(config.Seed)
 	r := &Relay{
-		host:         host,
-		config:       config,
-		id:           wire.DeriveRelayID(config.Key.Public),
-		entropy:      entropy,
-		random:       rand.New(entropy),
-		mac:          relaywire.NewAddressMAC(entropy),
-		trafficLimit: math.MaxUint64,
-		deadline:     machine.Never,
+		introductionKey: identity.NewIntroductionKey(config.Key.Private),
+		host:            host,
+		config:          config,
+		id:              wire.DeriveRelayID(config.Key.Public),
+		entropy:         entropy,
+		random:          rand.New(entropy),
+		mac:             relaywire.NewAddressMAC(entropy),
+		trafficLimit:    math.MaxUint64,
+		deadline:        machine.Never,
 	}
 	r.attachments = newAttachmentTable(computeSenderLimit(config), wire.AttachmentID(entropy.Uint64()))
 	r.applyShapingRate(0)

@@ -5,7 +5,6 @@ import (
 	"net/netip"
 	"time"
 
-	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -132,8 +131,8 @@ func (r *Relay) handleIntroduction(now machine.Time, sealed []byte) {
 		token  wire.AttachToken
 		err    error
 	)
-	key, retained := r.config.Key, bytes.Clone(sealed)
-	r.host.Offload(func() { sender, token, err = identity.OpenIntroduction(key, retained) }, func(now machine.Time) {
+	key, retained := r.introductionKey, bytes.Clone(sealed)
+	r.host.Offload(func() { sender, token, err = key.Open(retained) }, func(now machine.Time) {
 		r.admission.pendingIntroductionCount--
 		if err != nil || r.link == nil || !isAllowedSender(sender, r.link.address.Addr()) {
 			r.counters.RejectedPackets++

@@ -71,9 +71,12 @@ func New(host machine.Host, config Config) *Sender {
 		sender.config.Resources, sender.trimAt = transport.NewResources(defaultMemoryLimit), 0
 	}
 	entropy := rand.NewChaCha8(config.Seed)
+	var introductionSecret [32]byte
+	_, _ = entropy.Read(introductionSecret[:]) // ChaCha8.Read never fails.
 	sender.windowConfig = window.Config{
 		Host: host, Directory: config.Directory, Policy: config.Policy, NAT: &sender.nat,
 		Random: rand.New(entropy), Entropy: entropy, Counters: &sender.counters.Window,
+		IntroductionKey: identity.NewIntroductionKey(introductionSecret),
 	}
 	sender.addressToken = wire.AttachToken(entropy.Uint64())
 	return sender

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
-	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
@@ -162,7 +161,7 @@ func (w *Window) sendAttaches(now machine.Time) machine.Time {
 		}
 		if canIntroduce && member.candidate.Reachability != wire.ReachabilityPublic && !w.NAT.isSymmetric && member.introducedAddress != w.NAT.address {
 			member.introducedAddress = w.NAT.address
-			if sealed, err := identity.SealIntroduction(member.candidate.Key, w.NAT.address, member.token, w.Entropy); err == nil {
+			if sealed, err := w.IntroductionKey.Seal(member.candidate.Key, w.NAT.address, member.token, w.Entropy); err == nil {
 				introductions = append(introductions, discovery.Introduction{Relay: member.candidate.ID, Sealed: sealed})
 			}
 		}

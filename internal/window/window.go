@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
@@ -43,8 +44,9 @@ type Config struct {
 	NAT       *NAT
 	Random    *rand.Rand
 	// Entropy is the source of Random as a byte stream.
-	Entropy  io.Reader
-	Counters *Counters
+	Entropy         io.Reader
+	Counters        *Counters
+	IntroductionKey identity.IntroductionKey
 }
 
 // Window is the set of relays through which a sender reaches one gateway.

@@ -8,7 +8,7 @@ import (
 )
 
 // An operator node's address is operatorOctet, its network and its 16-bit index.
-const operatorOctet, gatewayNetwork, directoryNetwork = 198, 18, 19
+const operatorOctet, gatewayNetwork, directoryNetwork = 10, 18, 19
 
 var originAddress = netip.AddrFrom4([4]byte{192, 0, 2, 1})
 
