@@ -1,0 +1,88 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/pflag"
+)
+
+type flagValue struct {
+	typeName, text string
+	isList         bool
+	store          func(text string) error
+}
+
+func (v *flagValue) Type() string   { return v.typeName }
+func (v *flagValue) String() string { return v.text }
+
+func (v *flagValue) Set(text string) error {
+	v.text = text
+	return v.store(strings.TrimSpace(text))
+}
+
+func isList(flag *pflag.Flag) bool {
+	value, isOwn := flag.Value.(*flagValue)
+	return isOwn && value.isList
+}
+
+// NewValue returns a flag value that stores the result of parse in target.
+// typeName appears in the help. It panics if defaultText is neither empty nor valid.
+func NewValue[T any](target *T, typeName, defaultText string, parse func(string) (T, error)) pflag.Value {
+	value := &flagValue{typeName: typeName, store: func(text string) (err error) {
+		*target, err = parse(text)
+		return err
+	}}
+	if defaultText != "" {
+		if err := value.Set(defaultText); err != nil {
+			panic(fmt.Sprintf("invalid default %q: %v", defaultText, err))
+		}
+	}
+	return value
+}
+
+// NewList returns the value of a repeatable flag that appends its comma-separated elements to target.
+func NewList[T any](target *[]T, typeName string, parse func(string) (T, error)) pflag.Value {
+	return &flagValue{typeName: typeName, isList: true, store: func(text string) error {
+		for part := range strings.SplitSeq(text, ",") {
+			if part = strings.TrimSpace(part); part == "" {
+				continue
+			}
+			element, err := parse(part)
+			if err != nil {
+				return err
+			}
+			*target = append(*target, element)
+		}
+		return nil
+	}}
+}
+
+// NewCount returns a flag value for a decimal integer from minimum to maximum.
+func NewCount(target *int, defaultValue, minimum, maximum int) pflag.Value {
+	return NewValue(target, "N", strconv.Itoa(defaultValue), func(text string) (int, error) {
+		count, err := strconv.Atoi(strings.ReplaceAll(text, "_", ""))
+		if err != nil || count < minimum || count > maximum {
+			return 0, fmt.Errorf("expected an integer from %d to %d", minimum, maximum)
+		}
+		return count, nil
+	})
+}
+
+// AddBoolean defines a boolean flag that also accepts yes, no, on and off.
+func AddBoolean(flags *pflag.FlagSet, target *bool, name string, defaultValue bool, usage string) {
+	flags.VarPF(NewValue(target, "bool", strconv.FormatBool(defaultValue), parseBoolean), name, "", usage).NoOptDefVal = "true"
+}
+
+func parseBoolean(text string) (bool, error) {
+	switch strings.ToLower(text) {
+	case "true", "yes", "on", "1":
+		return true, nil
+	case "false", "no", "off", "0":
+		return false, nil
+	default:
+		return false, errors.New("expected true or false")
+	}
+}

@@ -1,0 +1,47 @@
+// Package config fills command-line flags from environment variables and a TOML
+// file, and parses rates, sizes, durations and addresses. The flags are the only
+// definition of the settings.
+package config
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/pflag"
+)
+
+// EnvironmentPrefix starts the name of every setting's environment variable.
+const EnvironmentPrefix = "LIRRA_"
+
+// GetVariableName returns the environment variable that sets the flag flagName.
+func GetVariableName(flagName string) string {
+	return EnvironmentPrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
+}
+
+// ApplyEnvironment sets each unchanged flag whose environment variable is not empty.
+func ApplyEnvironment(flags *pflag.FlagSet) error {
+	var failures []error
+	flags.VisitAll(func(flag *pflag.Flag) {
+		name := GetVariableName(flag.Name)
+		if text := os.Getenv(name); text != "" {
+			failures = append(failures, setUnchangedFlag(flag, "environment variable "+name, []string{text}))
+		}
+	})
+	return errors.Join(failures...)
+}
+
+// setUnchangedFlag sets flag to texts, unless a source of higher precedence has set it.
+func setUnchangedFlag(flag *pflag.Flag, source string, texts []string) error {
+	if flag.Changed {
+		return nil
+	}
+	for _, text := range texts {
+		if err := flag.Value.Set(text); err != nil {
+			return fmt.Errorf("%s: invalid value %q: %w", source, text, err)
+		}
+	}
+	flag.Changed = true
+	return nil
+}

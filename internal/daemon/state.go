@@ -1,0 +1,73 @@
+package daemon
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"path/filepath"
+
+	"github.com/gofrs/flock"
+
+	"lirra.example/lirra/internal/identity"
+)
+
+const (
+	// KeyFileName is the name of a gateway's or directory's key in its state directory.
+	KeyFileName        = "node.key"
+	lockFileName       = "process.lock"
+	processFileName    = "process.json"
+	processFileVersion = 1
+)
+
+// LockStateDirectory creates directory and locks it against other processes until Close.
+func LockStateDirectory(directory string) (io.Closer, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, fmt.Errorf("create state directory %q: %w", directory, err)
+	}
+	lock := flock.New(filepath.Join(directory, lockFileName))
+	if isLocked, err := lock.TryLock(); err != nil {
+		return nil, fmt.Errorf("lock state directory %s: %w", directory, err)
+	} else if !isLocked {
+		return nil, fmt.Errorf("state directory %s is in use by another lirra process; select another with --state-dir", directory)
+	}
+	return lock, nil
+}
+
+// LoadOrCreateKey returns the key of the gateway or directory that uses stateDirectory.
+func LoadOrCreateKey(stateDirectory string) (identity.NodeKey, error) {
+	if err := os.MkdirAll(stateDirectory, 0o700); err != nil {
+		return identity.NodeKey{}, fmt.Errorf("create state directory %q: %w", stateDirectory, err)
+	}
+	return identity.LoadOrCreateNodeKey(filepath.Join(stateDirectory, KeyFileName))
+}
+
+// ProcessInfo locates the process that uses a state directory. It is stale after a crash.
+type ProcessInfo struct {
+	FormatVersion int            `json:"format_version"`
+	PID           int            `json:"pid"`
+	AdminAddress  netip.AddrPort `json:"admin"`
+}
+
+func writeProcessFile(path string, adminAddress netip.AddrPort) error {
+	content, err := json.Marshal(ProcessInfo{processFileVersion, os.Getpid(), adminAddress})
+	if err != nil {
+		return err
+	}
+	return identity.WriteFileAtomically(path, append(content, '\n'))
+}
+
+// ReadProcessInfo returns the ProcessInfo that a node wrote to stateDirectory.
+func ReadProcessInfo(stateDirectory string) (ProcessInfo, error) {
+	path := filepath.Join(stateDirectory, processFileName)
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return ProcessInfo{}, fmt.Errorf("no running node found in state directory %s: %w", stateDirectory, err)
+	}
+	var info ProcessInfo
+	if err := json.Unmarshal(content, &info); err != nil || info.FormatVersion != processFileVersion {
+		return ProcessInfo{}, fmt.Errorf("%s is not a JSON file with format_version %d", path, processFileVersion)
+	}
+	return info, nil
+}
