@@ -82,7 +82,7 @@ the key state-dir in the --config file, in that order of precedence.`,
 	flags.Var(config.NewValue(&p.logLevel, "LEVEL", "info", parseLogLevel), "log-level", "debug, info, warn or error")
 	config.AddBoolean(flags, &p.logsJSON, "log-json", false, "write the log as JSON lines")
 	root.AddCommand(p.newUpCommand(), p.newSenderCommand(), p.newConnectCommand(), p.newRelayCommand(),
-		p.newGatewayCommand(), p.newDirectoryCommand())
+		p.newGatewayCommand(), p.newDirectoryCommand(), newNetworkCommand(), newStatusCommand())
 	return root
 }
 
@@ -131,13 +131,16 @@ func (p *program) newLogger(command *cobra.Command) *slog.Logger {
 	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
 }
 
-// addStateDirectoryFlag defaults to lirra/name in the user's configuration
-// directory, or to .lirra/name if the user has no home directory.
-func addStateDirectoryFlag(flags *pflag.FlagSet, target *string, name, content string) {
-	parent := ".lirra"
+// getDefaultStateDirectory returns lirra/name in the user's configuration
+// directory, or .lirra/name if the user has no home directory.
+func getDefaultStateDirectory(name string) string {
 	if userDirectory, err := os.UserConfigDir(); err == nil {
-		parent = filepath.Join(userDirectory, "lirra")
+		return filepath.Join(userDirectory, "lirra", name)
 	}
-	flags.StringVar(target, "state-dir", filepath.Join(parent, name), "`DIRECTORY` for "+content)
+	return filepath.Join(".lirra", name)
+}
+
+func addStateDirectoryFlag(flags *pflag.FlagSet, target *string, name, content string) {
+	flags.StringVar(target, "state-dir", getDefaultStateDirectory(name), "`DIRECTORY` for "+content)
 	_ = cobra.MarkFlagDirname(flags, "state-dir") // It fails only for an undefined flag.
 }
