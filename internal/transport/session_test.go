@@ -1,0 +1,282 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/aes"
+	"crypto/cipher"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaystate"
+	"lirra.example/lirra/internal/wire"
+)
+
+var relayAddress = netip.MustParseAddrPort("192.0.2.1:1")
+
+// endlessSocket produces data while isSource is set, and consumes everything.
+type endlessSocket struct {
+	machine.Socket
+	isSource     bool
+	writtenBytes int
+	isReset      bool
+}
+
+func countBytes(buffers [][]byte) (count int) {
+	for _, buffer := range buffers {
+		count += len(buffer)
+	}
+	return count
+}
+
+func (e *endlessSocket) Read(buffers [][]byte) (int, error) {
+	if !e.isSource {
+		return 0, machine.ErrWouldBlock
+	}
+	return countBytes(buffers), nil
+}
+
+func (e *endlessSocket) Write(buffers [][]byte) (int, error) {
+	e.writtenBytes += countBytes(buffers)
+	return countBytes(buffers), nil
+}
+
+func (*endlessSocket) SetHandler(machine.SocketHandler)     {}
+func (*endlessSocket) GetUnacknowledgedBytes() (int, error) { return 0, nil }
+func (*endlessSocket) CloseWrite() error                    { return nil }
+func (*endlessSocket) Close()                               {}
+func (e *endlessSocket) Reset()                             { e.isReset = true }
+
+// testEnd is the host, owner and application of one end of a session.
+type testEnd struct {
+	machine.Host
+	session   *Session
+	socket    endlessSocket
+	buffer    [wire.MaxDatagramSize]byte
+	sent      []byte
+	sentSizes []int
+	openCount int
+}
+
+func (e *testEnd) GetSendBuffer() []byte { return e.buffer[:0] }
+
+func (e *testEnd) Send(_ netip.AddrPort, datagram []byte) {
+	if len(datagram) > wire.MaxDatagramSize {
+		panic("oversized datagram")
+	}
+	e.sent, e.sentSizes = append(e.sent, datagram...), append(e.sentSizes, len(datagram))
+}
+
+func (*testEnd) Wake()                                           {}
+func (*testEnd) HandleMessage(machine.Time, wire.Message)        {}
+func (*testEnd) ConfirmUser() *relaystate.User                   { return nil }
+func (*testEnd) HandleFlowClosed(machine.Time, FlowResult)       {}
+func (e *testEnd) HandlePathFailed(now machine.Time, path *Path) { e.session.RemovePath(now, path) }
+
+func (*testEnd) FindRelay(netip.AddrPort) (wire.RelayID, *relaystate.Relay, bool) {
+	return 1, nil, true
+}
+
+func (e *testEnd) HandleOpen(now machine.Time, flow *Flow, _ wire.Target) {
+	e.openCount++
+	flow.Accept(now, &e.socket)
+	flow.HandleSocketEvents(now, machine.Readable)
+}
+
+func (e *testEnd) HandleFlowOpened(now machine.Time, flow *Flow) { flow.Attach(now, &e.socket) }
+
+type testPair struct {
+	now             machine.Time
+	sender, gateway testEnd
+}
+
+// newTestPair returns a session with one lossless path and one download.
+func newTestPair(t testing.TB) *testPair {
+	var keys [2]cipher.AEAD
+	for index := range keys {
+		block, err := aes.NewCipher(bytes.Repeat([]byte{byte(index)}, 16))
+		if err == nil {
+			keys[index], err = cipher.NewGCM(block)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	pair := &testPair{now: machine.Time(time.Hour)}
+	pair.gateway.socket.isSource = true
+	for index, end := range []*testEnd{&pair.sender, &pair.gateway} {
+		config := Config{
+			SendKey: keys[index], ReceiveKey: keys[1-index], Host: end, Owner: end,
+			Resources: NewResources(1 << 30), Counters: &Counters{}, Random: rand.New(rand.NewPCG(1, 2)),
+		}
+		if end == &pair.gateway {
+			config.Acceptor = end
+		}
+		end.session = NewSession(pair.now, config)
+	}
+	pair.sender.session.AddPath(pair.now, 1, relayAddress, 0, false)
+	pair.sender.session.AddFlow(pair.now, NewFlow(wire.Target{Host: "origin.test", Port: 1}, &pair.sender, &Counters{}))
+	return pair
+}
+
+// runSteps exchanges packets once per millisecond. observe, unless nil, sees the sender's datagrams.
+func (p *testPair) runSteps(count int, observe func(datagram []byte)) {
+	for range count {
+		p.now = p.now.Add(time.Millisecond)
+		p.sender.session.Advance(p.now)
+		p.deliver(&p.sender, &p.gateway, observe)
+		p.gateway.session.Advance(p.now)
+		p.deliver(&p.gateway, &p.sender, nil)
+	}
+}
+
+func (p *testPair) deliver(source, destination *testEnd, observe func([]byte)) {
+	remaining := source.sent
+	for _, size := range source.sentSizes {
+		if observe != nil {
+			observe(remaining[:size])
+		}
+		destination.session.HandlePacket(p.now, relayAddress, wire.Route{}, remaining[:size])
+		remaining = remaining[size:]
+	}
+	source.sent, source.sentSizes = source.sent[:0], source.sentSizes[:0]
+}
+
+// injectFrames delivers frames to the gateway as a hostile sender with the session's keys would.
+func (p *testPair) injectFrames(frames []byte) {
+	session := p.sender.session
+	session.sealPacket(p.now, session.paths[0], append(session.beginPacket(session.paths[0]), frames...))
+	p.deliver(&p.sender, &p.gateway, nil)
+}
+
+func TestSteadyTransferDoesNotAllocate(t *testing.T) {
+	pair := newTestPair(t)
+	pair.runSteps(400, nil)
+	writtenBytes := pair.sender.socket.writtenBytes
+	if allocations := testing.AllocsPerRun(20, func() { pair.runSteps(1, nil) }); allocations != 0 {
+		t.Errorf("a step allocates %v times, expected 0", allocations)
+	}
+	if packetCount := (pair.sender.socket.writtenBytes - writtenBytes) / wire.MaxSegmentSize; packetCount < 1000 {
+		t.Errorf("the measured steps moved %d packets, expected at least 1000", packetCount)
+	}
+}
+
+func TestReplayRecreatesNoPathOrFlow(t *testing.T) {
+	pair := newTestPair(t)
+	var recorded [][]byte
+	pair.runSteps(60, func(datagram []byte) { recorded = append(recorded, bytes.Clone(datagram)) })
+	for _, stage := range []string{"live", "retired"} {
+		for _, datagram := range recorded {
+			if pair.gateway.session.HandlePacket(pair.now, relayAddress, wire.Route{}, bytes.Clone(datagram)) {
+				t.Fatalf("the gateway accepted a replay on a %s path", stage)
+			}
+		}
+		pair.gateway.session.RemoveAllPaths(pair.now)
+	}
+	if len(recorded) == 0 || pair.gateway.openCount != 1 {
+		t.Errorf("%d datagrams caused %d opens, expected 1", len(recorded), pair.gateway.openCount)
+	}
+}
+
+func TestOpenAfterItsResetDoesNotConnect(t *testing.T) {
+	pair := newTestPair(t)
+	pair.runSteps(5, nil)
+	pair.injectFrames(wire.FlowState{Flow: 5, Reason: wire.ReasonAborted}.Append(nil))
+	pair.injectFrames(wire.Open{Flow: 5}.Append(wire.Open{Flow: 0}.Append(nil)))
+	if pair.gateway.openCount != 1 {
+		t.Errorf("the gateway saw %d opens, expected 1", pair.gateway.openCount)
+	}
+}
+
+func buildAck(packets wire.PacketRange) []byte {
+	block := wire.AckBlock{Path: 1, Ranges: [wire.MaxAckRanges]wire.PacketRange{packets}, RangeCount: 1}
+	return block.Append([]byte{byte(wire.FrameAck), 0, 0, 0, 0, 1})
+}
+
+func TestImpossibleClaimsEndTheSession(t *testing.T) {
+	for name, buildFrames := range map[string]func(path *Path) []byte{
+		"unsent packet": func(path *Path) []byte {
+			return buildAck(wire.PacketRange{First: path.nextNumber, Last: path.nextNumber})
+		},
+		"skipped packet":  func(path *Path) []byte { return buildAck(wire.PacketRange{First: 1, Last: path.nextNumber - 1}) },
+		"beyond credit":   func(*Path) []byte { return append(wire.AppendSegmentHeader(nil, wire.FrameStream, 0, maxWindow), 1) },
+		"unsent delivery": func(*Path) []byte { return wire.FlowState{DeliveredOffset: 1 << 50}.Append(nil) },
+	} {
+		pair := newTestPair(t)
+		pair.runSteps(200, nil)
+		pair.injectFrames(buildFrames(pair.gateway.session.paths[0]))
+		pair.runSteps(1, nil)
+		if reason := pair.gateway.session.GetCloseReason(); reason != wire.ReasonProtocolViolation || !pair.gateway.socket.isReset {
+			t.Errorf("%s: close reason is %q and origin reset is %t", name, reason, pair.gateway.socket.isReset)
+		}
+	}
+}
+
+func FuzzAuthenticFrames(f *testing.F) {
+	f.Add(buildAck(wire.PacketRange{First: 2, Last: 3}), append(wire.AppendSegmentHeader(nil, wire.FrameStreamTail, 0, 9), 1))
+	f.Add(wire.Repair{End: 2000, Symbol: make([]byte, wire.MaxSegmentSize)}.Append(nil), wire.FlowState{Flags: wire.FlowFinished, CreditOffset: 1 << 63}.Append(nil))
+	f.Add(wire.Message{Kind: wire.MessagePreference, Subject: 1, Value: 3}.Append(nil), wire.Open{Flow: 9}.Append([]byte{byte(wire.FrameProbe)}))
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		pair := newTestPair(t)
+		pair.runSteps(4, nil)
+		pair.injectFrames(first[:min(len(first), wire.MaxPayloadSize)])
+		pair.injectFrames(second[:min(len(second), wire.MaxPayloadSize)])
+		pair.runSteps(30, nil)
+		gateway := pair.gateway.session
+		gateway.Close(pair.now, wire.ReasonShutdown, false)
+		gateway.Advance(pair.now)
+		if gateway.Resources.GetBufferedBytes() != 0 || gateway.receiveBufferBytes != 0 {
+			t.Fatalf("a closed session holds %d bytes", gateway.Resources.GetBufferedBytes())
+		}
+	})
+}
+
+func TestReceivedPacketsNeverAcceptOrReportWrongNumbers(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	var received receivedPackets
+	isAccepted := map[wire.PacketNumber]bool{}
+	for position := 1<<packetNumberBits - 10_000; position < 1<<packetNumberBits+10_000; position++ {
+		number := wire.PacketNumber(position + random.IntN(30))
+		if expanded := received.expand(number % (1 << packetNumberBits)); received.rangeCount > 0 && expanded != number {
+			t.Fatalf("expanded %d to %d", number, expanded)
+		}
+		switch isNew := received.isNew(number); {
+		case isNew && isAccepted[number], !isNew && number > received.ranges[0].Last:
+			t.Fatalf("isNew(%d) = %t in %+v", number, isNew, received)
+		case isNew:
+			isAccepted[number] = true
+			received.add(number)
+		}
+		for _, packets := range received.ranges[:received.rangeCount] {
+			for reported := packets.First; reported <= packets.Last; reported++ {
+				if !isAccepted[reported] {
+					t.Fatalf("reported %d, which was not received", reported)
+				}
+			}
+		}
+	}
+}
+
+func TestAssignQuotasMinimizesTheLastArrival(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 2000 {
+		options, packetCount := make([]pathOption, 1+random.IntN(16)), 1+random.IntN(200)
+		for index := range options {
+			options[index] = pathOption{start: time.Duration(random.Int64N(4e8) - 1e8), packetInterval: time.Duration(1e4 + random.Int64N(5e7))}
+		}
+		assignQuotas(options, packetCount)
+		lastArrival, earliestUnused := -time.Hour, time.Hour
+		for _, option := range options {
+			packetCount -= option.quota
+			earliestUnused = min(earliestUnused, option.getNextArrival())
+			if option.quota > 0 {
+				lastArrival = max(lastArrival, option.getNextArrival()-option.packetInterval)
+			}
+		}
+		if packetCount != 0 || lastArrival > earliestUnused {
+			t.Fatalf("%d packets unassigned; last arrival %v, earliest unused slot %v", packetCount, lastArrival, earliestUnused)
+		}
+	}
+}
