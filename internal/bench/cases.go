@@ -1,0 +1,61 @@
+//go:build linux
+
+package bench
+
+import (
+	"context"
+	"math"
+	"syscall"
+	"time"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	localCaseTimeout = 4 * time.Minute
+	allRelays        = math.MaxInt
+)
+
+var standardSize = clusterSize{relayCount: 32, relayRate: 2000 * wire.Kbit}
+
+// experiment is the part of a case that runs on a ready cluster.
+type experiment func(ctx context.Context, c *cluster) error
+
+func newLocalCase(name, description string, size clusterSize, run experiment) Case {
+	return Case{name, description, localCaseTimeout, func(ctx context.Context, trial *trial) error {
+		c, err := startCluster(ctx, trial, size)
+		if err != nil {
+			return err
+		}
+		defer c.stopNodes()
+		return run(ctx, c)
+	}}
+}
+
+// ListLocalCases returns the cases that run on `lirra up`.
+func ListLocalCases() []Case {
+	var cases []Case
+	addCase := func(name, description string, run experiment) {
+		cases = append(cases, newLocalCase(name, description, standardSize, run))
+	}
+	addBothDirections := func(name, description string, size clusterSize, build func(direction) experiment) {
+		for _, d := range []direction{download, upload} {
+			cases = append(cases, newLocalCase(name+"-"+string(d), description, size, build(d)))
+		}
+	}
+	addBothDirections("bulk", "one 16 MB flow", standardSize, measureGoodput)
+	addBothDirections("stop-busiest", "SIGSTOP of the busiest relay", standardSize, relayFault{syscall.SIGSTOP, 1, requireAtMost(0.3)}.measureGap)
+	addBothDirections("stop-all", "SIGSTOP of every relay in use", standardSize, relayFault{syscall.SIGSTOP, allRelays, requireAtMost(2)}.measureGap)
+	addBothDirections("kill-all", "SIGKILL of every relay in use", standardSize, relayFault{syscall.SIGKILL, allRelays, requireAtMost(2)}.measureGap)
+	addCase("idle-push", "the origin sends first on an idle flow whose relays have all just died", measureIdlePush)
+	addBothDirections("blackhole", "a relay sends receipts and drops data",
+		clusterSize{standardSize.relayCount - wrappedRelayCount, standardSize.relayRate}, measureBlackhole)
+	addCase("kill-gateway", "SIGKILL of the gateway resets both ends", measureKillReset(func(c *cluster) node { return c.gateway }))
+	addCase("kill-sender", "SIGKILL of the sender resets both ends", measureKillReset(func(c *cluster) node { return c.sender }))
+	addBothDirections("reset", "a reset from the writer reaches the reader", standardSize, measurePeerReset)
+	addBothDirections("half-close", "a transfer toward an end that has half-closed", standardSize, measureHalfClose)
+	addBothDirections("blocked-reader", "a reader blocks for 20 s beside other flows", standardSize, measureBlockedReader)
+	addCase("idle-bursts", "bursts between idle periods of 2 to 35 s cause no lookup", measureIdleBursts)
+	addCase("kill-directory", "SIGKILL of the directory and of the 4 busiest relays", measureDirectoryLoss)
+	return append(cases, newLocalCase("overload", "600 flows of 200 KB in 12 s over 8 relays of 1 Mbit/s", clusterSize{8, 1000 * wire.Kbit}, measureOverload))
+}
