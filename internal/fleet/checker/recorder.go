@@ -229,3 +229,11 @@ func (r *Recorder) Finish() *Output {
 	snapshot.Merge(&r.output)
 	return snapshot
 }
+
+// Add adds the totals of another recorder.
+func (p *Progress) Add(other Progress) {
+	p.OpenFlowCount += other.OpenFlowCount
+	p.CompletedRequestCount += other.CompletedRequestCount
+	p.FailedRequestCount += other.FailedRequestCount
+	p.GoodputBytes += other.GoodputBytes
+}
