@@ -35,7 +35,7 @@ type Config struct {
 	// StateDirectory holds the relay's key, the manifest and the usage count. It
 	// is created if necessary, and only one Relay at a time can use it.
 	StateDirectory string
-	// ListenAddress is the UDP address. The zero value selects a free port on all interfaces.
+	// ListenAddress is the UDP and TCP address. The zero value selects a free port on all interfaces.
 	ListenAddress netip.AddrPort
 	// RateBytesPerSecond limits all sent bytes, IP and UDP headers included. With
 	// zero the gateway measures the uplink and paces the relay.

@@ -21,6 +21,7 @@ import (
 	"sync"
 	"time"
 
+	"lirra.example/lirra/internal/fallback"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/portmap"
@@ -71,8 +72,13 @@ func Start(config Config) (*Relay, error) {
 	config.ListenAddress = endpoint.GetLocalAddress()
 	ctx, stop := context.WithCancel(context.Background())
 	r := &Relay{config: config, state: state, loop: loop, stop: stop, done: make(chan struct{}), isPaused: config.StartPaused, joinTime: netio.Now()}
-	r.core = relay.New(endpoint, r.buildCoreConfig(ctx))
-	endpoint.Start(r.startDataCap(ctx))
+	wrapper := fallback.NewRelayWrapper(endpoint)
+	if _, err := loop.ListenTCP(config.ListenAddress, wrapper.AcceptConnection); err != nil {
+		config.Logger.Warn("users whose network blocks UDP cannot use this relay", "error", err)
+	}
+	r.core = relay.New(wrapper, r.buildCoreConfig(ctx))
+	wrapper.SetMachine(r.startDataCap(ctx))
+	endpoint.Start(wrapper)
 	r.applyPause(r.joinTime)
 	r.tasks.Go(func() { r.pollManifest(ctx) })
 	go r.runLoop(ctx)

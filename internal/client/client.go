@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/fallback"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
@@ -66,8 +67,10 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, nil),
 	}
 	_, _ = rand.Read(senderConfig.Seed[:]) // crypto/rand.Read never fails.
-	client := &Client{Opener: &Opener{loop, sender.New(endpoint, senderConfig), senderConfig.Logger}, stop: stop, done: make(chan struct{})}
-	endpoint.Start(client.sender)
+	wrapper := fallback.NewSenderWrapper(endpoint, loop, senderConfig.Logger)
+	client := &Client{Opener: &Opener{loop, sender.New(wrapper, senderConfig), senderConfig.Logger}, stop: stop, done: make(chan struct{})}
+	wrapper.SetMachine(client.sender)
+	endpoint.Start(wrapper)
 	store.Subscribe(func(manifest *identity.Manifest) {
 		endpoint.Post(func(machine.Time) { client.sender.SetManifest(manifest) })
 	})

@@ -1,0 +1,101 @@
+package fallback
+
+import (
+	"errors"
+	"net/netip"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+const (
+	inputBufferSize = 16 << 10
+	// maxOutputBytes bounds a connection's queue. Further datagrams are dropped, as by a full router queue.
+	maxOutputBytes = 32 << 10
+)
+
+// connection carries the datagrams of one peer.
+type connection struct {
+	carrier *carrier
+	peer    netip.AddrPort
+	// socket is nil before the connection is established and after it has ended.
+	socket        machine.Socket
+	input, output []byte
+	// vector is the argument of the socket's calls. As a field it needs no allocation.
+	vector     [1][]byte
+	expiryTime machine.Time
+	// isAttached is set once the relay has admitted the sender. Only then does input postpone expiryTime.
+	isAttached                                    bool
+	isReadable, isWriteBlocked, isReady, hasEnded bool
+	// cancelDial is set while the connection is being established.
+	cancelDial func()
+}
+
+func (c *connection) attachSocket(socket machine.Socket) {
+	c.socket = socket
+	socket.SetHandler(c)
+	c.carrier.markReady(c)
+}
+
+// HandleSocketEvents implements machine.SocketHandler.
+func (c *connection) HandleSocketEvents(_ machine.Time, events machine.SocketEvents) {
+	c.isReadable = c.isReadable || events&(machine.Readable|machine.Failed) != 0
+	c.isWriteBlocked = c.isWriteBlocked && events&machine.Writable == 0
+	c.carrier.markReady(c)
+}
+
+func (c *connection) enqueueDatagram(datagram []byte) {
+	if !c.hasEnded && len(c.output)+lengthSize+len(datagram) <= maxOutputBytes {
+		c.output = appendFrame(c.output, datagram)
+		c.carrier.markReady(c)
+	}
+}
+
+// readDatagrams reads once, so that a fast peer cannot monopolize the event loop.
+func (c *connection) readDatagrams(now machine.Time) {
+	if c.socket == nil || !c.isReadable {
+		return
+	}
+	if c.input == nil {
+		c.input = make([]byte, 0, inputBufferSize)
+	}
+	c.vector[0] = c.input[len(c.input):cap(c.input)]
+	count, err := c.socket.Read(c.vector[:])
+	if errors.Is(err, machine.ErrWouldBlock) {
+		c.isReadable = false
+		return
+	}
+	var rest []byte
+	if err == nil {
+		rest, err = parseFrames(c.input[:len(c.input)+count], func(datagram []byte) { c.carrier.deliverDatagram(now, c, datagram) })
+	}
+	if err != nil {
+		c.releaseSocket(now)
+		return
+	}
+	c.input = append(c.input[:0], rest...)
+}
+
+func (c *connection) flushOutput(now machine.Time) {
+	if c.socket == nil || c.isWriteBlocked || len(c.output) == 0 {
+		return
+	}
+	c.vector[0] = c.output
+	count, err := c.socket.Write(c.vector[:])
+	if err != nil && !errors.Is(err, machine.ErrWouldBlock) {
+		c.releaseSocket(now)
+		return
+	}
+	c.output = append(c.output[:0], c.output[count:]...)
+	c.isWriteBlocked = len(c.output) > 0
+}
+
+// releaseSocket ends the connection. Its table entry remains for retryDelay, which spaces a sender's dials.
+func (c *connection) releaseSocket(now machine.Time) {
+	if c.cancelDial != nil {
+		c.cancelDial()
+	}
+	if c.socket != nil {
+		c.socket.Reset()
+	}
+	*c = connection{carrier: c.carrier, peer: c.peer, isReady: c.isReady, hasEnded: true, expiryTime: now.Add(retryDelay)}
+}

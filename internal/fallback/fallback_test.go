@@ -1,0 +1,140 @@
+package fallback
+
+import (
+	"bytes"
+	"errors"
+	"net/netip"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/simulation"
+	"lirra.example/lirra/internal/wire"
+)
+
+func isReset(socket *simulation.Socket) bool {
+	_, err := socket.GetUnacknowledgedBytes()
+	return errors.Is(err, simulation.ErrConnectionReset)
+}
+
+func TestIdlenessAfterUnansweredDatagramCausesNoDial(t *testing.T) {
+	f := newFixture(t)
+	for range 5 {
+		f.sendAttaches(0, 3*time.Second)
+		f.senderWrapper.Post(func(machine.Time) { f.senderWrapper.Send(relayAddresses[0], []byte{byte(wire.TypeData)}) })
+		f.RunFor(time.Minute)
+	}
+	if f.dialCount != 0 {
+		t.Fatalf("dial count = %d, expected 0", f.dialCount)
+	}
+}
+
+func TestNewRelaysUseUDPOnceItWorks(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.isUDPBlocked = false
+	f.sendAttaches(1, time.Second)
+	f.sendAttaches(0, 2*idleTimeout)
+	if f.relays[1].isLastSourceTCP() || !f.relays[0].isLastSourceTCP() {
+		t.Fatal("expected UDP for the new relay and TCP for the attached relay")
+	}
+	if f.RunFor(idleTimeout + time.Second); f.process.GetSocketCount() != 0 {
+		t.Fatalf("%d sockets remain after the idle timeout", f.process.GetSocketCount())
+	}
+}
+
+func TestSenderRedialsAtLimitedRate(t *testing.T) {
+	f := newConnectedFixture(t)
+	wrapper := f.relayWrappers[relayAddresses[0]]
+	wrapper.Post(func(now machine.Time) { wrapper.removeConnections(now, func(*connection) bool { return true }) })
+	const outageDuration = 10 * time.Second
+	f.isTCPBlocked, f.sender.datagrams = true, nil
+	if f.sendAttaches(0, outageDuration); f.dialCount > int(outageDuration/retryDelay) || len(f.sender.datagrams) > 0 {
+		t.Fatalf("%d dials and %d answers during the outage", f.dialCount, len(f.sender.datagrams))
+	}
+	f.isTCPBlocked = false
+	if f.sendAttaches(0, 2*time.Second); len(f.sender.datagrams) == 0 {
+		t.Fatal("no answer after the outage")
+	}
+}
+
+func TestFullQueueDropsWholeDatagrams(t *testing.T) {
+	f := newConnectedFixture(t)
+	buildDatagram := func(index int) []byte {
+		return append([]byte{byte(wire.TypeData)}, bytes.Repeat([]byte{byte(index)}, wire.MaxDatagramSize-1)...)
+	}
+	f.relays[0].datagrams = nil
+	f.senderWrapper.Post(func(machine.Time) {
+		for index := range 200 {
+			f.senderWrapper.Send(relayAddresses[0], buildDatagram(index))
+		}
+	})
+	f.RunFor(time.Second)
+	if actual, expected := len(f.relays[0].datagrams), maxOutputBytes/(lengthSize+wire.MaxDatagramSize); actual != expected {
+		t.Fatalf("received %d datagrams, expected %d", actual, expected)
+	}
+	for index, datagram := range f.relays[0].datagrams {
+		if !bytes.Equal(datagram, buildDatagram(index)) {
+			t.Fatalf("datagram %d is corrupt", index)
+		}
+	}
+}
+
+func TestTCPPeerGetsNoDatagramOfUDPPeerWithSameAddress(t *testing.T) {
+	f := newFixture(t)
+	socket := f.connectSocket(senderAddress, relayAddresses[0])
+	if f.sendAttaches(0, sendInterval); socket.GetReceivedBytes() != 0 || len(f.sender.datagrams) != 1 {
+		t.Fatalf("the TCP peer received %d bytes and the UDP peer %d datagrams", socket.GetReceivedBytes(), len(f.sender.datagrams))
+	}
+}
+
+func TestRelayResetsInvalidConnections(t *testing.T) {
+	for name, test := range map[string]struct {
+		input   []byte
+		timeout time.Duration
+	}{
+		"HTTP request":     {[]byte("GET / HTTP/1.1\r\n"), 0},
+		"gateway control":  {appendFrame(nil, []byte{byte(wire.FirstRelayControlType)}), 0},
+		"incomplete frame": {[]byte{1}, attachTimeout},
+		"never attached":   {appendFrame(nil, []byte{byte(wire.TypeData)}), attachTimeout},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			socket := f.connectSocket(senderAddress, relayAddresses[0])
+			for range 1 + test.timeout/time.Second {
+				_, _ = socket.Write([][]byte{test.input}) // It fails after the reset.
+				f.RunFor(time.Second)
+			}
+			if !isReset(socket) {
+				t.Fatal("the connection is still open")
+			}
+		})
+	}
+}
+
+func TestRelayLimitsConnections(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstIP       string
+		variesIP      bool
+		expectedCount int
+	}{
+		"one IPv4 address": {"192.0.2.1", false, maxHostConnectionCount},
+		"one IPv6 prefix":  {"2001:db8::1", true, maxHostConnectionCount},
+		"many addresses":   {"198.18.0.1", true, maxRelayConnectionCount},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, ip, openCount := newFixture(t), netip.MustParseAddr(test.firstIP), 0
+			for index := range uint16(maxRelayConnectionCount + 10) {
+				socket := f.connectSocket(netip.AddrPortFrom(ip, 1+index), relayAddresses[0])
+				if f.RunFor(2 * latency); !isReset(socket) {
+					openCount++
+				}
+				if test.variesIP {
+					ip = ip.Next()
+				}
+			}
+			if openCount != test.expectedCount {
+				t.Fatalf("%d connections were accepted, expected %d", openCount, test.expectedCount)
+			}
+		})
+	}
+}
