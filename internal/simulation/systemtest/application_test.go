@@ -77,12 +77,7 @@ func (a *application) blockReads(duration time.Duration) {
 	})
 }
 
-func (a *application) HandleSocketEvents(now machine.Time, events machine.SocketEvents) {
-	if events&machine.PeerClosed != 0 && a == &a.flow.client {
-		a.flow.checkWithheldFIN(now)
-	}
-	a.transferBytes()
-}
+func (a *application) HandleSocketEvents(machine.Time, machine.SocketEvents) { a.transferBytes() }
 
 // appendBytes extends the script of an application that stays open.
 func (a *application) appendBytes(byteCount int) {

@@ -7,6 +7,7 @@ import (
 
 	"lirra.example/lirra/internal/fleet/hostile"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/simulation"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -78,13 +79,17 @@ func (u *userNode) allowFailures(duration time.Duration) {
 	u.failuresAllowedUntil = max(u.failuresAllowedUntil, max(u.network.world.Now(), u.unavailableUntil).Add(duration))
 }
 
-// checkWithheldFIN runs when a FIN reaches the client, which takes it as proof of delivery if it has half-closed.
-// The sender cannot know of a half-close that still waits behind its socket's receive window.
-func (f *flow) checkWithheldFIN(now machine.Time) {
-	if !f.isFINChecked && max(f.senderSocket.GetFINTime(), f.user.unavailableUntil) < now {
-		f.network.require(f.client.isDelivered(), "EOF before the upload was delivered: %v", f)
-	}
-	f.isFINChecked = true
+// senderSocket is the sender's end of the client's connection.
+type senderSocket struct {
+	*simulation.Socket
+	flow *flow
+}
+
+// CloseWrite checks that a client whose FIN has arrived gets none before its upload is delivered.
+func (s senderSocket) CloseWrite() error {
+	n := s.flow.network
+	n.require(s.GetFINTime() >= n.world.Now() || s.flow.client.isDelivered(), "EOF before the upload was delivered: %v", s.flow)
+	return s.Socket.CloseWrite()
 }
 
 // dropRecord measures for how long one sender sends new traffic into one blackhole.

@@ -42,14 +42,12 @@ type flow struct {
 	plan           flowPlan
 	client, origin application
 	senderProcess  *simulation.Process
-	senderSocket   *simulation.Socket
 	handle         *transport.Flow
 	gateway        *operator.Gateway
 
 	startTime, endTime machine.Time
 	openDuration       time.Duration
 	result             *transport.FlowResult
-	isFINChecked       bool
 }
 
 func (u *userNode) openFlow(plan flowPlan) *flow {
@@ -82,9 +80,8 @@ func (n *network) dialOrigin(source *operator.Gateway, target wire.Target, done 
 func (f *flow) HandleFlowOpened(now machine.Time, handle *transport.Flow) {
 	f.network.require(f.origin.socket != nil && f.client.socket == nil && f.result == nil, "false report of a connection: %v", f)
 	local, remote := simulation.NewSocketPair(f.senderProcess, f.network.applications, simulation.SocketConfig{})
-	f.senderSocket = local
 	f.client.startScript(remote)
-	handle.Attach(now, local)
+	handle.Attach(now, senderSocket{local, f})
 }
 
 func (f *flow) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
