@@ -74,6 +74,10 @@ func (d *destination) hasFailed(now machine.Time) bool {
 }
 
 func (d *destination) markUsed(now machine.Time) {
+	if d.getFlowCount() > 0 && now.Sub(d.session.GetLastReceiveTime()) > sessionTimeout {
+		// The process was paused, and a transmitted open could not move to the next session.
+		d.session.Close(now, wire.ReasonSessionLost, true)
+	}
 	if d.isSuspended {
 		d.isSuspended, d.hasConnected = false, false
 		d.window.SetSuspended(now, false)

@@ -108,7 +108,7 @@ func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
 			r.standby = s.connectAfter(now, r, r.active.gateway.ID)
 		}
 	case r.standby == nil:
-		if r.active.hasFailed(now) {
+		if r.active.hasFailed(now) || r.active.refusal != wire.ReasonNone {
 			r.standby = s.connectAfter(now, r, r.active.gateway.ID)
 		}
 	case r.standby.window.IsDelivering() && (!r.standby.isRedirected || !r.active.window.IsDelivering()):

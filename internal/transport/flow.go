@@ -61,7 +61,7 @@ type Flow struct {
 func newFlow(counters *Counters) *Flow {
 	return &Flow{
 		counters: counters,
-		send:     sendSide{creditOffset: initialWindow},
+		send:     sendSide{grantedOffset: initialWindow, creditOffset: initialWindow},
 		receive:  receiveSide{creditOffset: initialWindow, window: initialWindow},
 	}
 }
@@ -89,12 +89,12 @@ func (f *Flow) Accept(now machine.Time, socket machine.Socket) {
 }
 
 // Attach gives the flow its socket. The socket of a flow that has ended is reset.
-func (f *Flow) Attach(_ machine.Time, socket machine.Socket) {
+func (f *Flow) Attach(now machine.Time, socket machine.Socket) {
 	if f.isClosed {
 		socket.Reset()
 		return
 	}
-	f.socket, f.receive.isWritable = socket, true
+	f.socket, f.receive.isWritable, f.receive.attachedAt = socket, true, now
 	socket.SetHandler(f)
 	f.requestService()
 }
@@ -228,6 +228,9 @@ func (f *Flow) appendControlFrame(packet []byte) []byte {
 	}
 	if f.receive.isFinishDelivered {
 		state.Flags |= wire.FlowFinishDelivered
+	}
+	if f.receive.isPaused {
+		state.Flags |= wire.FlowPaused
 	}
 	return state.Append(packet)
 }

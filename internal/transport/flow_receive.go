@@ -38,6 +38,7 @@ type receiveSide struct {
 	tailOffset  wire.Offset
 	finalOffset wire.Offset
 	lastDataAt  machine.Time
+	attachedAt  machine.Time
 	creditAt    machine.Time
 	pollAt      machine.Time
 	pollDelay   time.Duration
@@ -45,8 +46,8 @@ type receiveSide struct {
 	// heldBytes is this flow's part of the session's receiveBufferBytes.
 	heldBytes int32
 
-	isWritable, hasFinalOffset      bool
-	isFinWritten, isFinishDelivered bool
+	isPaused, isWritable, hasFinalOffset bool
+	isFinWritten, isFinishDelivered      bool
 }
 
 func (r *receiveSide) expectsData() bool {
@@ -72,9 +73,23 @@ func (s *Session) findReceivingFlow(now machine.Time, id wire.FlowID, end wire.O
 	return flow
 }
 
+func (s *Session) getReceiveMemoryLimit() int {
+	return int(min(maxReceiveBufferBytes, s.Resources.memoryLimit/4))
+}
+
+// pauseIfBlocked withdraws the unused credit of a flow whose reader is blocked
+// while memory is scarce. All credits together exceed the memory, and data that
+// arrived without memory would be discarded and look like a stall.
+func (f *Flow) pauseIfBlocked(now machine.Time) {
+	if receive, session := &f.receive, f.session; !receive.isWritable && !receive.isPaused &&
+		(session.receiveBufferBytes > session.getReceiveMemoryLimit()/4 || session.Resources.IsMemoryLow()) {
+		receive.isPaused = true
+		f.queueState(now)
+	}
+}
+
 func (s *Session) isReceiveMemoryFull() bool {
-	return s.receiveBufferBytes >= int(min(maxReceiveBufferBytes, s.Resources.memoryLimit/4)) ||
-		s.Resources.GetBufferedBytes() >= s.Resources.memoryLimit
+	return s.receiveBufferBytes >= s.getReceiveMemoryLimit() || s.Resources.GetBufferedBytes() >= s.Resources.memoryLimit
 }
 
 func (s *Session) handleSegment(now machine.Time, path *Path, segment wire.Segment, isTail bool) response {
@@ -143,6 +158,7 @@ func (f *Flow) writeSocket(now machine.Time) {
 		receive.buffer.Release(pool, drainedOffset)
 	}
 	f.updateHeldBytes()
+	f.pauseIfBlocked(now)
 	f.writeFin(now)
 }
 
@@ -152,6 +168,11 @@ func (f *Flow) writeFin(now machine.Time) {
 	receive, send := &f.receive, &f.send
 	isWithheld := !f.session.isGateway() && send.isPeerClosed && (!send.isFinished || send.deliveredOffset < send.buffer.GetEnd())
 	if !receive.hasFinalOffset || receive.isFinWritten || receive.buffer.GetDrainedOffset() < receive.finalOffset || isWithheld {
+		return
+	}
+	if !f.session.isGateway() && now.Sub(receive.attachedAt) < finishPollDelay {
+		// A half-close that preceded Attach has not been reported yet.
+		f.schedulePoll(now, finishPollDelay)
 		return
 	}
 	if f.socket.CloseWrite() != nil {
@@ -167,6 +188,13 @@ func (f *Flow) writeFin(now machine.Time) {
 func (f *Flow) grantCredit(now machine.Time) {
 	receive, session := &f.receive, f.session
 	drainedOffset := receive.buffer.GetDrainedOffset()
+	if receive.isPaused {
+		if receive.isWritable {
+			receive.isPaused, receive.creditOffset = false, max(receive.creditOffset+1, drainedOffset+wire.Offset(receive.window))
+			f.queueState(now)
+		}
+		return
+	}
 	if receive.creditOffset-drainedOffset > wire.Offset(receive.window)/4*3 || receive.hasFinalOffset && receive.finalOffset <= receive.creditOffset {
 		return
 	}
@@ -218,6 +246,8 @@ func (s *Session) pollDelivery(now machine.Time) {
 		case now < flow.receive.pollAt:
 			s.pollQueue.push(flow)
 			s.pollAt = min(s.pollAt, flow.receive.pollAt)
+		case !s.isGateway() && !flow.receive.isFinWritten:
+			flow.requestService()
 		case !flow.checkDelivery(now):
 			flow.schedulePoll(now, min(2*flow.receive.pollDelay, maxPollDelay))
 		}

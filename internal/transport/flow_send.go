@@ -25,6 +25,8 @@ type sendSide struct {
 	nextOffset        wire.Offset
 	creditOffset      wire.Offset
 	deliveredOffset   wire.Offset
+	// grantedOffset is the peer's highest credit. creditOffset is lower while the peer has paused the flow.
+	grantedOffset wire.Offset
 	// messageStart is the offset at which the flow last resumed after having nothing to send.
 	messageStart wire.Offset
 	queuedAt     machine.Time
@@ -150,12 +152,15 @@ func (f *Flow) applyPeerProgress(now machine.Time, state wire.FlowState) bool {
 		f.confirm(now, stream.Range{End: state.DeliveredOffset})
 	}
 	send.isFinishDelivered = send.isFinishDelivered || isFinishDelivered
-	if state.CreditOffset > send.creditOffset {
+	if state.CreditOffset > send.grantedOffset {
 		if !send.hasPendingBytes() {
 			f.recordProgress(now)
 		}
-		send.creditOffset = state.CreditOffset
+		send.creditOffset, send.grantedOffset = state.CreditOffset, state.CreditOffset
 		f.session.queueData(now, f)
+	}
+	if state.Flags&wire.FlowPaused != 0 && state.CreditOffset == send.grantedOffset {
+		send.creditOffset = send.nextOffset
 	}
 	return true
 }

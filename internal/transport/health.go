@@ -182,6 +182,9 @@ func (s *Session) startOutage(now machine.Time) {
 	}
 	s.outageSince = now
 	for _, path := range s.paths {
+		for packet := path.oldest; packet != nil; packet = packet.next {
+			packet.isCounted = true
+		}
 		if path.state == pathHealthy {
 			s.suspectPath(now, path)
 		}

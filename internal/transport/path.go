@@ -31,9 +31,10 @@ type Path struct {
 	Attachment wire.AttachmentID
 	state      pathState
 	// isOnProbation is set until a relay that was quarantined confirms a full-size probe.
-	isOnProbation bool
-	Relay         wire.RelayID
-	Address       netip.AddrPort
+	probationProbeCount uint8
+	isOnProbation       bool
+	Relay               wire.RelayID
+	Address             netip.AddrPort
 
 	// shared is the gateway's pooled state of the relay, if any. Otherwise
 	// hintPacer follows the rate hints, if any arrive.

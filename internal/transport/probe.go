@@ -16,6 +16,7 @@ const (
 	probeInterval       = 450 * time.Millisecond
 	minVerdictDelay     = 800 * time.Millisecond
 	outageProbeInterval = 700 * time.Millisecond
+	maxProbationProbes  = 2
 	// probeRetention bounds how long an unconfirmed packet of a probed path is remembered.
 	probeRetention = 8 * time.Second
 )
@@ -61,6 +62,9 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 	}
 	// Three large probes stay within 4 KiB, which is all that a blackhole gets to swallow.
 	isLarge := s.needsLargeProbe(path) && round != 2
+	if path.isOnProbation {
+		isLarge = s.needsLargeProbe(path) && s.takeProbationProbe(path)
+	}
 	if !isLarge || round > 0 {
 		s.sendProbe(now, path, 0)
 	}
@@ -68,6 +72,16 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 		s.sendProbe(now, path, int(path.doubt.size))
 	}
 	s.countProbe(now, path)
+}
+
+// takeProbationProbe bounds the large probes that a probation sends into a
+// blackhole from both ends together: the gateway's follow a large packet from the sender.
+func (s *Session) takeProbationProbe(path *Path) bool {
+	if path.probationProbeCount == maxProbationProbes || s.isGateway() && path.receivedBytes < wire.MaxDatagramSize {
+		return false
+	}
+	path.probationProbeCount++
+	return true
 }
 
 func (s *Session) countProbe(now machine.Time, path *Path) {

@@ -55,7 +55,7 @@ func (s *Session) transmitData(now machine.Time) {
 	for packetCount := 0; packetCount < maxAdvancePackets; {
 		queue := &s.shortQueue
 		if bulk := s.bulkQueue.head; queue.head == nil ||
-			bulk != nil && now.Sub(bulk.send.queuedAt) > maxBulkWait+2*now.Sub(queue.head.send.queuedAt) {
+			bulk != nil && now.Sub(bulk.send.queuedAt) > maxBulkWait+min(2*now.Sub(queue.head.send.queuedAt), maxBulkWait/2) {
 			queue = &s.bulkQueue
 		}
 		flow := queue.head

@@ -207,7 +207,7 @@ const (
 // IsOverloaded reports whether a new flow would endanger the progress of the accepted ones.
 func (s *Session) IsOverloaded(now machine.Time) bool {
 	waitingCount := s.shortQueue.length + s.bulkQueue.length
-	return s.Resources.IsMemoryLow() || s.receiveBufferBytes > maxReceiveBufferBytes/2 ||
+	return s.Resources.IsMemoryLow() || s.receiveBufferBytes > s.getReceiveMemoryLimit()/2 ||
 		waitingCount >= minOverloadFlowCount && s.GetBacklogDuration(now) > time.Second &&
 			s.delivery.Rate < minFlowRate*wire.Rate(waitingCount)
 }

@@ -35,6 +35,8 @@ type member struct {
 	cookie     wire.Cookie
 	attachment wire.AttachmentID
 	isAttached bool
+	// hasLostSession is set if an ended session may have taken evidence against the relay with it.
+	hasLostSession bool
 	// path is set while the member is attached and the window has a session.
 	path *transport.Path
 
@@ -145,7 +147,12 @@ func (w *Window) sendAttaches(now machine.Time) machine.Time {
 	// The directory introduces only when no public relay is in prospect, or none has helped.
 	usesDirectory := w.rescueSince != 0 && (now.Sub(w.rescueSince) >= rescueLookupDelay ||
 		!slices.ContainsFunc(w.members, func(m *member) bool { return m.candidate.Reachability == wire.ReachabilityPublic }))
-	canIntroduce := w.rescueSince == 0 || usesDirectory && now >= w.cache.introductions.GetAvailableTime(introductionLimit, 1)
+	requiredTokens := 1.0
+	if len(w.NAT.observations) == 0 {
+		// The address may be stale, so one request stays in reserve for the next address.
+		requiredTokens++
+	}
+	canIntroduce := w.rescueSince == 0 || usesDirectory && now >= w.cache.introductions.GetAvailableTime(introductionLimit, requiredTokens)
 	for _, member := range w.members {
 		if !member.isAttached && now >= member.attachAt {
 			member.attemptCount++
@@ -248,7 +255,7 @@ func (w *Window) handleAttached(now machine.Time, member *member, signal wire.Si
 
 func (w *Window) addPath(now machine.Time, member *member) {
 	if w.session != nil && member.isAttached {
-		isOnProbation := w.quarantine.find(member.candidate.ID).offenseCount > 0
+		isOnProbation := member.hasLostSession || w.quarantine.find(member.candidate.ID).offenseCount > 0
 		member.path = w.session.AddPath(now, member.candidate.ID, member.address, member.attachment, isOnProbation)
 	}
 }

@@ -80,7 +80,7 @@ func New(config Config, gateway wire.GatewayID) *Window {
 func (w *Window) SetSession(now machine.Time, session *transport.Session) {
 	w.session, w.deadline = session, now
 	for _, member := range w.members {
-		member.path = nil
+		member.hasLostSession, member.path = member.hasLostSession || member.path != nil, nil
 		w.addPath(now, member)
 	}
 }
@@ -91,6 +91,9 @@ func (w *Window) SetSuspended(now machine.Time, isSuspended bool) {
 		return
 	}
 	w.isSuspended, w.rescueSince, w.deadline = isSuspended, 0, now
+	if !isSuspended {
+		w.NAT.Invalidate()
+	}
 	for _, member := range slices.Clone(w.members) {
 		w.remove(now, member, wire.VerdictRetired)
 		w.cache.candidates = slices.Insert(w.cache.candidates, 0, member.candidate)

@@ -111,6 +111,8 @@ const (
 	FlowFinished
 	// FlowFinishDelivered reports that every byte was delivered and followed by a FIN.
 	FlowFinishDelivered
+	// FlowPaused asks for no new data until a frame carries a higher CreditOffset.
+	FlowPaused
 )
 
 // FlowState is one end's complete control state of a flow. Every field only
