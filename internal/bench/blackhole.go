@@ -8,24 +8,17 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"net/netip"
-	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"lirra.example/lirra/internal/config"
 	"lirra.example/lirra/internal/daemon"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/fleet/hostile"
 	"lirra.example/lirra/internal/identity"
-	"lirra.example/lirra/internal/localnet"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/relay"
@@ -95,38 +88,6 @@ func waitForRelayCount(ctx context.Context, expectedCount int, fetchStatus func(
 	return cmp.Or(err, waitForDuration(ctx, 2*discovery.PushInterval))
 }
 
-// replaceSender starts a new sender process, because the first one has cached its candidates.
-func (c *cluster) replaceSender(ctx context.Context) (*process, error) {
-	invitation, err := os.ReadFile(filepath.Join(c.directory, localnet.InvitationFileName))
-	if err := cmp.Or(err, signalNodes(syscall.SIGTERM, c.sender)); err != nil {
-		return nil, err
-	}
-	stateDirectory, address := filepath.Join(c.directory, "sender-1"), loopbackAddress.String()
-	command := exec.Command(c.executable, "sender", "--state-dir", stateDirectory, "--listen", address, "--udp-listen", address, "--admin", address)
-	command.Env = []string{config.GetVariableName("invitation") + "=" + strings.TrimSpace(string(invitation))}
-	started, err := startProcess(command, stateDirectory+".log")
-	if err != nil {
-		return nil, err
-	}
-	err = started.waitUntilReady(ctx, func() error {
-		info, err := daemon.ReadProcessInfo(stateDirectory)
-		if err != nil {
-			return err
-		}
-		c.sender = node{localnet.NodeDescription{Name: filepath.Base(stateDirectory), Admin: info.AdminAddress}, command.Process}
-		status, err := daemon.FetchStatus(ctx, info.AdminAddress)
-		if !status.Ready {
-			return cmp.Or(err, errors.New(status.NotReadyReason))
-		}
-		c.proxyAddress, err = netip.ParseAddrPort(status.ListenAddress)
-		return err
-	})
-	if err != nil {
-		started.stopAndWait()
-	}
-	return started, err
-}
-
 func measureBlackhole(d direction) experiment {
 	return func(ctx context.Context, c *cluster) error {
 		loop, err := netio.NewLoop(netio.LoopConfig{})
@@ -152,7 +113,8 @@ func (c *cluster) transferThroughBlackhole(ctx context.Context, d direction, rel
 	if err := waitForRelayCount(ctx, len(c.relaysByID)+len(relays), fetchStatus); err != nil {
 		return err
 	}
-	sender, err := c.replaceSender(ctx)
+	// The first sender has cached its candidates.
+	sender, err := c.replaceSender(ctx, loopbackAddress)
 	if err != nil {
 		return err
 	}

@@ -55,6 +55,7 @@ func ListLocalCases() []Case {
 	addBothDirections("reset", "a reset from the writer reaches the reader", standardSize, measurePeerReset)
 	addBothDirections("half-close", "a transfer toward an end that has half-closed", standardSize, measureHalfClose)
 	addBothDirections("blocked-reader", "a reader blocks for 20 s beside other flows", standardSize, measureBlockedReader)
+	addBothDirections("tcp-fallback", "one 16 MB flow of a sender without UDP", standardSize, measureTCPFallback)
 	addCase("idle-bursts", "bursts between idle periods of 2 to 35 s cause no lookup", measureIdleBursts)
 	addCase("kill-directory", "SIGKILL of the directory and of the 4 busiest relays", measureDirectoryLoss)
 	return append(cases, newLocalCase("overload", "600 flows of 200 KB in 12 s over 8 relays of 1 Mbit/s", clusterSize{8, 1000 * wire.Kbit}, measureOverload))

@@ -34,14 +34,15 @@ type relayFault struct {
 }
 
 func (f relayFault) measureGap(d direction) experiment {
+	// The fault is late, because a window that still grows replaces its relays without detecting their failure.
+	const faultOffset, size = 24 * megabyte, 32 * megabyte
 	return func(ctx context.Context, c *cluster) error {
 		result, err := c.transferOnNewFlow(ctx, transfer{
-			direction: d, size: bulkSize, faultOffset: bulkFaultOffset,
+			direction: d, size: size, faultOffset: faultOffset,
 			injectFault: func() error { return c.signalBusiestRelays(ctx, f.signal, f.relayCount) },
 		})
 		if err == nil {
 			c.recordValue("longest gap", result.maxGap.Seconds(), "s", f.gapTarget)
-			c.recordValue("goodput", computeMegabitRate(bulkSize, result.duration), "Mbit/s", Target{})
 		}
 		return err
 	}

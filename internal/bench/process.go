@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	processStopTimeout = 15 * time.Second
-	logTailSize        = 1000
+	processStartTimeout = time.Minute
+	processStopTimeout  = 15 * time.Second
+	logTailSize         = 1000
 )
 
 // process is a child that also ends when the benchmark dies.
@@ -51,7 +52,7 @@ func startProcess(command *exec.Cmd, logPath string) (*process, error) {
 
 // waitUntilReady polls check while the child runs. Its error includes the end of the log.
 func (p *process) waitUntilReady(ctx context.Context, check func() error) error {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, processStartTimeout)
 	defer cancel()
 	defer context.AfterFunc(p.lifetime, cancel)()
 	if err := waitUntil(ctx, check); err != nil {
