@@ -50,12 +50,21 @@ func (s *Session) queueData(now machine.Time, flow *Flow) {
 	}
 }
 
+// isBulkOverdue reports whether a bulk flow goes before the waiting short flows.
+// When both queues are slow they alternate, so that neither starves.
+func (s *Session) isBulkOverdue(now machine.Time) bool {
+	if s.bulkQueue.head == nil {
+		return false
+	}
+	excess := now.Sub(s.bulkQueue.head.send.queuedAt) - maxBulkWait
+	return excess > 2*now.Sub(s.shortQueue.head.send.queuedAt) || excess > maxBulkWait/2 && !s.wasBulkTurn
+}
+
 // transmitData gives flows turns until one is blocked or none has data.
 func (s *Session) transmitData(now machine.Time) {
 	for packetCount := 0; packetCount < maxAdvancePackets; {
 		queue := &s.shortQueue
-		if bulk := s.bulkQueue.head; queue.head == nil ||
-			bulk != nil && now.Sub(bulk.send.queuedAt) > maxBulkWait+min(2*now.Sub(queue.head.send.queuedAt), maxBulkWait/2) {
+		if queue.head == nil || s.isBulkOverdue(now) {
 			queue = &s.bulkQueue
 		}
 		flow := queue.head
@@ -74,6 +83,7 @@ func (s *Session) transmitData(now machine.Time) {
 			return
 		}
 		packetCount += sentCount
+		s.wasBulkTurn = queue == &s.bulkQueue
 		s.lastDataAt = now
 		queue.pop()
 		s.queueData(now, flow)

@@ -93,6 +93,7 @@ type Session struct {
 	outageAt, keepaliveAt, pollAt, stallAt    machine.Time
 
 	closeReason wire.Reason
+	wasBulkTurn bool
 }
 
 // NewSession returns a session without paths.
