@@ -100,6 +100,9 @@ func (p *program) applySettings(command *cobra.Command) error {
 			schema[child.Name()] = collectFileKeys(child)
 		}
 	}
+	if len(command.ValidArgs) > 0 {
+		table = command.Flags().Arg(0) // `lirra status ROLE` finds the node by that role's settings.
+	}
 	return config.ApplyFile(command.Flags(), p.configPath, table, schema)
 }
 

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"log/slog"
 	"net"
 	"os"
 	"strings"
@@ -36,7 +37,7 @@ func (p *program) newSenderCommand() *cobra.Command {
 	p.bindNode(command, settings, defaultProxyAddress, proxyAddressUsage)
 	flags := command.Flags()
 	addClientFlags(flags, settings)
-	flags.Var(config.NewList(&settings.Forwards, "[IP:]PORT=HOST:PORT", parseForward), "forward", "connect a local port to an origin; repeatable")
+	flags.Var(config.NewList(&settings.Forwards, "[IP:]PORT=HOST:PORT", parseForward), "forward", "connect a loopback port to an origin; repeatable")
 	flags.StringVar(&settings.Proxy.Username, "username", "", "proxy user `NAME` that goes with --password (default: any)")
 	flags.StringVar(&settings.Proxy.Password, "password", "", passwordUsage)
 	return command
@@ -60,6 +61,9 @@ func (p *program) newConnectCommand() *cobra.Command {
 			target, err := wire.ParseTarget(address)
 			if err != nil {
 				return err
+			}
+			if !command.Flags().Changed("log-level") {
+				p.logLevel = slog.LevelWarn // Standard error is the terminal of the ssh session.
 			}
 			node.Logger = p.newLogger(command)
 			return settings.ConnectStreams(command.Context(), node, target, os.Stdin, os.Stdout)

@@ -117,7 +117,8 @@ func (t table) addSender(status *daemon.SenderStatus) {
 func (t table) addDestination(destination sender.DestinationStatus) {
 	t.addHeader("GATEWAY", "REGION", "DELIVERING", "OPEN FLOWS")
 	t.addRow(destination.Gateway, destination.Region, destination.Connected, destination.FlowCount)
-	t.addHeader("RELAY", "STATE", "LIMIT", "IN FLIGHT", "RTT", "DELIVERY RATE", "SENT", "RECEIVED")
+	// The gateway holds the state, limit and rate of the download direction.
+	t.addHeader("RELAY", "UPLOAD STATE", "LIMIT", "IN FLIGHT", "RTT", "UPLOAD DELIVERY RATE", "SENT", "RECEIVED")
 	for _, relay := range destination.Relays {
 		t.addRow(relay.Relay, relay.State, config.FormatSize(relay.LimitBytes), config.FormatSize(relay.InFlightBytes), relay.RTT.Round(100*time.Microsecond),
 			config.FormatRate(relay.DeliveryRate), config.FormatSize(relay.SentBytes), config.FormatSize(relay.ReceivedBytes))

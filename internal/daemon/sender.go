@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"path/filepath"
+	"slices"
+	"strings"
 
 	"lirra.example/lirra/internal/client"
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/proxy"
 	"lirra.example/lirra/internal/sender"
@@ -38,9 +42,27 @@ func (c *SenderConfig) startClient(ctx context.Context, node NodeConfig) (*clien
 		return nil, errors.New("an invitation is required: set --invitation, LIRRA_INVITATION, or invitation in the --config file")
 	}
 	netio.ReserveProcessors(1)
-	return client.Start(ctx, client.Config{
+	started, err := client.Start(ctx, client.Config{
 		Invitation: c.Invitation, StateDirectory: node.StateDirectory, ListenAddress: c.UDPAddress, Routes: c.Routes, Logger: node.Logger,
 	})
+	if err == nil {
+		c.logUnknownRegions(node)
+	}
+	return started, err
+}
+
+// logUnknownRegions only warns, because a newer manifest may add the region.
+func (c *SenderConfig) logUnknownRegions(node NodeConfig) {
+	store, err := identity.OpenManifestStore(filepath.Join(node.StateDirectory, identity.ManifestFileName), nil)
+	if err != nil || store.Get() == nil {
+		return
+	}
+	for _, route := range c.Routes {
+		isInRegion := func(entry identity.GatewayEntry) bool { return strings.EqualFold(entry.Region, route.Region) }
+		if !slices.ContainsFunc(store.Get().Gateways, isInRegion) {
+			node.Logger.Warn("the region of a --route has no gateway, so its flows are refused", "region", route.Region)
+		}
+	}
 }
 
 // ConnectStreams runs a sender without any local port, for one flow between target and the two streams.

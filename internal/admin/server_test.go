@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"net/netip"
+	"strings"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+func startServer(t *testing.T) netip.AddrPort {
+	server, err := Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(server.Close)
+	server.Start(Content{
+		GetStatus:      func() any { return map[string]int{"flow_count": 3} },
+		CheckReadiness: func() error { return errors.New("draining") },
+		Handlers:       map[string]http.Handler{"POST /pause": http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})},
+		Collectors: []prometheus.Collector{NewCollector("test_", func(samples Samples) {
+			samples.AddCounter("bytes", 7, "Bytes.")
+			samples.AddBoolean("draining", true, "Drain.")
+		})},
+	})
+	return server.GetAddress()
+}
+
+func TestEndpoints(t *testing.T) {
+	address := startServer(t)
+	for _, test := range []struct{ path, expected string }{
+		{StatusPath, `{"flow_count":3}`}, {HealthPath, "ok"}, {"/debug/pprof/goroutine?debug=1", "goroutine profile"},
+		{MetricsPath, "counter\ntest_bytes_total 7"}, {MetricsPath, "gauge\ntest_draining 1"}, {MetricsPath, "go_memstats_mallocs_total"},
+	} {
+		if body, err := SendRequest(t.Context(), http.MethodGet, address, test.path); err != nil || !strings.Contains(string(body), test.expected) {
+			t.Errorf("%s gave %.100q, %v; expected %q", test.path, body, err, test.expected)
+		}
+	}
+	if _, err := SendRequest(t.Context(), http.MethodGet, address, ReadinessPath); err == nil || !strings.Contains(err.Error(), "503 Service Unavailable: draining") {
+		t.Errorf("%s gave %v, expected status 503 with the cause", ReadinessPath, err)
+	}
+}
+
+func TestRequestsFromOtherSitesAreRefused(t *testing.T) {
+	address := startServer(t)
+	for _, test := range []struct {
+		method, path, host string
+		header             http.Header
+		expectedStatus     int
+	}{
+		{"POST", "/pause", "localhost:7481", http.Header{}, http.StatusOK},
+		{"GET", "/pause", "", http.Header{}, http.StatusMethodNotAllowed},
+		{"POST", "/pause", "", http.Header{"Origin": {"https://site.example"}}, http.StatusForbidden},
+		{"POST", "/pause", "", http.Header{"Sec-Fetch-Site": {"cross-site"}}, http.StatusForbidden},
+		{"GET", StatusPath, "site.example:7481", http.Header{}, http.StatusForbidden},
+		{"GET", "/debug/pprof/cmdline", "", http.Header{}, http.StatusNotFound},
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), test.method, "http://"+address.String()+test.path, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		request.Header, request.Host = test.header, cmp.Or(test.host, request.Host)
+		response, err := directTransport.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if response.Body.Close(); response.StatusCode != test.expectedStatus {
+			t.Errorf("%+v gave status %d", test, response.StatusCode)
+		}
+	}
+}
