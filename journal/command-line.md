@@ -20,12 +20,12 @@ that still has sessions also waits for 3 s without a flow. The rolling-restart t
 
 ## Findings of the tests behind real NAT
 
-Hole punching, symmetric NAT, IPv6 and revocation worked in the first run. Two slow recoveries appeared, both in very small networks (two runs each):
+Hole punching, symmetric NAT, IPv6 and revocation worked in the first run. Two slow recoveries appeared, both in very small networks:
 
 | Case | Time until flows worked | Cause |
 |---|---|---|
-| The only relay pauses and resumes | 31.2 s, 30.8 s | The quarantine applied to an empty window too |
-| The only gateway drains just after its replacement is added | 8.8 s, 9.7 s | The sender receives a manifest only with a lookup or a poll |
+| The only relay pauses and resumes | 31.2 s, 30.8 s | The quarantine applied to an empty window too. After its fix: 1.8 s in three runs |
+| The only gateway drains just after its replacement is added | 8.8 to 15.3 s in six runs | The sender receives a manifest only with a lookup or a poll |
 
 ## Release build time
 

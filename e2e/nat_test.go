@@ -1,0 +1,99 @@
+//go:build linux
+
+package e2e
+
+import (
+	"testing"
+	"time"
+)
+
+func TestHolePunchingNeedsNoPublicRelay(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	relays, user := []*host{d.addPrivateHost(coneNAT), d.addPrivateHost(coneNAT)}, d.addPrivateHost(coneNAT)
+	d.startRelays(relays...)
+	requireText(t, relays[0].runScript("lirra status"), "no demand", "cone")
+	d.startSender(user, "")
+	requireSuccess(t, d.downloadPayload(user, "2MB"))
+	for _, scheme := range []string{"socks5h", "http"} {
+		requireText(t, user.runScript("curl -sS --proxy %s://127.0.0.1:1080 http://%s/", scheme, d.origin.ip), "Hello")
+	}
+	for _, relay := range relays {
+		relay.waitForOutput("lirra status", "relaying")
+	}
+}
+
+func TestSenderBehindSymmetricNATUsesPublicRelay(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	privateRelay, user := d.addPrivateHost(coneNAT), d.addPrivateHost(symmetricNAT)
+	d.startRelays(privateRelay, d.addPublicHost().host)
+	d.startSender(user, "")
+	requireSuccess(t, d.downloadPayload(user, "1MB"))
+	requireText(t, privateRelay.runScript(statusScript), `"forwarded_bytes":0`)
+}
+
+func TestRelayBehindSymmetricNATServesPublicSender(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	relay, user := d.addPrivateHost(symmetricNAT), d.addPublicHost().host
+	d.startRelays(relay)
+	requireText(t, relay.runScript("lirra status"), "not reachable from outside", "--port-mapping")
+	d.startSender(user, "")
+	requireSuccess(t, d.downloadPayload(user, "1MB"))
+}
+
+func TestIPv6OnEveryHop(t *testing.T) {
+	network := newTopology(t)
+	if _, err := network.router.tryScript("test -d /proc/sys/net/ipv6"); err != nil {
+		t.Skip("the kernel has no IPv6")
+	}
+	network.usesIPv6 = true
+	d := newDeployment(network, "eu")
+	d.startPublicRelays(2)
+	user := d.addPublicHost().host
+	d.startSender(user, "--listen '[::1]:1080'")
+	requireSuccess(t, user.downloadURL("[::1]:1080", d.buildURL("2MB")))
+}
+
+func TestFlowSurvivesChangeOfNetwork(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	d.startRelays(d.addPrivateHost(coneNAT), d.addPrivateHost(coneNAT))
+	user := d.addPrivateHost(coneNAT)
+	d.startSender(user, "")
+	response, err := user.openURL(defaultProxyAddress, d.buildURL("6MB"))
+	requireSuccess(t, err)
+
+	user.runScript("ip link delete wan")
+	d.linkToHomeRouter(user, coneNAT)
+	start := time.Now()
+	requireSuccess(t, d.downloadPayload(user, "1kB"))
+	t.Logf("a new flow finished %v after the change", time.Since(start))
+	requireSuccess(t, verifyPayload(response))
+}
+
+// blockUDP makes a firewall on h drop all UDP datagrams from other hosts and to them.
+func (h *host) blockUDP() {
+	h.writeFile("rules.nft", `table inet firewall {
+		chain input { type filter hook input priority filter; iifname "wan" meta l4proto udp drop; }
+		chain output { type filter hook output priority filter; oifname "wan" meta l4proto udp drop; }
+	}
+	`)
+	h.runScript("nft -f rules.nft")
+}
+
+func TestSenderFallsBackToTCPWhereUDPIsBlocked(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	d.startRelays(d.addPrivateHost(coneNAT), d.addPublicHost().host, d.addPublicHost().host)
+	user := d.addPrivateHost(coneNAT)
+	user.blockUDP()
+	d.startSender(user, "")
+	requireSuccess(t, d.downloadPayload(user, "2MB"))
+}
+
+func TestRelayReportsBlockedUDPAndRecovers(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	relay := d.addPrivateHost(coneNAT)
+	relay.blockUDP()
+	relay.startProcess("lirra relay --network %s", d.getNetworkString())
+	relay.waitForOutput("lirra status", "cannot reach the network")
+	relay.runScript("nft flush ruleset")
+	relay.waitForOutput("lirra status", "no demand")
+}

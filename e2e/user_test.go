@@ -1,0 +1,111 @@
+//go:build linux
+
+package e2e
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"net/netip"
+	"testing"
+	"time"
+)
+
+const (
+	socksSucceeded    = 0
+	socksConnect      = 1
+	socksUDPAssociate = 3
+)
+
+func appendSOCKSAddress(buffer []byte, address netip.AddrPort) []byte {
+	const addressTypeIPv4 = 1
+	return binary.BigEndian.AppendUint16(append(append(buffer, addressTypeIPv4), address.Addr().AsSlice()...), address.Port())
+}
+
+// sendSOCKSRequest returns the connection to the sender's proxy and its reply.
+func (h *host) sendSOCKSRequest(command byte, target netip.AddrPort) (net.Conn, []byte) {
+	conn, err := h.dialAddress(h.t.Context(), "tcp", defaultProxyAddress)
+	requireSuccess(h.t, err)
+	h.t.Cleanup(func() { _ = conn.Close() })
+	requireSuccess(h.t, conn.SetDeadline(time.Now().Add(stepTimeout)))
+	const methodReplySize, replySize = 2, 10
+	response := make([]byte, methodReplySize+replySize)
+	_, writeError := conn.Write(appendSOCKSAddress([]byte{5, 1, 0, 5, command, 0}, target))
+	_, readError := io.ReadFull(conn, response)
+	requireSuccess(h.t, errors.Join(writeError, readError))
+	return conn, response[methodReplySize:]
+}
+
+func (h *host) startUDPEcho(address netip.AddrPort) {
+	var socket net.PacketConn
+	requireSuccess(h.t, h.callInNamespace(func() (err error) {
+		socket, err = net.ListenPacket("udp", address.String())
+		return err
+	}))
+	h.t.Cleanup(func() { _ = socket.Close() })
+	go func() {
+		buffer := make([]byte, 2048)
+		for size, source, err := socket.ReadFrom(buffer); err == nil; size, source, err = socket.ReadFrom(buffer) {
+			_, _ = socket.WriteTo(buffer[:size], source)
+		}
+	}()
+}
+
+func TestUDPAssociate(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	d.startRelays(d.addPrivateHost(coneNAT))
+	user, echoAddress := d.addPrivateHost(coneNAT), d.origin.getAddress(5300)
+	d.origin.startUDPEcho(echoAddress)
+	d.startSender(user, "")
+
+	_, reply := user.sendSOCKSRequest(socksUDPAssociate, netip.MustParseAddrPort("0.0.0.0:0"))
+	if reply[1] != socksSucceeded {
+		t.Fatalf("reply code %d, expected success", reply[1])
+	}
+	socket, err := user.dialAddress(t.Context(), "udp", netip.AddrPortFrom(netip.AddrFrom4([4]byte(reply[4:])), binary.BigEndian.Uint16(reply[8:])).String())
+	requireSuccess(t, err)
+	defer socket.Close()
+	requireSuccess(t, socket.SetDeadline(time.Now().Add(stepTimeout)))
+	for _, size := range []int{1, 512, 1400} {
+		datagram, received := append(appendSOCKSAddress([]byte{0, 0, 0}, echoAddress), bytes.Repeat([]byte{'x'}, size)...), make([]byte, 2048)
+		_, writeError := socket.Write(datagram)
+		receivedSize, readError := socket.Read(received)
+		requireSuccess(t, errors.Join(writeError, readError))
+		if !bytes.Equal(received[:receivedSize], datagram) {
+			t.Errorf("received %x, expected %x", received[:receivedSize], datagram)
+		}
+	}
+}
+
+func TestRouteSelectsAnotherRegion(t *testing.T) {
+	d := newDeployment(newTopology(t))
+	// Each origin listens on one gateway's loopback interface, so only that gateway reaches it.
+	d.addGateway("eu", "--egress-allow 127.0.0.1").startOrigin("127.0.0.1:8001")
+	d.addGateway("us", "--egress-allow 127.0.0.1").startOrigin("127.0.0.1:8002")
+	d.startPublicRelays(8)
+	for region, target := range map[string]string{"eu": "http://localhost:8001/bytes/100kB", "us": "http://localhost:8002/bytes/100kB"} {
+		user := d.addPrivateHost(coneNAT)
+		user.writeFile("lirra.toml", "[sender]\nroute = ['localhost="+region+"', 'origin.test=asia']\n")
+		requireText(t, d.startSender(user, "--config lirra.toml").readLog(), "has no gateway", "region=asia")
+		requireSuccess(t, errors.Join(user.downloadURL(defaultProxyAddress, target), d.downloadPayload(user, "10kB")))
+	}
+}
+
+func TestPasswordForwardAndStandardStreams(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	d.startPublicRelays(2)
+	user, neighbor := d.addPublicHost(), d.addPublicHost()
+	user.environment = []string{"LIRRA_INVITATION=" + d.operator.runScript("lirra network invite alice")}
+	user.requireFailure("lirra sender --listen :1080", "password")
+
+	user.startProcess("lirra sender --listen :1080 --password secret --forward 8080=%s", d.origin.getAddress(80))
+	user.waitForOutput(statusScript, readyField)
+	request := "curl -fsS --proxy socks5h://" + user.getAddress(1080).String() + " http://" + d.origin.ip.String()
+	neighbor.requireFailure(request+" --proxy-user alice:wrong", "rejected")
+	requireText(t, neighbor.runScript("%s --proxy-user alice:secret", request), "Hello")
+	requireText(t, user.runScript(`printf 'GET / HTTP/1.0\r\n\r\n' | lirra connect %s 80`, d.origin.ip), "Hello")
+	user.requireFailure("lirra connect "+d.origin.getAddress(81).String(), "connection refused")
+	requireText(t, user.runScript("curl -fsS http://127.0.0.1:8080/"), "Hello")
+}
