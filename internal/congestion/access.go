@@ -10,49 +10,70 @@ import (
 )
 
 const (
-	accessInterval = 70 * time.Millisecond
-	// accessPathCount is the number of paths that must share a delay before it
-	// is attributed to the user's link rather than to relays.
+	// InitialDownlinkRate and InitialUplinkRate are where an AccessLink starts to probe.
+	InitialDownlinkRate = 12 * wire.Mbit
+	InitialUplinkRate   = 3 * wire.Mbit
+	maxAccessRate       = 100_000 * wire.Mbit
+
+	minAccessInterval = 70 * time.Millisecond
+	maxAccessInterval = 200 * time.Millisecond
+	// accessPathCount is the number of paths that must share a delay or loss
+	// before it is attributed to the user's link rather than to relays.
 	accessPathCount = 3
-	maxAccessRate   = 100_000 * wire.Mbit
+	accessLoss      = 0.12
 )
 
 // AccessLink models the user's own link, which all paths of a session share.
-// It has no rate until every path shows the same unpredicted delay.
 type AccessLink struct {
 	Pacer
-	controller RateController
-
-	intervalStart      wire.Ticks
-	confirmedBytes     int64
-	minExcess          time.Duration
-	sampledPaths       uint64
+	controller         RateController
+	interval           accessInterval
 	previousThroughput wire.Rate
+	hadLoss            bool
+}
+
+type accessInterval struct {
+	start                     wire.Ticks
+	confirmedBytes, lostBytes int64
+	minExcess                 time.Duration
+	// sampledPaths and lossyPaths have one bit per path.
+	sampledPaths, lossyPaths uint64
 }
 
 // AddSample records one path's part of an acknowledgment.
-func (a *AccessLink) AddSample(path wire.PathID, confirmedBytes int, excess time.Duration) {
-	a.confirmedBytes += int64(confirmedBytes)
-	a.minExcess = min(a.minExcess, excess)
-	a.sampledPaths |= 1 << (path % 64)
+func (a *AccessLink) AddSample(path wire.PathID, confirmedBytes, lostBytes int, excess time.Duration) {
+	interval := &a.interval
+	interval.confirmedBytes += int64(confirmedBytes)
+	interval.lostBytes += int64(lostBytes)
+	interval.minExcess = min(interval.minExcess, excess)
+	interval.sampledPaths |= 1 << (path % 64)
+	if lostBytes > 0 {
+		interval.lossyPaths |= 1 << (path % 64)
+	}
 }
 
 // FinishAck evaluates the samples once an interval has passed on the peer's clock.
 func (a *AccessLink) FinishAck(now machine.Time, ackTime wire.Ticks, rtt time.Duration) {
-	interval := time.Duration(int32(ackTime-a.intervalStart)) * wire.TickDuration
-	if interval.Abs() < accessInterval {
+	interval := a.interval
+	duration, pathCount := time.Duration(int32(ackTime-interval.start))*wire.TickDuration, bits.OnesCount64(interval.sampledPaths)
+	if duration.Abs() < minAccessInterval || duration.Abs() < maxAccessInterval && pathCount < accessPathCount {
 		return
 	}
-	throughput := wire.ComputeRate(a.confirmedBytes, interval)
-	isContinuous := interval > 0 && interval < 3*accessInterval
-	if isContinuous && (a.minExcess <= ExcessThreshold || bits.OnesCount64(a.sampledPaths) >= accessPathCount) {
-		a.controller.Update(now, &a.Pacer, LinkSample{
-			Excess:        a.minExcess,
-			Throughput:    max(throughput, a.previousThroughput),
-			Utilization:   float64(throughput) / float64(max(a.GetRate(), 1)),
-			FeedbackDelay: rtt + accessInterval,
-		}, maxAccessRate)
+	throughput, rate := wire.ComputeRate(interval.confirmedBytes, duration), a.GetRate()
+	sample := LinkSample{
+		Excess: interval.minExcess, Throughput: max(throughput, a.previousThroughput),
+		Utilization: float64(throughput) / float64(rate), FeedbackDelay: rtt + minAccessInterval,
 	}
-	a.intervalStart, a.previousThroughput = ackTime, throughput
-	a.confirmedBytes, a.minExcess, a.sampledPaths = 0, math.MaxInt64, 0
+	hasLoss := bits.OnesCount64(interval.lossyPaths) >= accessPathCount-1 &&
+		float64(interval.lostBytes) > accessLoss*float64(interval.lostBytes+interval.confirmedBytes)
+	switch {
+	case duration < 0 || duration > 2*maxAccessInterval:
+	case hasLoss && a.hadLoss && now >= a.controller.holdUntil:
+		// One burst of random loss does not span two intervals.
+		a.controller.Decrease(now, &a.Pacer, min(max(sample.Throughput, rate/2), rate.Scale(0.9)), sample.FeedbackDelay)
+	case sample.Excess > ExcessThreshold && pathCount > 1 && sample.Throughput > rate/16,
+		sample.Excess <= ExcessThreshold && !hasLoss && sample.Utilization > 0.6:
+		a.controller.Update(now, &a.Pacer, sample, maxAccessRate)
+	}
+	a.interval, a.previousThroughput, a.hadLoss = accessInterval{start: ackTime, minExcess: math.MaxInt64}, throughput, hasLoss
 }

@@ -79,7 +79,7 @@ func (c *RateController) getIncreaseFactor(sample LinkSample) float64 {
 	case !c.congested && sample.Utilization > 0.4:
 		return 1 + 0.3*min(sample.Utilization, 1)
 	case sample.Utilization > 0.7:
-		return 1 + min(0.01+0.004*float64(c.increaseCount), 0.15)
+		return 1 + min(0.005+0.0001*float64(c.increaseCount)*float64(c.increaseCount), 0.12)
 	default:
 		return 1
 	}

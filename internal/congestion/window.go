@@ -8,12 +8,13 @@ import (
 )
 
 const (
-	minLimit       = 2 * PacketSize
-	initialLimit   = 4 * PacketSize
-	maxWarmLimit   = 96 * PacketSize
-	maxLimit       = 16 << 20
-	delayTarget    = 50 * time.Millisecond
-	congestionLoss = 0.15
+	minLimit            = 2 * PacketSize
+	initialLimit        = 4 * PacketSize
+	maxWarmLimit        = 96 * PacketSize
+	maxLimit            = 16 << 20
+	delayTarget         = 50 * time.Millisecond
+	congestionLoss      = 0.15
+	sustainedLossRounds = 6
 	// warmHeadroom covers the acknowledgment delay and the queue that a burst builds.
 	warmHeadroom = 80 * time.Millisecond
 )
@@ -28,7 +29,9 @@ type Window struct {
 	previousExcess time.Duration
 	// LossFraction is a moving average over about 64 packets.
 	LossFraction float32
-	slowStart    bool
+	// lossRoundCount counts the reductions for loss since LossFraction was last low.
+	lossRoundCount int16
+	slowStart      bool
 }
 
 // NewWindow returns the window of a new path.
@@ -56,6 +59,9 @@ func (w *Window) RecordOutcome(lost bool) {
 	}
 }
 
+// HasSustainedLoss reports whether loss has outlasted enough reductions to rule out the path's own congestion.
+func (w *Window) HasSustainedLoss() bool { return w.lossRoundCount == sustainedLossRounds }
+
 // Feedback summarizes one acknowledgment of a path.
 type Feedback struct {
 	// LimitedBytes counts the confirmed bytes that were sent while the window was at least half full.
@@ -70,9 +76,13 @@ type Feedback struct {
 func (w *Window) Update(now machine.Time, feedback Feedback) {
 	excess := min(feedback.Excess, w.previousExcess)
 	w.previousExcess = feedback.Excess
+	if w.LossFraction < congestionLoss/2 {
+		w.lossRoundCount = 0
+	}
 	switch {
 	case now < w.reducedUntil:
 	case feedback.HasLoss && w.LossFraction > congestionLoss:
+		w.lossRoundCount = min(w.lossRoundCount+1, sustainedLossRounds)
 		w.Reduce(now, 0.7, feedback.RTT)
 	case excess > delayTarget:
 		factor := 1 - float64(excess-delayTarget/2)/float64(feedback.RTT+excess)

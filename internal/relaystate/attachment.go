@@ -21,8 +21,9 @@ type Attachment struct {
 	user       *User
 	activeSlot activitySlot
 
-	reportedAt                machine.Time
-	confirmedCount, lostCount int32
+	reportedAt machine.Time
+	// Outcomes collects the packets that have not been reported.
+	Outcomes Outcomes
 }
 
 // Attach counts a new path of user through the relay.
@@ -46,18 +47,15 @@ func (a *Attachment) MarkActive(now machine.Time) {
 	}
 }
 
-// RecordDelivery adds the outcomes of data packets to the relay's evidence.
-func (a *Attachment) RecordDelivery(now machine.Time, confirmedCount, lostCount int) {
-	a.confirmedCount += int32(confirmedCount)
-	a.lostCount += int32(lostCount)
-	total := a.confirmedCount + a.lostCount
-	if total < lossSamplePackets || now.Sub(a.reportedAt) < lossSampleInterval {
+// ReportOutcomes adds Outcomes to the relay's evidence once they cover enough packets and time.
+func (a *Attachment) ReportOutcomes(now machine.Time) {
+	if a.Outcomes.ConfirmedCount+a.Outcomes.LostCount < lossSamplePackets || now.Sub(a.reportedAt) < lossSampleInterval {
 		return
 	}
-	if a.lostCount == 0 || !a.WasSilent(now) {
-		a.reportLoss(now, a.user.ID, float32(a.lostCount)/float32(total))
+	if a.Outcomes.LostCount == 0 || !a.WasSilent(now) {
+		a.reportLoss(now, a.user.ID, a.Outcomes)
 	}
-	a.reportedAt, a.confirmedCount, a.lostCount = now, 0, 0
+	a.reportedAt, a.Outcomes = now, Outcomes{}
 }
 
 // RecordFailure adds a failed path to the relay's evidence.

@@ -32,6 +32,7 @@ type Relay struct {
 	resumedAt       atomic.Int64
 	excludedUntil   atomic.Int64
 	chargedBytes    atomic.Int64
+	queueLimit      atomic.Int64
 	lossPermille    atomic.Int32
 	attachmentCount atomic.Int32
 	removed         atomic.Bool
@@ -45,8 +46,10 @@ type Relay struct {
 	uplink   uplinkEstimator
 	users    activeUsers
 	evidence evidence
+	loss     lossEvidence
 	isFull   bool
-	load     wire.Rate
+	// load averages over about one second, and meanLoad over ten.
+	load, meanLoad wire.Rate
 	// updatedAt and updatedBytes are the time and chargedBytes of the last update.
 	updatedAt    machine.Time
 	updatedBytes int64
@@ -64,6 +67,7 @@ type Snapshot struct {
 func newRelay(now machine.Time, cell *Cell, configuredRate wire.Rate) *Relay {
 	relay := &Relay{cell: cell, ceiling: maxRate, updatedAt: now}
 	relay.uplink.rtt = 100 * time.Millisecond
+	relay.queueLimit.Store(int64(MaxQueueLimit))
 	relay.users.limit = initialUserLimit
 	relay.Pacer.SetRate(unconfiguredInitialRate)
 	if configuredRate > 0 {
@@ -98,9 +102,6 @@ func (r *Relay) GetVerdict(now machine.Time) wire.Verdict {
 	}
 }
 
-// GetLossFraction returns the share of data packets that the relay's users did not confirm in time.
-func (r *Relay) GetLossFraction() float32 { return float32(r.lossPermille.Load()) / 1000 }
-
 // GetSnapshot returns the relay's current measurements.
 func (r *Relay) GetSnapshot(now machine.Time) Snapshot {
 	r.mutex.Lock()
@@ -124,9 +125,9 @@ func (r *Relay) getSnapshotLocked(now machine.Time) Snapshot {
 	}
 	// The constant keeps a few attachments from counting as overload in a nearly empty cell.
 	fairShare := 4 + float32(snapshot.Capacity)/float32(max(r.cell.capacityPerAttachment.Load(), 1))
-	vacancy := max(1-float32(snapshot.AttachmentCount)/(1.5*fairShare), 0.05)
+	vacancy := max(1-float32(snapshot.AttachmentCount)/(1.5*fairShare), 0.05) * max(1.1-float32(r.meanLoad)/float32(r.Pacer.GetRate()), 0.1)
 	if r.crowded.Load() {
-		vacancy = min(vacancy, 0.15)
+		vacancy = min(vacancy, 0.05)
 	}
 	delivery := max(1-3*r.GetLossFraction(), 0.02)
 	snapshot.Weight = float32(snapshot.Capacity) * vacancy * delivery
@@ -138,6 +139,8 @@ func (r *Relay) update(now machine.Time) Snapshot {
 	defer r.mutex.Unlock()
 	chargedBytes := r.chargedBytes.Load()
 	r.load += (wire.ComputeRate(chargedBytes-r.updatedBytes, now.Sub(r.updatedAt)) - r.load) / 4
+	r.meanLoad += (r.load - r.meanLoad) / 40
+	r.ageLoss(now)
 	r.updatedAt, r.updatedBytes = now, chargedBytes
 	r.updateUserLimit(now)
 	return r.getSnapshotLocked(now)

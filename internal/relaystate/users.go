@@ -13,6 +13,8 @@ const (
 	activitySlotCount = 5
 	initialUserLimit  = 64
 	minUserLimit      = 12
+	// uploadBacklog is the backlog beyond which uploads yield to the other traffic.
+	uploadBacklog = 40 * time.Millisecond
 	// collapseRecovery is the time after a collapse at which the rate is probed quickly again.
 	collapseRecovery = 7 * time.Second
 )
@@ -66,14 +68,15 @@ func (r *Relay) moveActiveUser(now machine.Time, previousSlot activitySlot) acti
 	return users.newestSlot
 }
 
-// GetUserShare returns the relay's rate divided among the users that are sending now.
-func (r *Relay) GetUserShare() wire.Rate {
+// GetUserShare returns the relay's rate divided among the users that are sending now,
+// and less while the relay has a long backlog.
+func (r *Relay) GetUserShare(now machine.Time) wire.Rate {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	users, rate := &r.users, r.Pacer.GetRate()
 	count := users.counts[users.newestSlot%activitySlotCount] + users.counts[(users.newestSlot+activitySlotCount-1)%activitySlotCount]
 	equalShare := rate / wire.Rate(max(count, 1))
-	return min(equalShare+max(rate-r.load, 0)/2, rate)
+	return min(equalShare+max(rate-r.load, 0)/2, rate).Scale(float64(uploadBacklog) / float64(max(r.Pacer.GetBacklog(now), uploadBacklog)))
 }
 
 func (r *Relay) updateUserLimit(now machine.Time) {

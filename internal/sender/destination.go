@@ -230,7 +230,11 @@ func (d *destination) Wake() {
 // HandleMessage implements transport.Owner.
 func (d *destination) HandleMessage(now machine.Time, message wire.Message) {
 	if message.Kind == wire.MessageRedirect {
-		d.isRedirected, d.redirectTarget = true, wire.GatewayID(message.Subject)
+		manifest, target := d.sender.config.Manifest, wire.GatewayID(message.Subject)
+		if !d.isRedirected && (len(manifest.Gateways) == 1 || target != 0 && manifest.FindGateway(target) == nil) {
+			d.window.RefreshManifest(now)
+		}
+		d.isRedirected, d.redirectTarget = true, target
 	}
 	d.window.HandleMessage(now, message)
 }

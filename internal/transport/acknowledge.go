@@ -167,7 +167,7 @@ func (p *Path) updateRateHint(now machine.Time) bool {
 		return false
 	}
 	p.hintedAt = now
-	share := p.shared.GetUserShare()
+	share := p.shared.GetUserShare(now)
 	if p.state == pathHealthy && share > p.hintedRate.Scale(0.97) && share < p.hintedRate.Scale(1.03) {
 		return false
 	}

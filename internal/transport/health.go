@@ -111,13 +111,13 @@ func (s *Session) checkOutstanding(now machine.Time, path *Path) {
 
 // suspectPath stops new data on path and moves its unconfirmed content to other paths.
 func (s *Session) suspectPath(now machine.Time, path *Path) {
-	overdueCount := 0
+	isSessionConfirming := now.Sub(s.lastConfirmAt) <= suspectMargin
 	for packet := path.oldest; packet != nil; packet = packet.next {
 		path.doubt.add(packet)
 		s.resendContent(now, packet)
-		if packet.isLate && !packet.isCounted && packet.size > smallPacketSize {
+		if isSessionConfirming && packet.isLate && !packet.isCounted && packet.size > smallPacketSize {
 			packet.isCounted = true
-			overdueCount++
+			path.shared.Outcomes.Add(false, 0)
 		}
 	}
 	if path.preference.IsTrusted() {
@@ -131,18 +131,18 @@ func (s *Session) suspectPath(now machine.Time, path *Path) {
 		return
 	}
 	path.window.Reduce(now, 0.7, path.rtt.Smoothed)
-	if now.Sub(s.lastConfirmAt) > suspectMargin {
+	if !isSessionConfirming {
 		// Nothing else is confirming, so find out whether the fault is this relay's.
 		s.keepaliveAt = now
 	} else if path.isPooled() {
-		path.shared.RecordDelivery(now, 0, overdueCount)
+		path.shared.ReportOutcomes(now)
 	}
 }
 
 // judgeAfterAck updates path's state after an acknowledgment resolved some of its packets.
 func (s *Session) judgeAfterAck(now machine.Time, path *Path, hasConfirmation bool) {
 	switch {
-	case path.window.LossFraction > evictionLoss && path.window.LossFraction > evictionLoss+2*s.getMeanLoss(path) &&
+	case path.window.HasSustainedLoss() && path.window.LossFraction > evictionLoss+2*s.getMeanLoss(path) &&
 		!path.preference.IsTrusted():
 		s.suspectPath(now, path)
 		path.doubt.probeCount = probeRoundCount

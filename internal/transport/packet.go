@@ -41,6 +41,8 @@ type transmission struct {
 	sendTime machine.Time
 	// queueDelay is the queueing that the pacers of the relay and the user's link predicted.
 	queueDelay time.Duration
+	// relayBacklog is the relay's part of it.
+	relayBacklog time.Duration
 }
 
 // sealPacket encrypts and sends a packet that beginPacket started.
@@ -63,7 +65,8 @@ func (s *Session) sealPacket(now machine.Time, path *Path, packet []byte) (trans
 	s.Counters.SentPackets++
 	s.Counters.SentBytes += uint64(len(packet))
 	size := len(packet) + wire.IPOverhead
-	return transmission{number, now, max(path.chargeRelay(now, size), s.access.Charge(now, size))}, tag
+	relayBacklog := path.chargeRelay(now, size)
+	return transmission{number, now, max(relayBacklog, s.access.Charge(now, size)), relayBacklog}, tag
 }
 
 // HandlePacket processes a datagram of type TypeData that names this session.

@@ -108,6 +108,13 @@ func (p *Path) getPacer() *congestion.Pacer {
 	return &p.hintPacer
 }
 
+func (p *Path) getQueueLimit() time.Duration {
+	if p.isPooled() {
+		return p.shared.GetQueueLimit()
+	}
+	return relaystate.MaxQueueLimit
+}
+
 // chargeRelay accounts for a datagram on the relay's uplink and returns its predicted queueing delay.
 func (p *Path) chargeRelay(now machine.Time, byteCount int) time.Duration {
 	if p.isPooled() {

@@ -68,8 +68,8 @@ func (s *Session) rankPaths(now machine.Time, count int) []pathOption {
 	ranked := s.Resources.ranking[:0]
 	for _, path := range s.paths {
 		isUsable := s.verifyUsable(now, path)
-		// A gateway may answer on a new path before it has verified any.
-		if !isUsable && (!s.isGateway() || path.state != pathUnverified || path.isOnProbation) {
+		// As a last resort, a path that is being probed serves if the peer's packets arrive on it.
+		if !isUsable && (s.outageSince != 0 || path.isOnProbation || now.Sub(path.received.highestAt) > time.Second) {
 			continue
 		}
 		option := pathOption{path: path, start: path.estimateArrival(now)}
@@ -154,7 +154,7 @@ func (p *Path) buildOption(now machine.Time, allowance time.Duration) pathOption
 		option.readyAt = now.Add(pathRetryInterval)
 		return option
 	}
-	option.room, option.readyAt = getPacerRoom(now, pacer, allowance)
+	option.room, option.readyAt = getPacerRoom(now, pacer, allowance, p.getQueueLimit())
 	option.room = min(option.room, windowRoom)
 	return option
 }

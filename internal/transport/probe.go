@@ -43,6 +43,9 @@ func (s *Session) needsLargeProbe(path *Path) bool {
 // probePath sends the next round of probes, or reports the path's failure after the last one.
 func (s *Session) probePath(now machine.Time, path *Path) {
 	s.discardOlderThan(now, path, now.Add(-probeRetention))
+	for packet := path.oldest; packet != nil && now >= path.getLateTime(packet); packet = packet.next {
+		s.resendContent(now, packet)
+	}
 	round := path.doubt.probeCount
 	switch {
 	case path.state == pathHealthy && s.outageSince == 0:

@@ -122,17 +122,13 @@ func (s *Session) confirmUntracked(now machine.Time, path *Path, block *wire.Ack
 // rarely reorders, so a packet missing below that number is lost.
 func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBlock, ackTime wire.Ticks) {
 	var feedback congestion.Feedback
-	var confirmedBytes, confirmedCount, lostCount int
+	var confirmedBytes, lostBytes int
 	for path.oldest != nil && path.oldest.number <= block.Ranges[0].Last {
 		packet := path.oldest
 		isConfirmed := block.Contains(packet.number)
 		if !packet.isCounted && packet.size > smallPacketSize {
 			path.window.RecordOutcome(!isConfirmed)
-			if isConfirmed {
-				confirmedCount++
-			} else {
-				lostCount++
-			}
+			path.shared.Outcomes.Add(isConfirmed, packet.relayBacklog)
 		}
 		if isConfirmed {
 			confirmedBytes += int(packet.size)
@@ -145,21 +141,22 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 			s.confirmPacket(now, path, packet)
 		} else {
 			s.Counters.LostPackets++
+			lostBytes += int(packet.size)
 			path.doubt.add(packet)
 			s.resendContent(now, packet)
 		}
 		s.releaseOldest(path)
 	}
-	feedback.HasLoss, feedback.RTT = lostCount > 0, path.rtt.Smoothed+maxAckDelay
+	feedback.HasLoss, feedback.RTT = lostBytes > 0, path.rtt.Smoothed+maxAckDelay
 	path.window.Update(now, feedback)
 	if confirmedBytes > 0 {
 		path.delivery.Record(now, confirmedBytes, s.backloggedSince != 0)
 		s.delivery.Record(now, confirmedBytes, s.backloggedSince != 0)
-		s.access.AddSample(path.ID, confirmedBytes, feedback.Excess)
+		s.access.AddSample(path.ID, confirmedBytes, lostBytes, feedback.Excess)
 		s.recordConfirmation(now)
 	}
 	if path.isPooled() {
-		path.shared.RecordDelivery(now, confirmedCount, lostCount)
+		path.shared.ReportOutcomes(now)
 	}
 	s.judgeAfterAck(now, path, confirmedBytes > 0)
 	if s.backloggedSince != 0 && (feedback.LimitedBytes > 0 || s.transmitAt == machine.Never) {

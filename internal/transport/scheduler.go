@@ -5,6 +5,7 @@ import (
 
 	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/stream"
 	"lirra.example/lirra/internal/wire"
 )
@@ -22,6 +23,8 @@ const (
 	burstDuration = 25 * time.Millisecond
 	// maxBulkWait is the time after which a bulk flow goes before short flows.
 	maxBulkWait = 500 * time.Millisecond
+	// maxFlowWait is the time after which a flow sends one packet whatever the pacers say.
+	maxFlowWait = 1200 * time.Millisecond
 	// maxTurnPackets ends a flow's turn, and maxAdvancePackets a session's use of the event loop.
 	maxTurnPackets    = 256
 	maxAdvancePackets = 512
@@ -77,6 +80,9 @@ func (s *Session) transmitData(now machine.Time) {
 			continue
 		}
 		sentCount, retryAt := s.runTurn(now, flow)
+		if sentCount == 0 && now.Sub(flow.send.queuedAt) > maxFlowWait {
+			sentCount = s.forceTurn(now, flow)
+		}
 		if sentCount == 0 {
 			// A session that keeps losing contended relays polls less often and with a larger allowance.
 			s.transmitAt = max(retryAt, now.Add(min(now.Sub(s.lastDataAt)/4, pathRetryInterval)+wire.TickDuration))
@@ -119,23 +125,25 @@ func (f *Flow) getDemand() demand {
 }
 
 // getPacerRoom returns how many packets pacer admits now, or else when it admits a burst.
-func getPacerRoom(now machine.Time, pacer *congestion.Pacer, allowance time.Duration) (int, machine.Time) {
+// A link with a short queueLimit gets shorter bursts and allowances, in the same order.
+func getPacerRoom(now machine.Time, pacer *congestion.Pacer, allowance, queueLimit time.Duration) (int, machine.Time) {
 	rate := pacer.GetRate()
 	if rate == 0 {
 		return maxTurnPackets, now
 	}
-	backlog := pacer.GetBacklog(now)
+	backlog, burst, floor := pacer.GetBacklog(now), min(burstDuration, queueLimit/2), min(bulkAllowance, queueLimit/5)
+	allowance = min(allowance-bulkAllowance, queueLimit-burst) + floor
 	if backlog > allowance {
-		return 0, now.Add(backlog - allowance + bulkAllowance/2)
+		return 0, now.Add(backlog - allowance + floor/2)
 	}
-	return 1 + rate.GetByteCount(allowance-bulkAllowance+burstDuration-backlog)/congestion.PacketSize, now
+	return 1 + rate.GetByteCount(allowance-floor+burst-backlog)/congestion.PacketSize, now
 }
 
 // runTurn sends flow's data in bursts on paths picked at random, weighted by
 // delivery. If it can send nothing, it returns when to try again.
 func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt machine.Time) {
 	request := flow.getDemand()
-	accessRoom, accessReadyAt := getPacerRoom(now, &s.access.Pacer, request.allowance)
+	accessRoom, accessReadyAt := getPacerRoom(now, &s.access.Pacer, request.allowance, relaystate.MaxQueueLimit)
 	if accessRoom == 0 {
 		return 0, accessReadyAt
 	}
@@ -167,6 +175,22 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 		}
 	}
 	return sentCount, retryAt
+}
+
+// forceTurn sends one packet of flow on the fastest path whose window has room.
+func (s *Session) forceTurn(now machine.Time, flow *Flow) (sentCount int) {
+	var best *Path
+	for _, path := range s.paths {
+		if s.verifyUsable(now, path) && path.isRelayAvailable(now) && path.inFlightBytes < path.window.GetLimit() &&
+			(best == nil || path.estimateArrival(now) < best.estimateArrival(now)) {
+			best = path
+		}
+	}
+	if best == nil {
+		return 0
+	}
+	s.sendNextPacket(now, best, flow)
+	return 1
 }
 
 // sendNextPacket sends one packet of flow. It returns the packet's data, and how

@@ -107,7 +107,9 @@ func NewSession(now machine.Time, config Config) *Session {
 		ackAt:     never, controlAt: never, transmitAt: never, pathTimerAt: never,
 		outageAt: never, keepaliveAt: never, pollAt: never, stallAt: never,
 	}
+	session.access.SetRate(congestion.InitialDownlinkRate)
 	if !session.isGateway() {
+		session.access.SetRate(congestion.InitialUplinkRate)
 		session.keepaliveAt = now.Add(time.Duration(config.Random.Int64N(int64(maxKeepaliveInterval))))
 	}
 	return session

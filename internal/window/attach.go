@@ -56,7 +56,7 @@ func (w *Window) fill(now machine.Time) {
 	for len(w.members) < w.targetSize {
 		if !w.admitCandidate(now, false) {
 			// An idle sender tolerates a small window: idleness alone never causes a lookup.
-			if len(w.members) < w.Policy.GetSize().Min || now.Sub(w.lastBusyAt) < idleShrinkDelay {
+			if len(w.members) < w.Policy.GetSize().Min || w.hasSustainedDemand(now) {
 				w.requestLookup(now, false)
 			}
 			return

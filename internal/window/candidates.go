@@ -6,6 +6,7 @@ import (
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
 )
 
 const (
@@ -15,7 +16,10 @@ const (
 	// minLookupInterval separates the lookups of a window that still delivers.
 	minLookupInterval = 25 * time.Second
 	// refreshInterval is the age at which a busy sender replaces its candidates.
-	refreshInterval = 100 * time.Second
+	refreshInterval       = 45 * time.Second
+	busyReviewsPerRefresh = 24
+	// redrawsPerRefresh is the number of fresh candidates that a busy sender tries at once.
+	redrawsPerRefresh = 4
 	// largeBatchSize distinguishes a sample of a cell from a list of all its relays.
 	largeBatchSize = 48
 )
@@ -32,13 +36,21 @@ type candidateCache struct {
 	isSample    bool
 	isLookingUp bool
 	lastError   error
+	// busyReviewCount counts the busy seconds since the last lookup.
+	busyReviewCount int
 
 	lookupAt, answeredAt, retryAt machine.Time
 	lookups, introductions        machine.TokenBucket
 }
 
 func (w *Window) isAdmissible(now machine.Time, candidate discovery.Candidate) bool {
-	return w.NAT.canReach(candidate.Reachability) && w.findMember(candidate.ID) == nil && now >= w.quarantine.find(candidate.ID).until
+	return w.NAT.canReach(candidate.Reachability) && w.findMember(candidate.ID) == nil && !w.isQuarantined(now, candidate.ID)
+}
+
+// isQuarantined spares a relay that only detached while the window has no other.
+func (w *Window) isQuarantined(now machine.Time, relay wire.RelayID) bool {
+	entry := w.quarantine.find(relay)
+	return now < entry.until && (entry.verdict != wire.VerdictDetached || w.GetRescueDuration(now) < rescueLookupDelay)
 }
 
 func (w *Window) countGroupMembers(group uint32) int {
@@ -54,9 +66,23 @@ func (w *Window) countGroupMembers(group uint32) int {
 // GetLookupError returns the error of the last lookup, or nil.
 func (w *Window) GetLookupError() error { return w.cache.lastError }
 
+// hasSustainedDemand reports whether the sender is busy enough to deserve fresh candidates.
+// Only fresh ones include the cell's new relays, which have the most spare capacity.
+func (w *Window) hasSustainedDemand(now machine.Time) bool {
+	return now.Sub(w.lastBusyAt) < idleShrinkDelay && (w.cache.busyReviewCount >= busyReviewsPerRefresh || !w.cache.isSample)
+}
+
 func (w *Window) refreshCandidates(now machine.Time) {
-	if w.cache.isSample && now.Sub(w.cache.answeredAt) > refreshInterval {
+	if w.cache.isSample && w.hasSustainedDemand(now) && now.Sub(w.cache.answeredAt) > refreshInterval {
 		w.requestLookup(now, false)
+	}
+}
+
+// RefreshManifest contacts a directory soon, because a newer manifest arrives with any lookup.
+func (w *Window) RefreshManifest(now machine.Time) {
+	if !w.cache.isLookingUp {
+		w.cache.lookupAt = min(w.cache.lookupAt, max(now.Add(w.drawJitter(time.Second)), w.cache.retryAt))
+		w.deadline = now
 	}
 }
 
@@ -92,5 +118,10 @@ func (w *Window) handleLookup(now machine.Time, response discovery.LookupRespons
 	cache.candidates = slices.DeleteFunc(response.Candidates, func(candidate discovery.Candidate) bool { return w.findMember(candidate.ID) != nil })
 	if w.rescueSince != 0 {
 		w.rescueAt = now
+	} else if size := w.Policy.GetSize(); cache.isSample && size.Max > size.Base && w.hasSustainedDemand(now) && !w.isSuspended {
+		for range min(redrawsPerRefresh, maxMemberCount-len(w.members)) {
+			w.admitCandidate(now, false)
+		}
 	}
+	cache.busyReviewCount = 0
 }

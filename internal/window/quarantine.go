@@ -18,6 +18,7 @@ type quarantineEntry struct {
 	relay        wire.RelayID
 	until        machine.Time
 	offenseCount int
+	verdict      wire.Verdict
 }
 
 // quarantine remembers the most recently evicted relays, oldest first.
@@ -31,11 +32,11 @@ func (q quarantine) find(relay wire.RelayID) quarantineEntry {
 	return quarantineEntry{}
 }
 
-func (q *quarantine) add(now machine.Time, relay wire.RelayID) {
+func (q *quarantine) add(now machine.Time, relay wire.RelayID, verdict wire.Verdict) {
 	count := q.find(relay).offenseCount
 	*q = slices.DeleteFunc(*q, func(entry quarantineEntry) bool { return entry.relay == relay })
 	if len(*q) == maxQuarantineCount {
 		*q = slices.Delete(*q, 0, 1)
 	}
-	*q = append(*q, quarantineEntry{relay, now.Add(initialQuarantine << min(count, maxQuarantineDoublings)), count + 1})
+	*q = append(*q, quarantineEntry{relay, now.Add(initialQuarantine << min(count, maxQuarantineDoublings)), count + 1, verdict})
 }

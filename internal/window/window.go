@@ -61,9 +61,8 @@ type Window struct {
 	evictions  []Eviction
 	targetSize int
 
-	busyReviewCount int
-	lastBusyAt      machine.Time
-	saturatedUntil  machine.Time
+	lastBusyAt     machine.Time
+	saturatedUntil machine.Time
 	// rescueSince is when the window last lost, or first lacked, a delivering relay. It is zero while it has one.
 	rescueSince machine.Time
 	isSuspended bool
@@ -192,7 +191,7 @@ func (w *Window) adaptToDemand(now machine.Time, size Size) {
 	if wasBusy {
 		w.targetSize = min(w.targetSize+1, size.Max)
 	}
-	if w.busyReviewCount++; w.busyReviewCount%busyReviewsPerRedraw == 0 && len(w.members) == w.targetSize {
+	if w.cache.busyReviewCount++; w.cache.busyReviewCount%busyReviewsPerRedraw == 0 && len(w.members) == w.targetSize {
 		// The newcomer is drawn, not chosen. Once it delivers, the next review retires the worst member.
 		w.admitCandidate(now, false)
 		w.refreshCandidates(now)
@@ -274,7 +273,7 @@ func (w *Window) findMember(relay wire.RelayID) *member {
 // a relay gains nothing by withholding receipts or by detaching.
 func (w *Window) evict(now machine.Time, member *member, verdict wire.Verdict) {
 	w.remove(now, member, verdict)
-	w.quarantine.add(now, member.candidate.ID)
+	w.quarantine.add(now, member.candidate.ID, verdict)
 	if verdict == wire.VerdictDead && !w.cache.isSample {
 		// In a small cell a relay that only paused is worth another try without a lookup.
 		w.cache.candidates = append(w.cache.candidates, member.candidate)

@@ -1,0 +1,144 @@
+package relaystate
+
+import (
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// lossReportCount is the number of distinct users whose loss is averaged.
+	lossReportCount    = 16
+	lossReportLifetime = 15 * time.Second
+	// overflowLoss is the loss above which the queue limit is examined, and
+	// congestionLoss that above which the rate is.
+	overflowLoss   = 0.03
+	congestionLoss = 0.08
+
+	// MaxQueueLimit is the queue that a relay is assumed to hold until loss shows otherwise.
+	MaxQueueLimit = 175 * time.Millisecond
+	minQueueLimit = 8 * time.Millisecond
+)
+
+// Outcomes counts confirmed and lost data packets, and sums the relay backlog at which they were sent.
+type Outcomes struct {
+	ConfirmedCount, LostCount     int32
+	ConfirmedBacklog, LostBacklog time.Duration
+}
+
+// Add counts one packet.
+func (o *Outcomes) Add(isConfirmed bool, backlog time.Duration) {
+	if isConfirmed {
+		o.ConfirmedCount++
+		o.ConfirmedBacklog += backlog
+	} else {
+		o.LostCount++
+		o.LostBacklog += backlog
+	}
+}
+
+func (o *Outcomes) getLossFraction() float32 {
+	return float32(o.LostCount) / float32(o.ConfirmedCount+o.LostCount)
+}
+
+type lossReport struct {
+	Outcomes
+	user wire.UserID
+	time machine.Time
+}
+
+// lossEvidence holds the latest report of each of the most recent users.
+type lossEvidence struct {
+	reports []lossReport
+	// settledAt is when reports start to reflect the last reaction to loss.
+	settledAt machine.Time
+}
+
+// GetLossFraction returns the share of data packets that the relay's users did not confirm in time.
+func (r *Relay) GetLossFraction() float32 { return float32(r.lossPermille.Load()) / 1000 }
+
+// GetQueueLimit returns the longest backlog that the relay is known to hold without loss.
+func (r *Relay) GetQueueLimit() time.Duration { return time.Duration(r.queueLimit.Load()) }
+
+// reportLoss replaces user's report. Loss that several users share either comes
+// with long backlogs, and shortens them, or lowers the rate. A relay that drops
+// at any rate thus ends up carrying almost nothing.
+func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if outcomes.getLossFraction() < 0.5 {
+		r.evidence.witnesses |= 1 << (uint64(user) * 0x9e3779b97f4a7c15 >> 58)
+	}
+	e := &r.loss
+	e.reports = slices.DeleteFunc(e.reports, func(report lossReport) bool { return report.user == user })
+	if len(e.reports) == lossReportCount {
+		e.reports = slices.Delete(e.reports, 0, 1)
+	}
+	e.reports = append(e.reports, lossReport{outcomes, user, now})
+	r.lossPermille.Store(int32(1000 * getPooledLoss(e.reports)))
+	if outcomes.LostCount == 0 || now < e.settledAt {
+		return
+	}
+	recent := e.reports[slices.IndexFunc(e.reports, func(report lossReport) bool { return report.time >= e.settledAt }):]
+	loss, feedbackDelay := getPooledLoss(recent), r.uplink.rtt+lossSampleInterval
+	if loss < overflowLoss {
+		return
+	}
+	if backlog := findOverflowBacklog(recent); backlog > 0 && r.GetQueueLimit() > minQueueLimit {
+		r.queueLimit.Store(int64(max(min(backlog, r.GetQueueLimit())*3/4, minQueueLimit)))
+		e.settledAt = now.Add(feedbackDelay)
+	} else if loss > congestionLoss {
+		r.uplink.controller.Decrease(now, &r.Pacer, r.Pacer.GetRate().Scale(max(1-float64(loss), 0.6)), 3*feedbackDelay)
+		e.settledAt = now.Add(feedbackDelay)
+	}
+}
+
+// findOverflowBacklog returns the mean backlog of the lost packets if most users
+// lost theirs at a longer backlog than that of the confirmed ones, else zero.
+func findOverflowBacklog(reports []lossReport) time.Duration {
+	var confirmedSum, lostSum time.Duration
+	var confirmingCount, lossyCount, overflowCount time.Duration
+	for _, report := range reports {
+		if report.ConfirmedCount > 0 {
+			confirmedSum += report.ConfirmedBacklog / time.Duration(report.ConfirmedCount)
+			confirmingCount++
+		}
+	}
+	for _, report := range reports {
+		if report.LostCount == 0 {
+			continue
+		}
+		lossyCount++
+		if backlog := report.LostBacklog / time.Duration(report.LostCount); 4*backlog*confirmingCount > 5*confirmedSum {
+			lostSum += backlog
+			overflowCount++
+		}
+	}
+	if overflowCount < minAccuserCount || 3*overflowCount < 2*lossyCount {
+		return 0
+	}
+	return lostSum / overflowCount
+}
+
+// getPooledLoss averages reports without the two worst, which may come from
+// hostile users or from users with a bad link of their own.
+func getPooledLoss(reports []lossReport) float32 {
+	var sum, worst, secondWorst float32
+	for index := range reports {
+		fraction := reports[index].getLossFraction()
+		sum += fraction
+		worst, secondWorst = max(worst, fraction), max(secondWorst, min(worst, fraction))
+	}
+	return max(sum-worst-secondWorst, 0) / float32(max(len(reports)-2, 4))
+}
+
+// ageLoss forgets old reports and lets the queue limit grow by 2% per second.
+func (r *Relay) ageLoss(now machine.Time) {
+	if reports := r.loss.reports; len(reports) > 0 && now.Sub(reports[0].time) > lossReportLifetime {
+		r.loss.reports = slices.Delete(reports, 0, 1)
+		r.lossPermille.Store(int32(1000 * getPooledLoss(r.loss.reports)))
+	}
+	r.queueLimit.Store(int64(min(r.GetQueueLimit()*201/200, MaxQueueLimit)))
+}
