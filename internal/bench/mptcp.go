@@ -121,7 +121,11 @@ func (c comparison) measureLirra(ctx context.Context, t *testbed) error {
 func (c comparison) measureMPTCP(ctx context.Context, t *testbed, variant mptcpVariant) error {
 	t.environment = []string{"SYSCTLS=" + variant.sysctls}
 	arguments := fmt.Sprintf("%s -subflow-count %d %s", variant.congestionControl, testbedLinkCount, c.clientFlags)
-	output, runError := t.runScript(ctx, "measure", strings.Fields(arguments)...)
+	_, runError := t.runScript(ctx, "measure", strings.Fields(arguments)...)
+	output, err := os.ReadFile(filepath.Join(t.workDirectory, "results", testbedName+".json"))
+	if err != nil {
+		return cmp.Or(runError, err)
+	}
 	report, err := t.decodeReport(output)
 	if strings.HasPrefix(report.Error, "dial ") && strings.HasSuffix(report.Error, "i/o timeout") {
 		t.recordValue("not connected after", report.ConnectSeconds, "s", Target{})

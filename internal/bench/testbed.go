@@ -28,7 +28,12 @@ const (
 	testbedDirectoryAddress = "10.4.0.2:7100"
 	testbedForwardAddress   = "127.0.0.1:5000"
 	testbedAdminAddress     = "127.0.0.1:7200"
-	testbedLinkCount        = 6
+)
+
+const (
+	// testbedName is the NAME argument of testbed.sh.
+	testbedName      = "bench"
+	testbedLinkCount = 6
 )
 
 // testbed drives testbed.sh, which joins a client, relay and server namespaces by emulated links.
@@ -42,7 +47,7 @@ type testbed struct {
 
 // runScript runs one subcommand of testbed.sh and returns its standard output.
 func (t *testbed) runScript(ctx context.Context, subcommand string, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, "bash", slices.Concat([]string{t.scriptPath, subcommand, "run"}, arguments)...)
+	command := exec.CommandContext(ctx, "bash", slices.Concat([]string{t.scriptPath, subcommand, testbedName}, arguments)...)
 	command.Env = slices.Concat(os.Environ(), t.environment, []string{"WORK_DIRECTORY=" + t.workDirectory, "NAMESPACE_PREFIX=" + filepath.Base(t.workDirectory)})
 	// SIGTERM to the script's own process group also ends its children and runs its exit trap.
 	command.SysProcAttr, command.WaitDelay = &syscall.SysProcAttr{Setpgid: true}, processStopTimeout
@@ -150,7 +155,7 @@ func (t *testbed) measureLirra(ctx context.Context, clientFlags []string) (repor
 	if err := t.startLirra(ctx); err != nil {
 		return nil, err
 	}
-	controlPath := filepath.Join(t.workDirectory, "state", "run", "control")
+	controlPath := filepath.Join(t.workDirectory, "state", testbedName, "control")
 	report, err = t.runScript(ctx, "run", append([]string{"client", t.getTCPBenchPath(), "client", "-address", testbedForwardAddress, "-control", controlPath}, clientFlags...)...)
 	return report, errors.Join(err, t.saveDiagnostics(ctx))
 }
