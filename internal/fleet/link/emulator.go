@@ -44,6 +44,7 @@ type Emulator struct {
 	ready, running []*Host
 	pool           packetPool
 	deliveredCount uint64
+	socketCount    int
 	socketError    error
 }
 

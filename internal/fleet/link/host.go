@@ -39,6 +39,8 @@ type Counters struct {
 	Uplink, Downlink DirectionCounters
 	// FilteredPackets were rejected by the NAT and did not reach the downlink.
 	FilteredPackets uint64
+	// EvictedMappings ended before their timeout, because the emulator had too many sockets.
+	EvictedMappings uint64
 	// OperatorBytes were offered to or by an operator's address.
 	OperatorBytes     uint64
 	CollapsedDuration time.Duration
@@ -129,7 +131,7 @@ func (h *Host) IsDown(now machine.Time) bool { return now < h.restoreTime }
 func (h *Host) GetCounters(now machine.Time) Counters {
 	h.uplink.updateCounters(now)
 	h.downlink.updateCounters(now)
-	counters := Counters{h.uplink.counters, h.downlink.counters, h.nat.filteredPackets, h.operatorBytes, h.collapsedDuration}
+	counters := Counters{h.uplink.counters, h.downlink.counters, h.nat.filteredPackets, h.nat.evictedMappings, h.operatorBytes, h.collapsedDuration}
 	if h.isCollapsed {
 		counters.CollapsedDuration += now.Sub(h.collapseStartTime)
 	}

@@ -158,6 +158,20 @@ func TestNATMappingAndFiltering(t *testing.T) {
 	}
 }
 
+func TestFullNATTableEvictsLeastRecentlyUsedMapping(t *testing.T) {
+	f := newFixture(t, link.Config{NAT: link.NATConfig{Kind: wire.ReachabilitySymmetric, Filtering: true, IdleTimeout: time.Hour}})
+	usedAddress, idleAddress := f.openMapping(0), f.openMapping(1)
+	for port := range uint16(12_008) {
+		sendStamped(f.host, f.Now(), netip.AddrPortFrom(f.peers[0].GetLocalAddress().Addr(), 2000+port), 8)
+		if !f.isReachable(0, usedAddress) {
+			t.Fatalf("mapping in use was evicted after %d others", port)
+		}
+	}
+	if count := f.host.GetCounters(f.Now()).EvictedMappings; count != 10 || f.isReachable(1, idleAddress) {
+		t.Errorf("evicted %d mappings, expected the 10 oldest", count)
+	}
+}
+
 func TestAddressChangeDropsPacketsDuringOutage(t *testing.T) {
 	f := newFixture(t, link.Config{})
 	oldAddress, newAddress := f.openMapping(0), netip.MustParseAddr("127.1.1.1")

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"net/netip"
@@ -14,6 +15,14 @@ import (
 // natSweepInterval is how long an expired mapping may keep its socket. Expiry
 // itself is exact, because every packet checks it.
 const natSweepInterval = 5 * time.Second
+
+// Beyond maxSocketCount sockets in one emulator, a host with minEvictingMappingCount
+// mappings reuses its least recently used entry, as a NAT with a full table
+// does. Otherwise senders that try many relays would exhaust the descriptors.
+const (
+	maxSocketCount          = 12_000
+	minEvictingMappingCount = 32
+)
 
 // NATConfig describes the NAT in front of a host.
 type NATConfig struct {
@@ -32,8 +41,8 @@ type mapping struct {
 	nat      *nat
 	endpoint Endpoint
 	// peer is zero unless the NAT has a mapping per peer.
-	peer       peerKey
-	expiryTime machine.Time
+	peer                peerKey
+	useTime, expiryTime machine.Time
 }
 
 // nat translates between a host and its mappings.
@@ -49,6 +58,7 @@ type nat struct {
 	permissions     map[peerKey]machine.Time
 	sweepTime       machine.Time
 	filteredPackets uint64
+	evictedMappings uint64
 }
 
 func newNAT(host *Host) nat {
@@ -84,6 +94,11 @@ func (n *nat) send(now machine.Time, peer peerKey, datagram []byte) {
 
 func (n *nat) openMapping(now machine.Time, key peerKey) *mapping {
 	emulator := n.host.emulator
+	if emulator.socketCount >= maxSocketCount && len(n.mappings) >= minEvictingMappingCount {
+		slices.MinFunc(n.mappings, func(a, b *mapping) int { return cmp.Compare(a.useTime, b.useTime) }).expiryTime = now
+		n.evictedMappings++
+		n.removeExpired(now)
+	}
 	endpoint, err := emulator.network.ListenUDP(netip.AddrPortFrom(n.address, 0))
 	if err != nil {
 		if emulator.socketError == nil {
@@ -91,6 +106,7 @@ func (n *nat) openMapping(now machine.Time, key peerKey) *mapping {
 		}
 		return nil
 	}
+	emulator.socketCount++
 	opened := &mapping{nat: n, endpoint: endpoint, peer: key}
 	n.mappings, n.mappingsByPeer[key] = append(n.mappings, opened), opened
 	if n.idleTimeout > 0 {
@@ -101,7 +117,7 @@ func (n *nat) openMapping(now machine.Time, key peerKey) *mapping {
 }
 
 func (n *nat) refreshMapping(now machine.Time, used *mapping, peer peerKey) {
-	used.expiryTime = machine.Never
+	used.useTime, used.expiryTime = now, machine.Never
 	if n.idleTimeout > 0 {
 		used.expiryTime = now.Add(n.idleTimeout)
 	}
@@ -119,6 +135,7 @@ func (n *nat) removeExpired(limit machine.Time) {
 		}
 		candidate.expiryTime = 0
 		candidate.endpoint.Close()
+		n.host.emulator.socketCount--
 		if n.mappingsByPeer[candidate.peer] == candidate {
 			delete(n.mappingsByPeer, candidate.peer)
 		}

@@ -138,7 +138,7 @@ func (o *operatorNodes) insertGate(ctx context.Context, node *operatorNode) erro
 }
 
 func (o *operatorNodes) stopNodes() {
-	for _, node := range o.nodes {
+	for _, node := range slices.Backward(o.nodes) {
 		node.Kill()
 	}
 	o.profiling.Wait()

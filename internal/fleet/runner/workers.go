@@ -44,7 +44,7 @@ func startWorker(ctx context.Context, assignment *worker.Assignment, logPath str
 	command := exec.CommandContext(ctx, executable, WorkerCommand)
 	// One processor runs the event loop, and the others the garbage collector and the directory clients.
 	command.Env = append([]string{"GOMAXPROCS=3", "GOGC=200"}, os.Environ()...)
-	command.Stderr, command.SysProcAttr = logFile, &syscall.SysProcAttr{Setpgid: true}
+	command.Stderr, command.SysProcAttr = logFile, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
