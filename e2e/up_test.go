@@ -46,6 +46,7 @@ func TestUpSurvivesNodeFailuresAndStopsAllNodes(t *testing.T) {
 		t.Fatalf("cluster.json lists %d nodes, expected 7", len(cluster.Nodes))
 	}
 	requireText(t, local.runScript("%s", regexp.MustCompile(`curl .*`).FindString(up.readLog())), "Hello")
+	requireText(t, local.runScript("curl -fsS %s", regexp.MustCompile(`Fleet page +(\S+)`).FindStringSubmatch(up.readLog())[1]), "Relays: 4.", "gateway-0")
 	local.requireFailure("lirra up --state-dir state --listen 127.0.0.1:0", "in use by another lirra process")
 
 	target := local.startOrigin("127.0.0.1:0") + "/bytes/2MB"

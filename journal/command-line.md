@@ -25,9 +25,15 @@ Hole punching, symmetric NAT, IPv6 and revocation worked in the first run. Two s
 | Case | Time until flows worked | Cause |
 |---|---|---|
 | The only relay pauses and resumes | 31.2 s, 30.8 s | The quarantine applied to an empty window too. After its fix: 1.8 s in three runs |
-| The only gateway drains just after its replacement is added | 8.8 to 15.3 s in six runs | The sender receives a manifest only with a lookup or a poll |
+| The only gateway drains just after its replacement is added | 8.8 to 15.3 s in seven runs | The sender receives a manifest only with a lookup or a poll |
 
 ## Release build time
 
 Eight platforms took 14 CPU minutes with an empty build cache on a busy 32-core machine. Two guesses at a cheaper mode for CI were wrong. For one platform, one run
 each: 83 CPU seconds as released, 81 s without optimization and inlining, and 110 s with `GOGC=400`. Neither was kept. The script accepts a list of platforms instead.
+
+## The fleet page and relay memory
+
+The first fleet page used `html/template`, parsed on first use so that it would cost the other roles nothing. That guess was wrong: linking it grew the program from
+20.9 to 24.6 MB. The median RSS of 8 busy relays, in three alternating runs, was 19.7, 19.8 and 19.7 MiB with it, and 18.1, 17.8 and 18.1 MiB with the
+escaping formatter that replaced it. The target is 20 MiB.

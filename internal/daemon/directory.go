@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 
+	"lirra.example/lirra/internal/dashboard"
 	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/identity"
 )
@@ -39,7 +40,7 @@ func (c *DirectoryConfig) startService(ctx context.Context, node NodeConfig) (*s
 	}
 	return &service{
 		run: server.Run, address: server.GetAddress().String(), collectors: server.GetCollectors(),
-		handlers: map[string]http.Handler{},
+		handlers: map[string]http.Handler{"GET /{$}": dashboard.NewHandler(server, self.store)},
 		fillStatus: func(status *Status) {
 			if status.Directory = new(server.GetStatus()); status.Directory.CellCount == 0 {
 				status.NotReadyReason = "no gateway has pushed a relay table"

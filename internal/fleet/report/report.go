@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"lirra.example/lirra/internal/chart"
 	"lirra.example/lirra/internal/fleet/checker"
 	"lirra.example/lirra/internal/fleet/result"
 	"lirra.example/lirra/internal/fleet/scenario"
@@ -19,7 +20,13 @@ import (
 //go:embed report.html.tmpl
 var pageSource string
 
-var pageTemplate = template.Must(template.New("report").Parse(pageSource))
+var pageTemplate = template.Must(template.New("report").Funcs(template.FuncMap{
+	"renderHead":   func() template.HTML { return template.HTML(chart.Head) },
+	"renderCharts": func(charts []chart.Chart) template.HTML { return template.HTML(chart.RenderCharts(charts)) },
+	"renderTable": func(table result.Table) template.HTML {
+		return template.HTML(chart.RenderTable(table.Title, table.Columns, table.Rows))
+	},
+}).Parse(pageSource))
 
 // WriteFiles writes result.json and report.html into outputDirectory.
 func WriteFiles(outputDirectory string, s *scenario.Scenario, output *checker.Output, evaluated *result.Result) error {
@@ -28,11 +35,8 @@ func WriteFiles(outputDirectory string, s *scenario.Scenario, output *checker.Ou
 	}
 	page := struct {
 		*result.Result
-		Plots []plot
-	}{Result: evaluated}
-	for _, source := range buildCharts(s, output, evaluated) {
-		page.Plots = append(page.Plots, source.buildPlot())
-	}
+		Charts []chart.Chart
+	}{evaluated, buildCharts(s, output, evaluated)}
 	return errors.Join(
 		writeFile(filepath.Join(outputDirectory, "result.json"), evaluated.WriteJSON),
 		writeFile(filepath.Join(outputDirectory, "report.html"), func(writer io.Writer) error { return pageTemplate.Execute(writer, page) }),
