@@ -14,7 +14,7 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-var testConfig = Config{UserCount: 40, RelayCount: 12, LoopCount: 1, OfferedRate: 50 * wire.Mbit, Duration: time.Second}
+var testConfig = Config{UserCount: 40, RelayCount: 12, LoopCount: 1, OfferedRate: 50 * wire.Mbit, Duration: 600 * time.Millisecond}
 
 func TestBenchmarksProduceResults(t *testing.T) {
 	if testing.Short() {

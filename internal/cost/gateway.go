@@ -25,6 +25,13 @@ var gatewayPacketMetrics = []string{"lirra_gateway_sent_packets_total", "lirra_g
 // itself, and a cell of relays that run in this process.
 func runCell(ctx context.Context, config Config, loopCount int, measure func(gateway meter) error) error {
 	return runNetwork(ctx, config, loopCount, 0, func(network *network) error {
+		// The restart gives the runtime the processor count that it selects on a machine with loopCount cores.
+		node := network.ListNodes(localnet.RoleGateway)[0]
+		node.Kill()
+		node.Environment = []string{fmt.Sprint("GOMAXPROCS=", loopCount+1)}
+		if err := node.Start(ctx); err != nil {
+			return err
+		}
 		load, err := startIsolatedLoad(network, network.findProcess(localnet.RoleGateway), loopCount)
 		if err != nil {
 			return err

@@ -13,13 +13,12 @@ import (
 )
 
 const (
-	receiveBatchSize = 32
+	receiveBatchSize = 16
 	// receiveSlotSize holds the largest GRO message. It is not a multiple of the
 	// page size, so that the slots' first cache lines fall into different cache sets.
 	receiveSlotSize = 1<<16 + 19*64
-	// maxBatchesPerEvent and maxDatagramsPerEvent bound one socket's share of a loop iteration.
-	maxBatchesPerEvent   = 8
-	maxDatagramsPerEvent = maxBatchesPerEvent * receiveBatchSize
+	// maxDatagramsPerEvent bounds one socket's share of a loop iteration.
+	maxDatagramsPerEvent = 256
 	// maxDatagramsPerDrain exceeds the capacity of the default receive buffer.
 	maxDatagramsPerDrain = 1 << 15
 )
