@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -26,15 +27,50 @@ type applicationConn struct {
 	responding atomic.Bool
 	// hasRequest is set once a well-formed HTTP request has arrived.
 	hasRequest atomic.Bool
+	// originConn carries the latest absolute-form request.
+	originConn atomic.Pointer[client.Conn]
+
+	hasReadEOF, hasSentEOF atomic.Bool
+	writeCount             atomic.Uint64
+	writeMutex             sync.Mutex
+	writeError             error
 }
 
-func (c *applicationConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
+// Read does not return io.EOF after a failed Write, which may have consumed the kernel's only report of a reset.
+func (c *applicationConn) Read(buffer []byte) (int, error) {
+	count, err := c.reader.Read(buffer)
+	if err == io.EOF {
+		c.writeMutex.Lock()
+		defer c.writeMutex.Unlock()
+		if c.writeError != nil {
+			return count, c.writeError
+		}
+		c.hasReadEOF.Store(true)
+	}
+	return count, err
+}
 
-func (c *applicationConn) CloseWrite() error { return c.tcpConn.CloseWrite() }
+func (c *applicationConn) Write(data []byte) (count int, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.writeError == nil {
+		count, c.writeError = c.tcpConn.Write(data)
+		c.writeCount.Add(1)
+	}
+	return count, c.writeError
+}
+
+func (c *applicationConn) CloseWrite() error {
+	c.hasSentEOF.Store(true)
+	return c.tcpConn.CloseWrite()
+}
+
+// isFinished reports whether both directions have ended with EOF.
+func (c *applicationConn) isFinished() bool { return c.hasReadEOF.Load() && c.hasSentEOF.Load() }
 
 // Close delivers the written bytes and EOF, unless they are an incomplete response.
 func (c *applicationConn) Close() error {
-	if c.release() && !c.responding.Load() {
+	if c.release() && (!c.responding.Load() || c.isFinished()) {
 		_ = c.tcpConn.SetLinger(-1)
 	}
 	return c.tcpConn.Close()

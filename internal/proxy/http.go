@@ -42,7 +42,7 @@ func startHTTPProxy(server *Server) *httpProxy {
 		// ReverseProxy has removed the query parameters that it cannot parse.
 		Rewrite:      func(request *httputil.ProxyRequest) { request.Out.URL.RawQuery = request.In.URL.RawQuery },
 		ErrorHandler: func(response http.ResponseWriter, _ *http.Request, err error) { writeHTTPFailure(response, err) },
-		Transport:    transport, FlushInterval: -1, ErrorLog: discardLog,
+		Transport:    transport, ModifyResponse: wrapUpgradedBody, FlushInterval: -1, ErrorLog: discardLog,
 	}}
 	httpServer := &http.Server{
 		Handler: proxy, ErrorLog: discardLog,
@@ -95,13 +95,7 @@ func (p *httpProxy) ServeHTTP(response http.ResponseWriter, request *http.Reques
 	case request.Method == http.MethodConnect:
 		p.serveConnect(response, request, conn)
 	case request.URL.Scheme == "http" && request.URL.Hostname() != "":
-		// A nil value keeps the server from guessing a type that the origin did not send.
-		response.Header()["Content-Type"] = nil
-		_ = http.NewResponseController(response).EnableFullDuplex()
-		// If the origin's body is cut short, the forwarder panics with responding still set.
-		conn.responding.Store(true)
-		p.forwarder.ServeHTTP(response, request)
-		conn.responding.Store(false)
+		p.forwardRequest(response, request, conn)
 	default:
 		p.rejectRequest(response, "this is a proxy: expected CONNECT or an absolute http:// URL")
 	}
