@@ -63,6 +63,8 @@ func (a *AccessLink) FinishAck(now machine.Time, ackTime wire.Ticks, rtt time.Du
 	sample := LinkSample{
 		Excess: interval.minExcess, Throughput: max(throughput, a.previousThroughput),
 		Utilization: float64(throughput) / float64(rate), FeedbackDelay: rtt + minAccessInterval,
+		// The rate at most doubles before the first increase shows in the samples.
+		StartupGain: 0.7 * float64(minAccessInterval) / float64(rtt+minAccessInterval),
 	}
 	hasLoss := bits.OnesCount64(interval.lossyPaths) >= accessPathCount-1 &&
 		float64(interval.lostBytes) > accessLoss*float64(interval.lostBytes+interval.confirmedBytes)

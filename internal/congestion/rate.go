@@ -25,6 +25,8 @@ type LinkSample struct {
 	Utilization float64
 	// FeedbackDelay is the time until samples reflect a change of the rate.
 	FeedbackDelay time.Duration
+	// StartupGain is the increase for a fully used link that has never been congested.
+	StartupGain float64
 }
 
 // RateController steers a Pacer toward the rate at which its virtual queue
@@ -76,8 +78,8 @@ func (c *RateController) getIncreaseFactor(sample LinkSample) float64 {
 	switch {
 	case sample.Excess > ExcessThreshold/2:
 		return 1
-	case !c.congested && sample.Utilization > 0.4:
-		return 1 + 0.3*min(sample.Utilization, 1)
+	case !c.congested && sample.Utilization > 0.55:
+		return 1 + sample.StartupGain*min(2*sample.Utilization-0.9, 1)
 	case sample.Utilization > 0.7:
 		return 1 + min(0.005+0.0001*float64(c.increaseCount)*float64(c.increaseCount), 0.12)
 	default:

@@ -25,7 +25,7 @@ const (
 	backlogDelay = 500 * time.Millisecond
 	// The load levels start at these numbers of backlogged sessions per relay.
 	saturatedSessionsPerRelay = 0.6
-	criticalSessionsPerRelay  = 1.2
+	criticalSessionsPerRelay  = 0.8
 	minSaturatedSessionCount  = 16
 	// ampleSessionRate is the share at which a backlogged session is served well, however many there are.
 	ampleSessionRate = 4 * wire.Mbit

@@ -155,16 +155,19 @@ func (s *session) HandlePathFailed(now machine.Time, path *transport.Path) {
 	if relay := s.shard.gateway.registry.FindByID(path.Relay); relay != nil && !relay.State.WasSilent(now) {
 		verdict = wire.VerdictBlackhole
 	}
-	s.recordVerdict(now, path, verdict)
+	if path.IsRelayAtFault(verdict) {
+		s.accuseRelay(now, path.Relay, verdict)
+	}
 	s.ClosePath(now, path, verdict)
 }
 
-func (s *session) recordVerdict(now machine.Time, path *transport.Path, verdict wire.Verdict) {
+func (s *session) accuseRelay(now machine.Time, id wire.RelayID, verdict wire.Verdict) {
+	gateway := s.shard.gateway
 	if verdict == wire.VerdictBlackhole {
 		s.shard.totals.BlackholeCount++
 	}
-	if verdict != wire.VerdictRetired {
-		path.ReportFailure(now)
+	if relay := gateway.registry.FindByID(id); relay != nil && !gateway.config.DisablePooledState {
+		relay.State.Accuse(now, &s.user.User)
 	}
 }
 
@@ -172,27 +175,22 @@ func (s *session) recordVerdict(now machine.Time, path *transport.Path, verdict 
 func (s *session) HandleMessage(now machine.Time, message wire.Message) {
 	switch message.Kind {
 	case wire.MessageClosePath:
-		if path := s.FindPath(wire.PathID(message.Subject)); path != nil {
-			s.recordVerdict(now, path, wire.Verdict(message.Value))
-			s.RemovePath(now, path)
-		} else {
-			s.recordUnseenPath(now, message)
-		}
+		s.closePath(now, message)
 	case wire.MessageIntroduce:
 		s.introduce(now, discovery.Introduction{Relay: wire.RelayID(message.Subject), Sealed: bytes.Clone(message.Payload)})
 	default:
 	}
 }
 
-// recordUnseenPath counts a relay that let no packet of a path through.
-func (s *session) recordUnseenPath(now machine.Time, message wire.Message) {
-	gateway, reader := s.shard.gateway, wire.NewReader(message.Payload)
-	if !s.RetirePathID(wire.PathID(message.Subject)) || wire.Verdict(message.Value) != wire.VerdictBlackhole {
+// closePath retires a path, of which no packet may have arrived, once.
+func (s *session) closePath(now machine.Time, message wire.Message) {
+	if path := s.FindPath(wire.PathID(message.Subject)); path != nil {
+		s.RemovePath(now, path)
+	} else if !s.RetirePathID(wire.PathID(message.Subject)) {
 		return
 	}
-	s.shard.totals.BlackholeCount++
-	if relay := gateway.registry.FindByID(wire.RelayID(reader.ReadUint(8))); relay != nil && !gateway.config.DisablePooledState {
-		relay.State.Accuse(now, &s.user.User)
+	if reader := wire.NewReader(message.Payload); reader.Len() > 0 {
+		s.accuseRelay(now, wire.RelayID(reader.ReadUint(8)), wire.Verdict(message.Value))
 	}
 }
 

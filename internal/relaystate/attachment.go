@@ -58,9 +58,6 @@ func (a *Attachment) ReportOutcomes(now machine.Time) {
 	a.reportedAt, a.Outcomes = now, Outcomes{}
 }
 
-// RecordFailure adds a failed path to the relay's evidence.
-func (a *Attachment) RecordFailure(now machine.Time) { a.Accuse(now, a.user) }
-
 // WasSilent reports whether a heartbeat is missing now or the relay recently resumed.
 func (r *Relay) WasSilent(now machine.Time) bool {
 	return r.IsSilent(now.Add(silenceTimeout/2)) || now.Sub(machine.Time(r.resumedAt.Load())) < pauseMemory

@@ -16,6 +16,7 @@ const (
 	// congestionLoss that above which the rate is.
 	overflowLoss   = 0.03
 	congestionLoss = 0.08
+	sharedExcess   = 25 * time.Millisecond
 
 	// MaxQueueLimit is the queue that a relay is assumed to hold until loss shows otherwise.
 	MaxQueueLimit = 175 * time.Millisecond
@@ -26,6 +27,8 @@ const (
 type Outcomes struct {
 	ConfirmedCount, LostCount     int32
 	ConfirmedBacklog, LostBacklog time.Duration
+	// Excess is the last queueing delay that no pacer predicted.
+	Excess time.Duration
 }
 
 // Add counts one packet.
@@ -78,21 +81,34 @@ func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes
 	}
 	e.reports = append(e.reports, lossReport{outcomes, user, now})
 	r.lossPermille.Store(int32(1000 * getPooledLoss(e.reports)))
-	if outcomes.LostCount == 0 || now < e.settledAt {
+	if outcomes.LostCount == 0 && outcomes.Excess < sharedExcess || now < e.settledAt {
 		return
 	}
 	recent := e.reports[slices.IndexFunc(e.reports, func(report lossReport) bool { return report.time >= e.settledAt }):]
 	loss, feedbackDelay := getPooledLoss(recent), r.uplink.rtt+lossSampleInterval
-	if loss < overflowLoss {
+	switch backlog := findOverflowBacklog(recent); {
+	case loss > overflowLoss && backlog > 0 && r.GetQueueLimit() > minQueueLimit:
+		r.queueLimit.Store(int64(max(min(backlog, r.GetQueueLimit())*3/4, minQueueLimit)))
+	case loss > congestionLoss || isExcessShared(recent):
+		rate := r.Pacer.GetRate()
+		r.uplink.controller.Decrease(now, &r.Pacer, max(min(rate, r.load).Scale(0.97-float64(loss)), rate.Scale(0.65)), 3*feedbackDelay)
+	default:
 		return
 	}
-	if backlog := findOverflowBacklog(recent); backlog > 0 && r.GetQueueLimit() > minQueueLimit {
-		r.queueLimit.Store(int64(max(min(backlog, r.GetQueueLimit())*3/4, minQueueLimit)))
-		e.settledAt = now.Add(feedbackDelay)
-	} else if loss > congestionLoss {
-		r.uplink.controller.Decrease(now, &r.Pacer, r.Pacer.GetRate().Scale(max(1-float64(loss), 0.6)), 3*feedbackDelay)
-		e.settledAt = now.Add(feedbackDelay)
+	e.settledAt = now.Add(feedbackDelay)
+}
+
+// isExcessShared reports whether nearly all of the latest users met unpredicted
+// delay. It reveals a queue in the relay's downlink, which heartbeats do not cross.
+func isExcessShared(reports []lossReport) bool {
+	const sampleCount, requiredCount = 7, 6
+	count := 0
+	for _, report := range reports[max(len(reports)-sampleCount, 0):] {
+		if report.Excess >= sharedExcess {
+			count++
+		}
 	}
+	return count >= requiredCount
 }
 
 // findOverflowBacklog returns the mean backlog of the lost packets if most users

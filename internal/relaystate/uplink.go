@@ -99,10 +99,13 @@ func (r *Relay) HandleHeartbeat(now machine.Time, heartbeat Heartbeat) {
 		r.Pacer.AddBacklog(now, max(0, excess-r.Pacer.GetBacklog(now))/3)
 		return
 	}
+	// A shallow queue overflows before its delay reaches the usual threshold.
+	excess = excess * 3 * congestion.ExcessThreshold / min(max(r.GetQueueLimit(), 30*time.Millisecond), 3*congestion.ExcessThreshold)
 	sample := congestion.LinkSample{
 		Excess: excess,
 		Throughput: max(wire.ComputeRate(int64(arrival.sentBytes-previous.sentBytes), now.Sub(previous.time)),
 			wire.ComputeRate(int64(arrival.sentBytes-older.sentBytes), now.Sub(older.time))),
+		StartupGain:   0.7,
 		FeedbackDelay: uplink.rtt + 100*time.Millisecond,
 	}
 	// The relay's counter can only lower the utilization that the gateway has counted itself.
@@ -123,5 +126,5 @@ func (r *Relay) GetShapingRate() wire.Rate {
 	if !r.uplink.controller.HasFoundLimit() || r.chargedBytes.Load() == 0 {
 		return 0
 	}
-	return r.Pacer.GetRate().Scale(1.5)
+	return r.Pacer.GetRate().Scale(1.25)
 }

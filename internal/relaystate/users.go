@@ -11,7 +11,7 @@ const (
 	activitySlotShift = 28 // 268 ms per slot
 	// activitySlotCount makes a user active for a little over one second after its last data.
 	activitySlotCount = 5
-	initialUserLimit  = 64
+	initialUserLimit  = 44
 	minUserLimit      = 12
 	// uploadBacklog is the backlog beyond which uploads yield to the other traffic.
 	uploadBacklog = 40 * time.Millisecond
@@ -91,7 +91,7 @@ func (r *Relay) updateUserLimit(now machine.Time) {
 			users.recoveryTime, users.peakRate = 0, rate
 			r.uplink.controller.Restart()
 		}
-	case rate < users.peakRate.Scale(0.45) && users.peakCount > minUserLimit:
+	case rate < users.peakRate.Scale(0.6) && users.peakCount > minUserLimit:
 		users.limit = max(min(users.limit, users.peakCount)*0.7, minUserLimit)
 		users.recoveryTime, users.hasCollapsed = now.Add(collapseRecovery), true
 	case wasCrowded && r.load < rate.Scale(0.7):

@@ -35,6 +35,8 @@ type region struct {
 	name string
 	// active gets the new flows. standby is being connected to replace it.
 	active, standby *destination
+	// rotationCount counts the standbys that failed in a row. Each gives the next more time.
+	rotationCount int
 	// pending holds the opens that have not been transmitted. Only those may change gateways.
 	pending []pendingFlow
 }
@@ -102,7 +104,7 @@ func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
 	}
 	switch {
 	case r.active.isPreferable() || r.active.isSuspended:
-		r.standby = nil
+		r.standby, r.rotationCount = nil, 0
 	case r.standby == nil && r.active.isRedirected:
 		if r.standby = s.connect(now, r, r.active.redirectTarget); r.standby == nil && r.active.redirectTarget == 0 {
 			r.standby = s.connectAfter(now, r, r.active.gateway.ID)
@@ -113,7 +115,8 @@ func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
 		}
 	case r.standby.window.IsDelivering() && (!r.standby.isRedirected || !r.active.window.IsDelivering()):
 		r.active, r.standby = r.standby, nil
-	case r.standby.hasFailed(now) || r.standby.isRedirected:
+	case r.standby.hasFailed(now.Add(-connectDelay*time.Duration(min(r.rotationCount, 6)))) || r.standby.isRedirected:
+		r.rotationCount++
 		r.standby = s.connectAfter(now, r, r.standby.gateway.ID)
 	}
 	if r.active.session == nil && (r.standby == nil || r.active.refusal == wire.ReasonUnauthorized || r.standby.refusal != wire.ReasonNone) {

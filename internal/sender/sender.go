@@ -54,6 +54,7 @@ type Sender struct {
 
 	addressToken     wire.AttachToken
 	addressRequestAt machine.Time
+	lastSignalAt     machine.Time
 	trimAt           machine.Time
 	isClosed         bool
 }
@@ -121,7 +122,11 @@ func (s *Sender) HandleDatagram(now machine.Time, source netip.AddrPort, datagra
 	} else if signal, err := wire.ParseSignal(datagram); err == nil && s.handleSignal(now, source, signal) {
 		for _, destination := range s.destinations {
 			destination.recordLocalLink(now)
+			if now.Sub(s.lastSignalAt) > 3*addressRequestInterval {
+				destination.window.HandleLinkReturn(now)
+			}
 		}
+		s.lastSignalAt = now
 		return
 	}
 	s.counters.Transport.RejectedPackets++

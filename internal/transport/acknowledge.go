@@ -132,7 +132,7 @@ func (s *Session) appendAck(now machine.Time, packet []byte, sizeLimit int, isRe
 		packet = path.appendAckBlock(now, packet, isCounted)
 		packet[start+5] = byte(blockCount)
 		if path.updateRateHint(now) {
-			hints[hintCount] = wire.RateHint{Path: path.getShortID(), Rate: path.hintedRate}
+			hints[hintCount] = wire.RateHint{Path: path.getShortID(), Rate: path.hintedRate, QueueLimit: path.getQueueLimit()}
 			hintCount++
 		}
 	}
@@ -168,7 +168,7 @@ func (p *Path) updateRateHint(now machine.Time) bool {
 	}
 	p.hintedAt = now
 	share := p.shared.GetUserShare(now)
-	if p.state == pathHealthy && share > p.hintedRate.Scale(0.97) && share < p.hintedRate.Scale(1.03) {
+	if p.state == pathHealthy && share > p.hintedRate.Scale(0.95) && share < p.hintedRate.Scale(1.05) {
 		return false
 	}
 	p.hintedRate = share

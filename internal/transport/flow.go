@@ -10,6 +10,8 @@ import (
 const (
 	// stallTimeout leaves time for the reset to reach the other end within the promised 10 s.
 	stallTimeout = 8500 * time.Millisecond
+	// receiveStallTimeout keeps that promise even if the reset never arrives.
+	receiveStallTimeout = 9200 * time.Millisecond
 	// connectTimeout applies once the gateway has confirmed an open. It exceeds the gateway's own timeout.
 	connectTimeout     = 15 * time.Second
 	stallCheckInterval = 100 * time.Millisecond
@@ -268,15 +270,19 @@ func (f *Flow) recordProgress(now machine.Time) {
 // getStallDeadline returns when the flow breaks unless it progresses. Bytes
 // beyond the peer's credit wait for a slow reader and are not pending.
 func (f *Flow) getStallDeadline() machine.Time {
+	deadline := machine.Never
+	if f.receive.waitingSince != 0 {
+		deadline = f.receive.waitingSince.Add(receiveStallTimeout)
+	}
 	switch {
 	case !f.isLive():
 		return machine.Never
 	case f.target != nil || f.send.hasPendingBytes():
-		return f.progressAt.Add(stallTimeout)
+		return min(deadline, f.progressAt.Add(stallTimeout))
 	case !f.isAccepted && !f.session.isGateway():
 		return f.progressAt.Add(connectTimeout)
 	default:
-		return machine.Never
+		return deadline
 	}
 }
 

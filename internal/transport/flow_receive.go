@@ -39,10 +39,12 @@ type receiveSide struct {
 	finalOffset wire.Offset
 	lastDataAt  machine.Time
 	attachedAt  machine.Time
-	creditAt    machine.Time
-	pollAt      machine.Time
-	pollDelay   time.Duration
-	window      int32
+	// waitingSince is when the reader began to wait for announced data, or zero.
+	waitingSince machine.Time
+	creditAt     machine.Time
+	pollAt       machine.Time
+	pollDelay    time.Duration
+	window       int32
 	// heldBytes is this flow's part of the session's receiveBufferBytes.
 	heldBytes int32
 
@@ -144,11 +146,17 @@ func (f *Flow) writeSocket(now machine.Time) {
 			return
 		}
 		receive.isWritable = receive.buffer.GetDrainedOffset() == receive.buffer.GetContiguousEnd()
+		receive.waitingSince = 0
 		f.grantCredit(now)
 		if f.session.isGateway() {
 			// Only users see delivered offsets, so a sender measures its own just once, at the end.
 			f.schedulePoll(now, dataPollDelay)
 		}
+	}
+	if !receive.isWritable || !receive.expectsData() {
+		receive.waitingSince = 0
+	} else if receive.waitingSince == 0 {
+		receive.waitingSince, f.session.stallAt = now, min(f.session.stallAt, now.Add(receiveStallTimeout))
 	}
 	drainedOffset := receive.buffer.GetDrainedOffset()
 	if receive.expectsData() && drainedOffset < repairLimit {
@@ -179,7 +187,7 @@ func (f *Flow) writeFin(now machine.Time) {
 		f.Fail(now, wire.ReasonConnectionReset)
 		return
 	}
-	receive.isFinWritten, receive.tailOffset = true, receive.finalOffset
+	receive.isFinWritten, receive.tailOffset, receive.waitingSince = true, receive.finalOffset, 0
 	if !f.checkDelivery(now) {
 		f.schedulePoll(now, finishPollDelay)
 	}

@@ -149,7 +149,6 @@ func (f *Flow) applyPeerProgress(now machine.Time, state wire.FlowState) bool {
 	if state.DeliveredOffset > send.deliveredOffset {
 		f.counters.DeliveredBytes += uint64(state.DeliveredOffset - send.deliveredOffset)
 		send.deliveredOffset = state.DeliveredOffset
-		f.confirm(now, stream.Range{End: state.DeliveredOffset})
 	}
 	send.isFinishDelivered = send.isFinishDelivered || isFinishDelivered
 	if state.CreditOffset > send.grantedOffset {

@@ -70,6 +70,7 @@ func (s *Session) handleFrame(now machine.Time, path *Path, reader *wire.Reader)
 		hint := reader.ReadRateHint()
 		if hinted := s.findPathByShortID(hint.Path); hinted != nil && !s.isGateway() {
 			hinted.hintPacer.SetRate(hint.Rate)
+			hinted.hintedQueueLimit = min(hint.QueueLimit, unknownQueueLimit)
 		}
 		return responseNone
 	case wire.FrameProbation:

@@ -9,7 +9,7 @@ import (
 
 const (
 	lateMargin    = 10 * time.Millisecond
-	suspectMargin = 90 * time.Millisecond
+	suspectMargin = 70 * time.Millisecond
 	// outageTimeout runs from the moment at which a confirmation is late.
 	outageTimeout = 600 * time.Millisecond
 	// maxUntrackedAge is how long acknowledgment-only packets may stay

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -13,6 +14,9 @@ import (
 
 // MaxPathCount is the most paths in one session.
 const MaxPathCount = 32
+
+// unknownQueueLimit is the longest queue that a session without pooled state builds at a relay.
+const unknownQueueLimit = 70 * time.Millisecond
 
 type pathState uint8
 
@@ -38,10 +42,11 @@ type Path struct {
 
 	// shared is the gateway's pooled state of the relay, if any. Otherwise
 	// hintPacer follows the rate hints, if any arrive.
-	shared    relaystate.Attachment
-	hintPacer congestion.Pacer
-	window    congestion.Window
-	delivery  congestion.DeliveryMeter
+	shared           relaystate.Attachment
+	hintPacer        congestion.Pacer
+	hintedQueueLimit time.Duration
+	window           congestion.Window
+	delivery         congestion.DeliveryMeter
 	// rtt and forwardDelay exclude the queueing that the pacers predicted.
 	// forwardDelay has an unknown offset, which is the same for all paths of the session.
 	rtt          congestion.RTT
@@ -112,7 +117,7 @@ func (p *Path) getQueueLimit() time.Duration {
 	if p.isPooled() {
 		return p.shared.GetQueueLimit()
 	}
-	return relaystate.MaxQueueLimit
+	return cmp.Or(p.hintedQueueLimit, unknownQueueLimit)
 }
 
 // chargeRelay accounts for a datagram on the relay's uplink and returns its predicted queueing delay.
@@ -216,9 +221,11 @@ func (s *Session) RemovePath(now machine.Time, path *Path) {
 // ClosePath retires path and tells the peer why.
 func (s *Session) ClosePath(now machine.Time, path *Path, verdict wire.Verdict) {
 	s.RemovePath(now, path)
-	s.SendMessage(now, wire.Message{
-		Kind: wire.MessageClosePath, Subject: uint64(path.ID), Value: uint64(verdict), Payload: wire.AppendUint(nil, uint64(path.Relay), 8),
-	})
+	message := wire.Message{Kind: wire.MessageClosePath, Subject: uint64(path.ID), Value: uint64(verdict)}
+	if path.IsRelayAtFault(verdict) {
+		message.Payload = wire.AppendUint(nil, uint64(path.Relay), 8)
+	}
+	s.SendMessage(now, message)
 }
 
 // RetirePathID rejects a path that the sender has closed, and reports whether none of its packets had arrived.
@@ -230,11 +237,10 @@ func (s *Session) RetirePathID(id wire.PathID) bool {
 	return true
 }
 
-// ReportFailure adds the path's failure to the pooled evidence about its relay.
-func (p *Path) ReportFailure(now machine.Time) {
-	if p.isPooled() {
-		p.shared.RecordFailure(now)
-	}
+// IsRelayAtFault reports whether verdict is evidence against the relay. Partial
+// loss is not: congestion causes it too, and it lowers the relay's rate instead.
+func (p *Path) IsRelayAtFault(verdict wire.Verdict) bool {
+	return verdict != wire.VerdictRetired && !p.window.HasSustainedLoss()
 }
 
 // RemoveAllPaths retires every path. The session then sends nothing until a path is added.

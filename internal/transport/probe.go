@@ -12,11 +12,12 @@ const (
 	// smallPacketSize is the size up to which all packets count as equally likely to pass.
 	smallPacketSize = 160
 	// probeRoundCount rounds, probeInterval apart, precede a path's failure.
-	probeRoundCount     = 4
-	probeInterval       = 450 * time.Millisecond
-	minVerdictDelay     = 800 * time.Millisecond
-	outageProbeInterval = 700 * time.Millisecond
-	maxProbationProbes  = 2
+	probeRoundCount        = 4
+	probeInterval          = 450 * time.Millisecond
+	minVerdictDelay        = 800 * time.Millisecond
+	outageProbeInterval    = 700 * time.Millisecond
+	maxProbationProbes     = 2
+	maxOutageProbeInterval = 4 * time.Second
 	// probeRetention bounds how long an unconfirmed packet of a probed path is remembered.
 	probeRetention = 8 * time.Second
 )
@@ -29,6 +30,13 @@ func (s *Session) scheduleProbe(path *Path, deadline machine.Time) {
 func (s *Session) restartProbes(now machine.Time, path *Path) {
 	path.doubt.probeCount = 0
 	s.scheduleProbe(path, now)
+}
+
+// ProbeAllPaths probes every doubtful path now, because the local link has returned.
+func (s *Session) ProbeAllPaths(now machine.Time) {
+	for _, path := range s.paths {
+		s.restartProbes(now, path)
+	}
 }
 
 func (s *Session) startProbation(now machine.Time, path *Path) {
@@ -92,7 +100,8 @@ func (s *Session) countProbe(now machine.Time, path *Path) {
 	path.doubt.lastProbeAt = now
 	delay := probeInterval
 	if s.outageSince != 0 {
-		delay = outageProbeInterval
+		// A long outage may be an overloaded gateway, which more probes would keep overloaded.
+		delay = min(max(now.Sub(s.outageSince)/8, outageProbeInterval), maxOutageProbeInterval)
 	} else if path.doubt.probeCount >= probeRoundCount {
 		delay = max(minVerdictDelay, path.rtt.Smoothed+2*path.rtt.Deviation)
 	}

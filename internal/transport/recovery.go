@@ -156,6 +156,7 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 		s.recordConfirmation(now)
 	}
 	if path.isPooled() {
+		path.shared.Outcomes.Excess = feedback.Excess
 		path.shared.ReportOutcomes(now)
 	}
 	s.judgeAfterAck(now, path, confirmedBytes > 0)

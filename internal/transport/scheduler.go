@@ -75,15 +75,18 @@ func (s *Session) transmitData(now machine.Time) {
 			s.transmitAt, s.backloggedSince = machine.Never, 0
 			return
 		}
+		if now.Sub(flow.send.queuedAt) > shortAllowance {
+			// A repair symbol that is this late is no faster than a resend.
+			flow.send.repair.release(s.Resources.pool)
+		}
 		if !flow.isLive() || !flow.send.hasPacketToSend() {
 			queue.pop()
 			continue
 		}
 		sentCount, retryAt := s.runTurn(now, flow)
-		if sentCount == 0 && now.Sub(flow.send.queuedAt) > maxFlowWait {
-			sentCount = s.forceTurn(now, flow)
-		}
 		if sentCount == 0 {
+			s.forceTurns(now, &s.shortQueue)
+			s.forceTurns(now, &s.bulkQueue)
 			// A session that keeps losing contended relays polls less often and with a larger allowance.
 			s.transmitAt = max(retryAt, now.Add(min(now.Sub(s.lastDataAt)/4, pathRetryInterval)+wire.TickDuration))
 			return
@@ -177,8 +180,23 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 	return sentCount, retryAt
 }
 
-// forceTurn sends one packet of flow on the fastest path whose window has room.
-func (s *Session) forceTurn(now machine.Time, flow *Flow) (sentCount int) {
+// forceTurns sends one packet of every flow in queue that has waited for maxFlowWait.
+func (s *Session) forceTurns(now machine.Time, queue *flowQueue) {
+	for queue.head != nil && now.Sub(queue.head.send.queuedAt) > maxFlowWait {
+		path := s.findFastestOpenPath(now)
+		if path == nil {
+			return
+		}
+		flow := queue.pop()
+		if flow.send.repair.release(s.Resources.pool); flow.isLive() && flow.send.hasPacketToSend() {
+			s.sendNextPacket(now, path, flow)
+			s.queueData(now, flow)
+		}
+	}
+}
+
+// findFastestOpenPath returns the fastest usable path whose window has room, or nil.
+func (s *Session) findFastestOpenPath(now machine.Time) *Path {
 	var best *Path
 	for _, path := range s.paths {
 		if s.verifyUsable(now, path) && path.isRelayAvailable(now) && path.inFlightBytes < path.window.GetLimit() &&
@@ -186,11 +204,7 @@ func (s *Session) forceTurn(now machine.Time, flow *Flow) (sentCount int) {
 			best = path
 		}
 	}
-	if best == nil {
-		return 0
-	}
-	s.sendNextPacket(now, best, flow)
-	return 1
+	return best
 }
 
 // sendNextPacket sends one packet of flow. It returns the packet's data, and how

@@ -19,7 +19,7 @@ const (
 	// rescueBatchSize relays are attached in parallel while none delivers.
 	rescueBatchSize   = 4
 	minRescueInterval = 700 * time.Millisecond
-	maxRescueInterval = 1500 * time.Millisecond
+	maxRescueInterval = 4 * time.Second
 	// rescueLookupDelay is the time that cached candidates get before the directory is asked.
 	rescueLookupDelay = 1200 * time.Millisecond
 )
@@ -84,12 +84,15 @@ func (w *Window) rescue(now machine.Time) {
 			w.cache.candidates = append(w.cache.candidates, member.candidate)
 		default:
 			w.sendAttach(member)
-			if now.Sub(member.receiptAt) > 2*maxRescueInterval && duration >= rescueLookupDelay {
+			if now.Sub(member.receiptAt) > 3*time.Second && duration >= rescueLookupDelay {
 				member.introducedAddress = netip.AddrPort{}
 			}
 		}
 	}
 	admittedCount := 0
+	if answeringCount >= 2*rescueBatchSize {
+		admittedCount = rescueBatchSize - 1
+	}
 	for admittedCount < rescueBatchSize && len(w.members) < maxMemberCount &&
 		(w.admitCandidate(now, true) || w.admitCandidate(now, false)) {
 		admittedCount++
@@ -101,6 +104,17 @@ func (w *Window) rescue(now machine.Time) {
 	}
 	if len(w.members) == 0 || duration >= lookupDelay {
 		w.requestLookup(now, true)
+	}
+}
+
+// HandleLinkReturn ends the backoff of a rescue, because the sender's own link was the fault.
+func (w *Window) HandleLinkReturn(now machine.Time) {
+	if w.GetRescueDuration(now) < 2*minRescueInterval {
+		return
+	}
+	w.rescueSince, w.rescueAt, w.deadline = now.Add(-minRescueInterval), now, now
+	if w.session != nil {
+		w.session.ProbeAllPaths(now)
 	}
 }
 

@@ -185,10 +185,10 @@ func (w *Window) review(now machine.Time) {
 func (w *Window) adaptToDemand(now machine.Time, size Size) {
 	wasBusy := now.Sub(w.lastBusyAt) <= reviewInterval
 	w.lastBusyAt = now
-	if now < w.saturatedUntil || size.Max == size.Base {
+	if size.Max == size.Base {
 		return
 	}
-	if wasBusy {
+	if wasBusy && now >= w.saturatedUntil {
 		w.targetSize = min(w.targetSize+1, size.Max)
 	}
 	if w.cache.busyReviewCount++; w.cache.busyReviewCount%busyReviewsPerRedraw == 0 && len(w.members) == w.targetSize {

@@ -1,6 +1,9 @@
 package wire
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"time"
+)
 
 const (
 	// PacketHeaderSize covers the Route, 16 bits of the path ID and 24 bits of the packet number.
@@ -156,15 +159,20 @@ const rateHintUnit = 8 * Kbit
 type RateHint struct {
 	Path ShortPathID
 	Rate Rate
+	// QueueLimit is the longest backlog that the relay holds, up to 255 ms.
+	QueueLimit time.Duration
 }
 
 // Append encodes f after buffer.
 func (f RateHint) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(FrameRateHint)), uint16(f.Path))
-	return AppendUint(buffer, uint64(min(max(f.Rate/rateHintUnit, 1), 1<<24-1)), 3)
+	return append(AppendUint(buffer, uint64(min(max(f.Rate/rateHintUnit, 1), 1<<24-1)), 3), byte(f.QueueLimit.Milliseconds()))
 }
 
 // ReadRateHint decodes a rate hint frame after its type byte.
 func (r *Reader) ReadRateHint() RateHint {
-	return RateHint{Path: ShortPathID(r.ReadUint(2)), Rate: Rate(r.ReadUint(3)) * rateHintUnit}
+	return RateHint{
+		Path: ShortPathID(r.ReadUint(2)), Rate: Rate(r.ReadUint(3)) * rateHintUnit,
+		QueueLimit: time.Duration(r.ReadUint(1)) * time.Millisecond,
+	}
 }

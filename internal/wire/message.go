@@ -8,6 +8,7 @@ type MessageKind uint8
 // The message kinds.
 const (
 	// MessageClosePath retires the path Subject with the Verdict in Value.
+	// Payload holds the relay's ID if the verdict accuses it.
 	MessageClosePath MessageKind = iota
 	// MessageIntroduce asks the gateway to pass Payload to the relay Subject.
 	MessageIntroduce
