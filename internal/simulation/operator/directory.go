@@ -17,7 +17,7 @@ import (
 const (
 	// A cell is live for summaryLifetime after a push. Its table is served for tableLifetime.
 	summaryLifetime = 3 * time.Second
-	tableLifetime   = time.Minute
+	tableLifetime   = 3 * time.Minute
 	emptyRetryDelay = time.Second
 
 	// These estimate the bytes of an HTTPS request on a new connection, and of one item in it.

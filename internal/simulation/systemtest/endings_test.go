@@ -150,3 +150,17 @@ func TestIdleFlowSurvivesLocalOutage(t *testing.T) {
 		}
 	}
 }
+
+// Keepalives still pass, so only the flow's own stall timer can report this fault.
+func TestFlowIsReportedBrokenWhenOnlySmallPacketsPass(t *testing.T) {
+	behavior := dropEverything
+	behavior.MinAffectedSize = 700
+	cluster{behavior: behavior}.runTransferTest(t, 100_000_000, func(n *network, f *flow) {
+		n.world.RunFor(300 * time.Millisecond)
+		for _, r := range n.relays {
+			r.isHostile = true
+		}
+		f.user.allowFailures(0)
+		f.client.expectReset(maxStall)
+	})
+}
