@@ -118,10 +118,10 @@ func (t table) addDestination(destination sender.DestinationStatus) {
 	t.addHeader("GATEWAY", "REGION", "DELIVERING", "OPEN FLOWS")
 	t.addRow(destination.Gateway, destination.Region, destination.Connected, destination.FlowCount)
 	// The gateway holds the state, limit and rate of the download direction.
-	t.addHeader("RELAY", "UPLOAD STATE", "LIMIT", "IN FLIGHT", "RTT", "UPLOAD DELIVERY RATE", "SENT", "RECEIVED")
+	t.addHeader("RELAY", "STATE", "LIMIT", "IN FLIGHT", "RTT", "UPLOAD DELIVERY RATE", "DOWNLOAD RATE", "SENT", "RECEIVED")
 	for _, relay := range destination.Relays {
 		t.addRow(relay.Relay, relay.State, config.FormatSize(relay.LimitBytes), config.FormatSize(relay.InFlightBytes), relay.RTT.Round(100*time.Microsecond),
-			config.FormatRate(relay.DeliveryRate), config.FormatSize(relay.SentBytes), config.FormatSize(relay.ReceivedBytes))
+			config.FormatRate(relay.DeliveryRate), config.FormatRate(relay.ReceiveRate), config.FormatSize(relay.SentBytes), config.FormatSize(relay.ReceivedBytes))
 	}
 	if len(destination.Evictions) > 0 {
 		t.addHeader("EVICTED AT", "RELAY", "VERDICT")

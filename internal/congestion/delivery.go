@@ -14,8 +14,17 @@ type DeliveryMeter struct {
 	// Rate is the estimate, or zero before the first interval ends.
 	Rate wire.Rate
 
+	lastSample     wire.Rate
 	intervalStart  machine.Time
 	confirmedBytes int64
+}
+
+// GetCurrentRate returns the rate of the last interval, or zero if that is over a second old.
+func (m *DeliveryMeter) GetCurrentRate(now machine.Time) wire.Rate {
+	if now.Sub(m.intervalStart) > time.Second {
+		return 0
+	}
+	return m.lastSample
 }
 
 // Record adds confirmed bytes. An interval that ends while the sender has too
@@ -28,7 +37,7 @@ func (m *DeliveryMeter) Record(now machine.Time, byteCount int, isBacklogged boo
 		} else if isBacklogged && interval < 8*deliveryInterval {
 			m.Rate += (sample - m.Rate) / 4
 		}
-		m.intervalStart, m.confirmedBytes = now, 0
+		m.intervalStart, m.confirmedBytes, m.lastSample = now, 0, sample
 	}
 	m.confirmedBytes += int64(byteCount)
 }

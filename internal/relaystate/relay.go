@@ -28,15 +28,13 @@ type Relay struct {
 	// Pacer models the relay's uplink, which both directions share.
 	Pacer congestion.Pacer
 
-	aliveUntil      atomic.Int64
-	resumedAt       atomic.Int64
-	excludedUntil   atomic.Int64
-	chargedBytes    atomic.Int64
-	queueLimit      atomic.Int64
-	lossPermille    atomic.Int32
+	// Scheduling reads only the first cache line, which ends with crowded.
+	aliveUntil, excludedUntil, queueLimit, chargedBytes atomic.Int64
+	lossPermille                                        atomic.Int32
+	removed, crowded                                    atomic.Bool
+
 	attachmentCount atomic.Int32
-	removed         atomic.Bool
-	crowded         atomic.Bool
+	resumedAt       atomic.Int64
 	history         backlogHistory
 
 	cell    *Cell

@@ -46,10 +46,10 @@ type Counters struct {
 }
 
 // GetStatus returns a snapshot of the sender.
-func (s *Sender) GetStatus(machine.Time) Status {
+func (s *Sender) GetStatus(now machine.Time) Status {
 	status := Status{Reachability: s.nat.GetReachability().String(), BrokenFlows: slices.Clone(s.brokenFlows), Counters: s.counters}
 	for _, destination := range s.destinations {
-		relays, evictions := destination.window.GetStatus()
+		relays, evictions := destination.window.GetStatus(now)
 		status.Destinations = append(status.Destinations, DestinationStatus{
 			Gateway: destination.gateway.Name, Region: destination.gateway.Region, Connected: destination.window.IsDelivering(),
 			FlowCount: destination.getFlowCount(), Relays: relays, Evictions: evictions,

@@ -192,7 +192,7 @@ func (s *Session) transmitAck(now machine.Time) {
 	}
 	s.lastAckPath = path
 	packet := s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, true)
-	if path.state == pathHealthy && path.oldest == nil && path.untracked.getAge(now) > ackVerifyDelay {
+	if path.state == pathHealthy && path.oldest == nil && path.getUntrackedAge(now) > ackVerifyDelay {
 		s.sendTracked(now, path, append(packet, byte(wire.FramePing)))
 	} else {
 		s.sendUntracked(now, path, packet)

@@ -9,7 +9,9 @@ import (
 
 const (
 	lateMargin    = 10 * time.Millisecond
-	suspectMargin = 70 * time.Millisecond
+	suspectMargin = 50 * time.Millisecond
+	// recentConfirmation is the age up to which a confirmation shows that the session works.
+	recentConfirmation = 90 * time.Millisecond
 	// outageTimeout runs from the moment at which a confirmation is late.
 	outageTimeout = 600 * time.Millisecond
 	// maxUntrackedAge is how long acknowledgment-only packets may stay
@@ -20,7 +22,7 @@ const (
 
 	maxKeepaliveInterval = 2 * time.Second
 	// keepaliveRotation is the time in which keepalives use every path, which keeps its NAT mappings.
-	keepaliveRotation = 16 * time.Second
+	keepaliveRotation = 18 * time.Second
 	// expectedDataTimeout is the gap in a download after which a keepalive is sent early.
 	expectedDataTimeout = 450 * time.Millisecond
 )
@@ -70,11 +72,15 @@ func (s *Session) checkHealth(now machine.Time) {
 		return
 	}
 	s.pathTimerAt = machine.Never
+	s.prefetchPaths()
 	// The owner may remove a failed path, so iterate from the end.
 	for index := len(s.paths) - 1; index >= 0; index = min(index, len(s.paths)) - 1 {
 		path := s.paths[index]
-		if path.state == pathHealthy || path.preference.IsTrusted() {
+		if path.inFlightBytes > 0 && (path.state == pathHealthy || path.preference.IsTrusted()) {
 			s.checkOutstanding(now, path)
+		}
+		if path.state == pathHealthy {
+			continue
 		}
 		if now >= path.doubt.probeAt {
 			s.probePath(now, path)
@@ -85,9 +91,6 @@ func (s *Session) checkHealth(now machine.Time) {
 
 // checkOutstanding resends the content of late packets and suspects a path whose oldest packet is overdue.
 func (s *Session) checkOutstanding(now machine.Time, path *Path) {
-	if path.oldest == nil {
-		return
-	}
 	deadline := path.getSuspectTime(path.oldest)
 	if now >= deadline {
 		s.suspectPath(now, path)
@@ -101,7 +104,7 @@ func (s *Session) checkOutstanding(now machine.Time, path *Path) {
 			deadline = min(deadline, lateAt)
 			break
 		}
-		packet.isLate = true
+		packet.isLate, path.hasLatePacket = true, true
 		if packet.flow == nil || packet.isCovered || packet.flow.isWaitingForTail() && s.redundancy.take(now, packet.data.Len()) {
 			s.resendContent(now, packet)
 		}
@@ -111,7 +114,7 @@ func (s *Session) checkOutstanding(now machine.Time, path *Path) {
 
 // suspectPath stops new data on path and moves its unconfirmed content to other paths.
 func (s *Session) suspectPath(now machine.Time, path *Path) {
-	isSessionConfirming := now.Sub(s.lastConfirmAt) <= suspectMargin
+	isSessionConfirming := now.Sub(s.lastConfirmAt) <= recentConfirmation
 	for packet := path.oldest; packet != nil; packet = packet.next {
 		path.doubt.add(packet)
 		s.resendContent(now, packet)

@@ -83,6 +83,8 @@ func (s *Session) HandlePacket(now machine.Time, source netip.AddrPort, route wi
 	s.lastReceiveAt, s.lastReceivePath = now, path
 	if path.isPooled() {
 		path.shared.Charge(now, len(datagram)+wire.IPOverhead)
+	} else {
+		path.reception.Record(now, len(datagram), false)
 	}
 	s.handleFrames(now, path, number, frames)
 	return true

@@ -31,59 +31,67 @@ const (
 
 // Path is one relay within a session.
 type Path struct {
-	ID         wire.PathID
-	Attachment wire.AttachmentID
-	state      pathState
+	// Scheduling reads the first 128 bytes of every path, so its fields come first.
+	state pathState
 	// isOnProbation is set until a relay that was quarantined confirms a full-size probe.
-	probationProbeCount uint8
 	isOnProbation       bool
-	Relay               wire.RelayID
-	Address             netip.AddrPort
-
+	probationProbeCount uint8
+	// hasLatePacket is set from a late confirmation to the next confirmation.
+	hasLatePacket bool
+	preference    wire.Preference
+	// rtt and forwardDelay exclude the queueing that the pacers predicted.
+	// forwardDelay has an unknown offset, which is the same for all paths of the session.
+	rtt           congestion.RTT
+	forwardDelay  time.Duration
+	window        congestion.Window
+	inFlightBytes int
+	lastDataAt    machine.Time
+	// untrackedSince is the send time of the oldest acknowledgment-only packet
+	// that no confirmation has followed, or zero.
+	untrackedSince machine.Time
 	// shared is the gateway's pooled state of the relay, if any. Otherwise
-	// hintPacer follows the rate hints, if any arrive.
+	// hintPacer and hintedQueueLimit follow the rate hints, if any arrive.
 	shared           relaystate.Attachment
 	hintPacer        congestion.Pacer
 	hintedQueueLimit time.Duration
-	window           congestion.Window
-	delivery         congestion.DeliveryMeter
-	// rtt and forwardDelay exclude the queueing that the pacers predicted.
-	// forwardDelay has an unknown offset, which is the same for all paths of the session.
-	rtt          congestion.RTT
-	baseDelay    congestion.BaseDelay
-	forwardDelay time.Duration
-	preference   wire.Preference
+
+	ID         wire.PathID
+	Attachment wire.AttachmentID
+	Relay      wire.RelayID
+	Address    netip.AddrPort
 
 	nextNumber, skippedNumber wire.PacketNumber
 	oldest, newest            *sentPacket
-	inFlightBytes             int
-	lastDataAt                machine.Time
-	untracked                 untrackedPackets
-	doubt                     doubt
+	sentBytes, receivedBytes  uint64
+	baseDelay                 congestion.BaseDelay
+	// delivery measures confirmations, and reception a sender's arriving bytes.
+	delivery, reception congestion.DeliveryMeter
+	untracked           untrackedPackets
+	doubt               doubt
 
 	received   receivedPackets
 	hintedRate wire.Rate
 	hintedAt   machine.Time
-
-	sentBytes, receivedBytes uint64
 }
 
-// PathStatus is a snapshot of the local sending side of a path.
+// PathStatus is a snapshot of a path. The limit, the bytes in flight and the
+// delivery rate are those of the local sending side.
 type PathStatus struct {
 	State         string        `json:"state"`
 	LimitBytes    int           `json:"limit_bytes"`
 	InFlightBytes int           `json:"in_flight_bytes"`
 	RTT           time.Duration `json:"rtt_ns"`
 	DeliveryRate  wire.Rate     `json:"delivery_bytes_per_s"`
+	ReceiveRate   wire.Rate     `json:"receive_bytes_per_s"`
 	SentBytes     uint64        `json:"sent_bytes"`
 	ReceivedBytes uint64        `json:"received_bytes"`
 }
 
 // GetStatus returns a snapshot of the path.
-func (p *Path) GetStatus() PathStatus {
+func (p *Path) GetStatus(now machine.Time) PathStatus {
 	status := PathStatus{
 		State: "idle", LimitBytes: p.window.GetLimit(), InFlightBytes: p.inFlightBytes,
-		DeliveryRate: p.delivery.Rate, SentBytes: p.sentBytes, ReceivedBytes: p.receivedBytes,
+		DeliveryRate: p.delivery.Rate, ReceiveRate: p.reception.GetCurrentRate(now), SentBytes: p.sentBytes, ReceivedBytes: p.receivedBytes,
 	}
 	if p.rtt.Measured {
 		status.RTT = p.rtt.Smoothed
@@ -93,7 +101,7 @@ func (p *Path) GetStatus() PathStatus {
 		status.State = "unverified"
 	case p.state == pathSuspect:
 		status.State = "suspect"
-	case p.inFlightBytes > 0:
+	case p.inFlightBytes > smallPacketSize || status.ReceiveRate > congestion.PacketSize:
 		status.State = "active"
 	}
 	return status
@@ -163,10 +171,8 @@ func (s *Session) FindPath(id wire.PathID) *Path {
 }
 
 func (s *Session) findPathByShortID(id wire.ShortPathID) *Path {
-	for _, path := range s.paths {
-		if path.getShortID() == id {
-			return path
-		}
+	if index := slices.Index(s.shortPathIDs[:len(s.paths)], id); index >= 0 {
+		return s.paths[index]
 	}
 	return nil
 }
@@ -197,6 +203,7 @@ func (s *Session) insertPath(path *Path) {
 	path.window, path.rtt, path.nextNumber = congestion.NewWindow(), congestion.NewRTT(), 1
 	path.doubt.probeAt = machine.Never
 	s.pathIDs.add(path.ID)
+	s.shortPathIDs[len(s.paths)] = path.getShortID()
 	s.paths = append(s.paths, path)
 }
 
@@ -207,6 +214,7 @@ func (s *Session) RemovePath(now machine.Time, path *Path) {
 		return
 	}
 	s.paths = slices.Delete(s.paths, index, index+1)
+	copy(s.shortPathIDs[index:], s.shortPathIDs[index+1:])
 	path.state = pathRemoved
 	s.discardOutstanding(now, path)
 	if path.isPooled() {

@@ -27,14 +27,15 @@ type pathOption struct {
 	packetInterval time.Duration
 	weight         float64
 	// quota is the number of packets to send, and room the most that the path takes now.
-	quota, room int
-	readyAt     machine.Time
+	quota, room  int
+	readyAt      machine.Time
+	isWindowFull bool
 }
 
 // estimateArrival returns the delay of a byte sent now, plus the expected cost of losing it.
 func (p *Path) estimateArrival(now machine.Time) time.Duration {
 	delay := p.forwardDelay + p.getPacer().GetBacklog(now) + time.Duration(2*p.getLossFraction()*float32(p.rtt.Smoothed+shortAllowance))
-	if p.oldest != nil && p.oldest.isLate {
+	if p.hasLatePacket {
 		delay += p.rtt.Smoothed
 	}
 	return delay
@@ -57,14 +58,25 @@ func (s *Session) verifyUsable(now machine.Time, path *Path) bool {
 	if path.preference.IsTrusted() {
 		return true
 	}
-	if path.state == pathHealthy && path.untracked.getAge(now) > maxUntrackedAge {
+	if path.state == pathHealthy && path.getUntrackedAge(now) > maxUntrackedAge {
 		s.suspectPath(now, path)
 	}
 	return path.state == pathHealthy
 }
 
+// prefetchPaths reads both scheduling cache lines of every path in a loop without
+// branches, so that the processor overlaps the misses. A gateway's paths are rarely cached.
+func (s *Session) prefetchPaths() {
+	sum := 0
+	for _, path := range s.paths {
+		sum += int(path.state) + path.inFlightBytes
+	}
+	s.Resources.prefetchSink = sum
+}
+
 // rankPaths returns up to count paths for a small packet, fastest first.
 func (s *Session) rankPaths(now machine.Time, count int) []pathOption {
+	s.prefetchPaths()
 	ranked := s.Resources.ranking[:0]
 	for _, path := range s.paths {
 		isUsable := s.verifyUsable(now, path)
@@ -93,6 +105,8 @@ func (s *Session) rankPaths(now machine.Time, count int) []pathOption {
 // planPaths returns the paths that should send now, each with its quota, and
 // when a blocked path that is worth waiting for becomes ready.
 func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, machine.Time) {
+	s.prefetchPaths()
+	s.isWindowBlocked = false
 	options, retryAt := s.Resources.options[:0], machine.Never
 	// A session that finds all its relays crowded for this long uses them anyway.
 	ignoresCrowding := request.packetCount == 1 && !request.isOpenEnded || now.Sub(s.lastDataAt) > maxBulkWait
@@ -115,6 +129,7 @@ func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, mac
 	}
 	ready := options[:0]
 	for _, option := range options {
+		s.isWindowBlocked = s.isWindowBlocked || option.quota > 0 && option.isWindowFull
 		if option.quota > 0 && option.room == 0 {
 			retryAt = min(retryAt, option.readyAt)
 		} else if option.quota = min(option.quota, option.room, maxBurstPackets); option.quota > 0 {
@@ -151,7 +166,7 @@ func (p *Path) buildOption(now machine.Time, allowance time.Duration) pathOption
 	if windowRoom <= 0 {
 		// A confirmation or a timeout reopens the window, and either triggers a new plan.
 		option.start += p.rtt.Smoothed/2 + maxAckDelay
-		option.readyAt = now.Add(pathRetryInterval)
+		option.readyAt, option.isWindowFull = now.Add(pathRetryInterval), true
 		return option
 	}
 	option.room, option.readyAt = getPacerRoom(now, pacer, allowance, p.getQueueLimit())

@@ -23,6 +23,9 @@ const (
 )
 
 func (s *Session) scheduleProbe(path *Path, deadline machine.Time) {
+	if path.state == pathHealthy {
+		return
+	}
 	path.doubt.probeAt = deadline
 	s.pathTimerAt = min(s.pathTimerAt, deadline)
 }
@@ -56,9 +59,6 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 	}
 	round := path.doubt.probeCount
 	switch {
-	case path.state == pathHealthy && s.outageSince == 0:
-		path.doubt.probeAt = machine.Never
-		return
 	case round < probeRoundCount:
 	case s.outageSince == 0:
 		path.doubt.probeAt = machine.Never

@@ -34,25 +34,23 @@ type sentPacket struct {
 // untrackedPackets summarizes a path's acknowledgment-only packets. They are
 // never resent, but the peer reports them, so a relay that drops them is noticed.
 type untrackedPackets struct {
-	// unconfirmedSince is the send time of the oldest one that no confirmation
-	// has followed, or zero; oldestNumber is its number.
-	unconfirmedSince machine.Time
-	oldestNumber     wire.PacketNumber
-	newest           transmission
+	// oldestNumber is the number of the packet sent at the path's untrackedSince.
+	oldestNumber wire.PacketNumber
+	newest       transmission
 }
 
-func (u *untrackedPackets) getAge(now machine.Time) time.Duration {
-	if u.unconfirmedSince == 0 {
+func (p *Path) getUntrackedAge(now machine.Time) time.Duration {
+	if p.untrackedSince == 0 {
 		return 0
 	}
-	return now.Sub(u.unconfirmedSince)
+	return now.Sub(p.untrackedSince)
 }
 
 func (s *Session) sendUntracked(now machine.Time, path *Path, packet []byte) {
 	untracked := &path.untracked
 	untracked.newest, _ = s.sealPacket(now, path, packet)
-	if untracked.unconfirmedSince == 0 {
-		untracked.unconfirmedSince, untracked.oldestNumber = now, untracked.newest.number
+	if path.untrackedSince == 0 {
+		path.untrackedSince, untracked.oldestNumber = now, untracked.newest.number
 	}
 }
 
@@ -107,12 +105,12 @@ func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
 
 func (s *Session) confirmUntracked(now machine.Time, path *Path, block *wire.AckBlock, ackTime wire.Ticks) {
 	untracked, highest := &path.untracked, block.Ranges[0].Last
-	if untracked.unconfirmedSince == 0 || highest < untracked.oldestNumber {
+	if path.untrackedSince == 0 || highest < untracked.oldestNumber {
 		return
 	}
-	untracked.unconfirmedSince = 0
+	path.untrackedSince = 0
 	if highest < untracked.newest.number {
-		untracked.unconfirmedSince, untracked.oldestNumber = untracked.newest.sendTime, untracked.newest.number
+		path.untrackedSince, untracked.oldestNumber = untracked.newest.sendTime, untracked.newest.number
 	} else if highest == untracked.newest.number {
 		s.sampleDelay(now, path, untracked.newest, block, ackTime)
 	}
@@ -147,6 +145,7 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 		}
 		s.releaseOldest(path)
 	}
+	path.hasLatePacket = false
 	feedback.HasLoss, feedback.RTT = lostBytes > 0, path.rtt.Smoothed+maxAckDelay
 	path.window.Update(now, feedback)
 	if confirmedBytes > 0 {
@@ -160,7 +159,7 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 		path.shared.ReportOutcomes(now)
 	}
 	s.judgeAfterAck(now, path, confirmedBytes > 0)
-	if s.backloggedSince != 0 && (feedback.LimitedBytes > 0 || s.transmitAt == machine.Never) {
+	if s.backloggedSince != 0 && (s.isWindowBlocked || s.transmitAt == machine.Never) {
 		s.transmitAt = now
 	}
 }

@@ -49,10 +49,11 @@ type Resources struct {
 	packets     freeList[sentPacket]
 	controls    freeList[controlList]
 
-	nonce   [12]byte
-	frames  [wire.MaxPayloadSize]byte
-	options [MaxPathCount]pathOption
-	ranking [maxCopyCount + 1]pathOption
+	prefetchSink int
+	nonce        [12]byte
+	frames       [wire.MaxPayloadSize]byte
+	options      [MaxPathCount]pathOption
+	ranking      [maxCopyCount + 1]pathOption
 }
 
 // NewResources returns resources whose flow buffers are limited to about memoryLimitBytes.

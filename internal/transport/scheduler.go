@@ -21,6 +21,8 @@ const (
 	// burstDuration is the time that one burst may occupy a link. Longer bursts
 	// need fewer system calls and delay short messages more.
 	burstDuration = 25 * time.Millisecond
+	// minBurstPackets lengthens the bursts on slow relays, which short messages rarely use.
+	minBurstPackets = 4
 	// maxBulkWait is the time after which a bulk flow goes before short flows.
 	maxBulkWait = 500 * time.Millisecond
 	// maxFlowWait is the time after which a flow sends one packet whatever the pacers say.
@@ -137,9 +139,10 @@ func getPacerRoom(now machine.Time, pacer *congestion.Pacer, allowance, queueLim
 	backlog, burst, floor := pacer.GetBacklog(now), min(burstDuration, queueLimit/2), min(bulkAllowance, queueLimit/5)
 	allowance = min(allowance-bulkAllowance, queueLimit-burst) + floor
 	if backlog > allowance {
-		return 0, now.Add(backlog - allowance + floor/2)
+		return 0, now.Add(backlog - allowance + floor*2/3)
 	}
-	return 1 + rate.GetByteCount(allowance-floor+burst-backlog)/congestion.PacketSize, now
+	minBurstBytes := min(rate.GetByteCount(queueLimit/3), (minBurstPackets-1)*congestion.PacketSize)
+	return 1 + max(rate.GetByteCount(allowance-floor+burst-backlog), minBurstBytes)/congestion.PacketSize, now
 }
 
 // runTurn sends flow's data in bursts on paths picked at random, weighted by

@@ -57,8 +57,10 @@ type Config struct {
 type Session struct {
 	Config
 
-	paths   []*Path
-	pathIDs pathIDHistory
+	paths []*Path
+	// shortPathIDs parallels paths, so that a lookup touches only the path that it finds.
+	shortPathIDs [MaxPathCount]wire.ShortPathID
+	pathIDs      pathIDHistory
 	// flows is sorted by ID.
 	flows       []*Flow
 	nextFlowID  wire.FlowID
@@ -94,6 +96,8 @@ type Session struct {
 
 	closeReason wire.Reason
 	wasBulkTurn bool
+	// isWindowBlocked is set if the last plan had data for a path whose window was full.
+	isWindowBlocked bool
 }
 
 // NewSession returns a session without paths.

@@ -21,12 +21,12 @@ type Eviction struct {
 }
 
 // GetStatus returns the members and the most recent evictions.
-func (w *Window) GetStatus() ([]RelayStatus, []Eviction) {
+func (w *Window) GetStatus(now machine.Time) ([]RelayStatus, []Eviction) {
 	relays := make([]RelayStatus, len(w.members))
 	for index, member := range w.members {
 		relays[index] = RelayStatus{Relay: member.candidate.ID.String(), PathStatus: transport.PathStatus{State: "attaching"}}
 		if member.path != nil {
-			relays[index].PathStatus = member.path.GetStatus()
+			relays[index].PathStatus = member.path.GetStatus(now)
 		}
 	}
 	return relays, slices.Clone(w.evictions)

@@ -223,7 +223,7 @@ func (w *Window) findWorstMember(now machine.Time) *member {
 		if member.path == nil || !member.path.IsHealthy() {
 			continue
 		}
-		status, age := member.path.GetStatus(), now.Sub(member.joinedAt)
+		status, age := member.path.GetStatus(now), now.Sub(member.joinedAt)
 		rate := wire.ComputeRate(int64(status.SentBytes+status.ReceivedBytes), age)
 		// Members are in order of age, so the first is old enough if any is.
 		if worst == nil || rate < worstRate && (age >= minRedrawAge || now.Sub(worst.joinedAt) < minRedrawAge) {
