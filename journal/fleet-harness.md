@@ -33,3 +33,6 @@ started on a busy machine and never connected properly: senders made 3.8 million
 and the workers reached 20,000 descriptors, because each attempt to a new relay opens a mapping for 20 to 120 s. The run reported the harness's
 limit instead of the system's failure. Beyond 12,000 sockets, a NAT now replaces its least recently used mapping. The storm did not recur in
 two later runs, and its trigger was not isolated.
+
+The same storm occurred with 3,750 users on one address, where the limit was its 28,000 ephemeral ports. Workers that share an address now divide
+80% of that range. A 20 s repeat had no failed request and evicted 3,637 user mappings, so that many users per address is marginal.

@@ -37,6 +37,11 @@ const lagSamplingInterval = 16
 // Emulator runs the links of all hosts of one event loop from one timer queue
 // and one packet pool.
 type Emulator struct {
+	// SocketLimit, unless zero, is the socket count beyond which a host with many
+	// mappings replaces its least recently used one, as a NAT with a full table
+	// does. Otherwise senders that try many relays exhaust descriptors or ports.
+	SocketLimit int
+
 	network        Network
 	endpoint       Endpoint
 	onLag          func(now machine.Time, lag time.Duration)

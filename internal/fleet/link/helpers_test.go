@@ -59,7 +59,9 @@ func newFixture(t *testing.T, config link.Config) *fixture {
 	f.Latency = 0
 	process := f.NewProcess(0)
 	config.Address = hostAddress
-	f.host = link.NewEmulator(link.NewNetwork(process, process.Now, process.ListenUDP), nil).NewHost(config)
+	emulator := link.NewEmulator(link.NewNetwork(process, process.Now, process.ListenUDP), nil)
+	emulator.SocketLimit = 100
+	f.host = emulator.NewHost(config)
 	f.host.Start(&f.receiver)
 	for index := range f.peers {
 		endpoint, err := process.ListenUDP(netip.AddrPortFrom(netip.MustParseAddr("127.2.0.1"), uint16(1000+index)))

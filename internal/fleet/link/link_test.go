@@ -161,7 +161,7 @@ func TestNATMappingAndFiltering(t *testing.T) {
 func TestFullNATTableEvictsLeastRecentlyUsedMapping(t *testing.T) {
 	f := newFixture(t, link.Config{NAT: link.NATConfig{Kind: wire.ReachabilitySymmetric, Filtering: true, IdleTimeout: time.Hour}})
 	usedAddress, idleAddress := f.openMapping(0), f.openMapping(1)
-	for port := range uint16(12_008) {
+	for port := range uint16(108) {
 		sendStamped(f.host, f.Now(), netip.AddrPortFrom(f.peers[0].GetLocalAddress().Addr(), 2000+port), 8)
 		if !f.isReachable(0, usedAddress) {
 			t.Fatalf("mapping in use was evicted after %d others", port)

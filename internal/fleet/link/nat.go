@@ -16,13 +16,8 @@ import (
 // itself is exact, because every packet checks it.
 const natSweepInterval = 5 * time.Second
 
-// Beyond maxSocketCount sockets in one emulator, a host with minEvictingMappingCount
-// mappings reuses its least recently used entry, as a NAT with a full table
-// does. Otherwise senders that try many relays would exhaust the descriptors.
-const (
-	maxSocketCount          = 12_000
-	minEvictingMappingCount = 32
-)
+// minEvictingMappingCount keeps the mappings of a full relay window and of the directories from eviction.
+const minEvictingMappingCount = 20
 
 // NATConfig describes the NAT in front of a host.
 type NATConfig struct {
@@ -94,7 +89,7 @@ func (n *nat) send(now machine.Time, peer peerKey, datagram []byte) {
 
 func (n *nat) openMapping(now machine.Time, key peerKey) *mapping {
 	emulator := n.host.emulator
-	if emulator.socketCount >= maxSocketCount && len(n.mappings) >= minEvictingMappingCount {
+	if emulator.SocketLimit > 0 && emulator.socketCount >= emulator.SocketLimit && len(n.mappings) >= minEvictingMappingCount {
 		slices.MinFunc(n.mappings, func(a, b *mapping) int { return cmp.Compare(a.useTime, b.useTime) }).expiryTime = now
 		n.evictedMappings++
 		n.removeExpired(now)

@@ -48,6 +48,8 @@ type Config struct {
 	Network   link.Network
 	Addresses Addresses
 	Manifest  *identity.Manifest
+	// SocketLimit is that of link.Emulator.
+	SocketLimit int
 	// RootKey signs the users' credentials.
 	RootKey  ed25519.PrivateKey
 	Recorder *checker.Recorder
@@ -92,6 +94,7 @@ func Start(config Config) *Population {
 		operatorAddresses: listOperatorAddresses(config.Manifest),
 		groupIdentities:   map[int]map[wire.RelayID]bool{},
 	}
+	p.emulator.SocketLimit = config.SocketLimit
 	generatorEndpoint := config.Network.NewEndpoint()
 	p.generator = workload.New(generatorEndpoint, workload.Config{
 		Scenario: s, Start: config.StartTime, Now: config.Network.Now,

@@ -162,6 +162,8 @@ func (r *relaySlot) makeHostileConfig() hostile.Config {
 		MinAffectedSize:       group.MinAffectedSizeBytes,
 		IsVictim:              func(userIndex int) bool { return config.Scenario.IsVictim(parameters.GroupIndex, userIndex) },
 		ThrottleRate:          wire.Kbit.Scale(group.ThrottleKbitS),
+		Delay:                 time.Duration(group.DelayMS * float64(time.Millisecond)),
+		HeartbeatGap:          time.Duration(group.HeartbeatGapMS * float64(time.Millisecond)),
 		ThrottleQueueDuration: parameters.Link.Queue,
 		Seed:                  r.newRandom("hostile").Uint64(),
 		OnDrop: func(now machine.Time, user hostile.User, wireSize int) {

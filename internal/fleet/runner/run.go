@@ -193,6 +193,7 @@ func (r *machineRun) startWorkers(ctx context.Context) error {
 			Manifest: r.operator.network.Manifest, RootKey: r.operator.network.RootKey,
 			MachineAddress: r.layout.hosts[r.HostIndex].Address, SharesAddress: r.HostsPath != "",
 		}
+		assignment.SocketLimit = getSocketLimit(assignment.SharesAddress, len(partitions))
 		if r.WritesProfiles {
 			assignment.ProfilePath = r.getLogPath(name + ".pprof")
 		}

@@ -30,6 +30,19 @@ type workerMessage struct {
 	err    error
 }
 
+// getSocketLimit returns a worker's budget of NAT mappings. Workers that share
+// an address also share its ephemeral ports, of which a fifth stays free.
+func getSocketLimit(sharesAddress bool, workerCount int) int {
+	if !sharesAddress {
+		return descriptorsPerWorker
+	}
+	firstPort, lastPort := 32768, 60999
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(text), &firstPort, &lastPort) // A failure keeps Linux's defaults.
+	}
+	return min(descriptorsPerWorker, (lastPort-firstPort)*4/5/workerCount)
+}
+
 // startWorker starts a worker that is killed when ctx ends.
 func startWorker(ctx context.Context, assignment *worker.Assignment, logPath string, messages chan<- workerMessage) (*workerProcess, error) {
 	executable, err := os.Executable()

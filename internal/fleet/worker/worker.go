@@ -86,7 +86,7 @@ func (w *worker) startPopulation() error {
 	})
 	w.population = population.Start(population.Config{
 		Scenario: w.Scenario, Policy: selectedPolicy, Partition: w.Partition, StartTime: w.startTime, WarmUp: w.WarmUp,
-		Network: network, Addresses: addresses, Manifest: w.Manifest, RootKey: w.RootKey,
+		Network: network, Addresses: addresses, Manifest: w.Manifest, RootKey: w.RootKey, SocketLimit: w.SocketLimit,
 		Recorder: w.recorder, Origin: server, OriginAddress: listener.GetLocalAddress(),
 		NewDirectory: w.newDirectory, StartProxy: w.startProxy,
 	})
