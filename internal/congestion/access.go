@@ -56,7 +56,7 @@ func (a *AccessLink) AddSample(path wire.PathID, confirmedBytes, lostBytes int, 
 func (a *AccessLink) FinishAck(now machine.Time, ackTime wire.Ticks, rtt time.Duration) {
 	interval := a.interval
 	duration, pathCount := time.Duration(int32(ackTime-interval.start))*wire.TickDuration, bits.OnesCount64(interval.sampledPaths)
-	if duration.Abs() < minAccessInterval || duration.Abs() < maxAccessInterval && pathCount < accessPathCount {
+	if duration.Abs() < minAccessInterval || duration.Abs() < maxAccessInterval && pathCount < accessPathCount && interval.minExcess > ExcessThreshold {
 		return
 	}
 	throughput, rate := wire.ComputeRate(interval.confirmedBytes, duration), a.GetRate()

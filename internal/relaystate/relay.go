@@ -14,7 +14,7 @@ import (
 const (
 	// silenceTimeout tolerates one lost heartbeat of a relay that has attachments.
 	silenceTimeout          = 480 * time.Millisecond
-	unconfiguredInitialRate = 600 * wire.Kbit
+	unconfiguredInitialRate = 1200 * wire.Kbit
 	// maxInitialRate bounds what a relay gets for its own report of its rate.
 	maxInitialRate = 8 * wire.Mbit
 	maxRate        = 20_000 * wire.Mbit

@@ -12,12 +12,14 @@ const (
 	// smallPacketSize is the size up to which all packets count as equally likely to pass.
 	smallPacketSize = 160
 	// probeRoundCount rounds, probeInterval apart, precede a path's failure.
-	probeRoundCount        = 4
-	probeInterval          = 450 * time.Millisecond
-	minVerdictDelay        = 800 * time.Millisecond
-	outageProbeInterval    = 700 * time.Millisecond
-	maxProbationProbes     = 2
-	maxOutageProbeInterval = 4 * time.Second
+	probeRoundCount     = 4
+	probeInterval       = 450 * time.Millisecond
+	minVerdictDelay     = 800 * time.Millisecond
+	outageProbeInterval = 700 * time.Millisecond
+	maxProbationProbes  = 2
+	// In an outage the probes of all paths together are about this far apart.
+	minOutageProbeSpacing = 150 * time.Millisecond
+	maxOutageProbeSpacing = time.Second
 	// probeRetention bounds how long an unconfirmed packet of a probed path is remembered.
 	probeRetention = 8 * time.Second
 )
@@ -35,12 +37,8 @@ func (s *Session) restartProbes(now machine.Time, path *Path) {
 	s.scheduleProbe(path, now)
 }
 
-// ProbeAllPaths probes every doubtful path now, because the local link has returned.
-func (s *Session) ProbeAllPaths(now machine.Time) {
-	for _, path := range s.paths {
-		s.restartProbes(now, path)
-	}
-}
+// ProbePath probes a doubtful path now, because the cause of its failure has passed.
+func (s *Session) ProbePath(now machine.Time, path *Path) { s.restartProbes(now, path) }
 
 func (s *Session) startProbation(now machine.Time, path *Path) {
 	path.isOnProbation, path.doubt.size = true, congestion.PacketSize
@@ -101,7 +99,8 @@ func (s *Session) countProbe(now machine.Time, path *Path) {
 	delay := probeInterval
 	if s.outageSince != 0 {
 		// A long outage may be an overloaded gateway, which more probes would keep overloaded.
-		delay = min(max(now.Sub(s.outageSince)/8, outageProbeInterval), maxOutageProbeInterval)
+		spacing := min(max(now.Sub(s.outageSince)/20, minOutageProbeSpacing), maxOutageProbeSpacing)
+		delay = outageProbeInterval + time.Duration(s.Random.Int64N(2*int64(spacing)*int64(len(s.paths))))
 	} else if path.doubt.probeCount >= probeRoundCount {
 		delay = max(minVerdictDelay, path.rtt.Smoothed+2*path.rtt.Deviation)
 	}

@@ -153,7 +153,7 @@ func (p *testPair) injectFrames(frames []byte) {
 
 func TestSteadyTransferDoesNotAllocate(t *testing.T) {
 	pair := newTestPair(t)
-	pair.runSteps(400, nil)
+	pair.runSteps(1000, nil)
 	writtenBytes := pair.sender.socket.writtenBytes
 	if allocations := testing.AllocsPerRun(20, func() { pair.runSteps(1, nil) }); allocations != 0 {
 		t.Errorf("a step allocates %v times, expected 0", allocations)
@@ -205,7 +205,7 @@ func TestImpossibleClaimsEndTheSession(t *testing.T) {
 		"unsent delivery": func(*Path) []byte { return wire.FlowState{DeliveredOffset: 1 << 50}.Append(nil) },
 	} {
 		pair := newTestPair(t)
-		pair.runSteps(200, nil)
+		pair.runSteps(700, nil)
 		pair.injectFrames(buildFrames(pair.gateway.session.paths[0]))
 		pair.runSteps(1, nil)
 		if reason := pair.gateway.session.GetCloseReason(); reason != wire.ReasonProtocolViolation || !pair.gateway.socket.isReset {

@@ -12,8 +12,9 @@ import (
 )
 
 const (
-	attachInterval    = 500 * time.Millisecond
-	maxAttachAttempts = 5
+	// Attach requests follow each other after one, two, three and four attachIntervals.
+	attachInterval    = 300 * time.Millisecond
+	maxAttachAttempts = 4
 	// maxMemberCount leaves room for replacements beside a full window that has stopped delivering.
 	maxMemberCount = 24
 	// rescueBatchSize relays are attached in parallel while none delivers.
@@ -25,7 +26,9 @@ const (
 )
 
 // challengeLimit bounds the answers that a hostile relay can draw from a sender.
-var challengeLimit = machine.RateLimit{PerSecond: 2, Burst: 6}
+var challengeLimit = machine.RateLimit{PerSecond: 1, Burst: 3}
+
+var rescueAttachLimit = machine.RateLimit{PerSecond: 0.5, Burst: 16}
 
 // member is a relay in the window, from the first Attach on.
 type member struct {
@@ -43,8 +46,9 @@ type member struct {
 	joinedAt, attachAt machine.Time
 	attemptCount       int
 	challenges         machine.TokenBucket
-	// introducedAddress is the sender's address in the last introduction.
-	introducedAddress netip.AddrPort
+	// introducedAddress is the sender's address in the last introduction, and
+	// observedAddress the one that the relay last reported.
+	introducedAddress, observedAddress netip.AddrPort
 
 	receiptAt    machine.Time
 	receiptBytes uint64
@@ -65,37 +69,28 @@ func (w *Window) fill(now machine.Time) {
 }
 
 // rescue runs while no relay delivers. The sender's address may have changed,
-// so it renews every attachment, and it tries further relays in parallel.
+// so it renews attachments, and it tries further relays in parallel. A whole
+// cell may do this at once, so both are rationed.
 func (w *Window) rescue(now machine.Time) {
 	duration := now.Sub(w.rescueSince)
 	w.rescueAt = now.Add(min(max(duration/4, minRescueInterval), maxRescueInterval))
 	if duration == 0 && len(w.members) > 0 {
 		w.NAT.Invalidate()
 	}
-	answeringCount := 0
-	for _, member := range slices.Backward(w.members) {
-		if member.receiptAt > w.rescueSince {
-			answeringCount++
-		}
-		switch {
-		case !member.isAttached:
-		case len(w.members) > maxMemberCount-rescueBatchSize && member.joinedAt >= w.rescueSince && now.Sub(member.joinedAt) > 3*time.Second:
-			w.remove(now, member, wire.VerdictRetired)
-			w.cache.candidates = append(w.cache.candidates, member.candidate)
-		default:
-			w.sendAttach(member)
-			if now.Sub(member.receiptAt) > 3*time.Second && duration >= rescueLookupDelay {
-				member.introducedAddress = netip.AddrPort{}
-			}
-		}
+	answeringCount := w.renewAttachments(now)
+	batchSize := rescueBatchSize
+	if answeringCount >= rescueBatchSize {
+		batchSize = 1
 	}
-	admittedCount := 0
-	if answeringCount >= 2*rescueBatchSize {
-		admittedCount = rescueBatchSize - 1
-	}
-	for admittedCount < rescueBatchSize && len(w.members) < maxMemberCount &&
-		(w.admitCandidate(now, true) || w.admitCandidate(now, false)) {
-		admittedCount++
+	for ; batchSize > 0 && now >= w.rescueAttaches.GetAvailableTime(rescueAttachLimit, 1); batchSize-- {
+		if len(w.members) == maxMemberCount {
+			oldestExtra := w.members[maxMemberCount-2*rescueBatchSize]
+			w.remove(now, oldestExtra, wire.VerdictRetired)
+			w.cache.candidates = append(w.cache.candidates, oldestExtra.candidate)
+		}
+		if w.admitCandidate(now, true) || w.admitCandidate(now, false) {
+			w.rescueAttaches.Take(now, rescueAttachLimit, 1)
+		}
 	}
 	// If many relays answer and none delivers, the gateway is the likely fault, and its users must not stampede.
 	lookupDelay := rescueLookupDelay
@@ -107,14 +102,41 @@ func (w *Window) rescue(now machine.Time) {
 	}
 }
 
+// renewAttachments asks a few silent members, public ones first, to confirm
+// their attachments. It returns how many members have answered during this rescue.
+func (w *Window) renewAttachments(now machine.Time) (answeringCount int) {
+	publicQuota, filteredQuota := rescueBatchSize, rescueBatchSize/2
+	for _, index := range w.Random.Perm(len(w.members)) {
+		switch member := w.members[index]; {
+		case !member.isAttached:
+		case member.receiptAt > w.rescueSince && now.Sub(member.receiptAt) < 2*maxRescueInterval:
+			answeringCount++
+		case member.candidate.Reachability == wire.ReachabilityPublic:
+			if publicQuota--; publicQuota >= 0 {
+				w.sendAttach(member)
+			}
+		case filteredQuota > 0:
+			filteredQuota--
+			w.sendAttach(member)
+			if now.Sub(w.rescueSince) >= rescueLookupDelay {
+				member.introducedAddress = netip.AddrPort{}
+			}
+		}
+	}
+	return answeringCount
+}
+
 // HandleLinkReturn ends the backoff of a rescue, because the sender's own link was the fault.
 func (w *Window) HandleLinkReturn(now machine.Time) {
 	if w.GetRescueDuration(now) < 2*minRescueInterval {
 		return
 	}
 	w.rescueSince, w.rescueAt, w.deadline = now.Add(-minRescueInterval), now, now
-	if w.session != nil {
-		w.session.ProbeAllPaths(now)
+	w.rescueAttaches, w.cache.introductions = machine.TokenBucket{}, machine.TokenBucket{}
+	for _, member := range w.members {
+		if member.path != nil {
+			w.session.ProbePath(now, member.path)
+		}
 	}
 }
 
@@ -170,7 +192,7 @@ func (w *Window) sendAttaches(now machine.Time) machine.Time {
 	for _, member := range w.members {
 		if !member.isAttached && now >= member.attachAt {
 			member.attemptCount++
-			member.attachAt = now.Add(attachInterval)
+			member.attachAt = now.Add(attachInterval * time.Duration(member.attemptCount))
 			w.sendAttach(member)
 			if member.attemptCount == 3 {
 				// The hop from the gateway to the relay is not reliable.
@@ -180,8 +202,11 @@ func (w *Window) sendAttaches(now machine.Time) machine.Time {
 		if !member.isAttached {
 			deadline = min(deadline, member.attachAt)
 		}
-		if canIntroduce && member.candidate.Reachability != wire.ReachabilityPublic && !w.NAT.isSymmetric && member.introducedAddress != w.NAT.address {
+		if canIntroduce && len(introductions) < 2*rescueBatchSize && member.candidate.Reachability != wire.ReachabilityPublic && !w.NAT.isSymmetric && member.introducedAddress != w.NAT.address {
 			member.introducedAddress = w.NAT.address
+			if member.isAttached {
+				w.sendAttach(member) // This opens the sender's own NAT for the relay's challenge.
+			}
 			if sealed, err := w.IntroductionKey.Seal(member.candidate.Key, w.NAT.address, member.token, w.Entropy); err == nil {
 				introductions = append(introductions, discovery.Introduction{Relay: member.candidate.ID, Sealed: sealed})
 			}
@@ -248,6 +273,8 @@ func (w *Window) HandleSignal(now machine.Time, source netip.AddrPort, signal wi
 
 func (w *Window) handleAttached(now machine.Time, member *member, signal wire.Signal) {
 	w.NAT.Observe(member.address, signal.ObservedAddress)
+	previousAddress := member.observedAddress
+	member.observedAddress = signal.ObservedAddress
 	w.deadline = now
 	switch {
 	case !member.isAttached:
@@ -255,6 +282,9 @@ func (w *Window) handleAttached(now machine.Time, member *member, signal wire.Si
 			w.NAT.recordSymmetricAttach(true)
 		}
 	case member.attachment == signal.Attachment:
+		if member.path != nil && w.rescueSince != 0 && signal.ObservedAddress != previousAddress {
+			w.session.ProbePath(now, member.path)
+		}
 		return
 	case w.rescueSince == 0:
 		// A new path would erase the old one's record, so only an outage excuses an expired attachment.

@@ -22,10 +22,12 @@ const (
 	redrawsPerRefresh = 4
 	// largeBatchSize distinguishes a sample of a cell from a list of all its relays.
 	largeBatchSize = 48
+	// largeBatchCost is the number of tokens of lookupLimit that a large batch uses. Other lookups use one.
+	largeBatchCost = 5
 )
 
 var (
-	lookupLimit       = machine.RateLimit{PerSecond: 0.2, Burst: 5}
+	lookupLimit       = machine.RateLimit{PerSecond: 0.2, Burst: 16}
 	introductionLimit = machine.RateLimit{PerSecond: 0.2, Burst: 3}
 )
 
@@ -88,7 +90,7 @@ func (w *Window) RefreshManifest(now machine.Time) {
 
 func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
 	cache := &w.cache
-	earliest := max(now, cache.retryAt, cache.lookups.GetAvailableTime(lookupLimit, 1))
+	earliest := max(now, cache.retryAt, cache.lookups.GetAvailableTime(lookupLimit, largeBatchCost))
 	switch {
 	case cache.isLookingUp:
 	case isUrgent:
@@ -107,7 +109,9 @@ func (w *Window) lookUp() {
 
 func (w *Window) handleLookup(now machine.Time, response discovery.LookupResponse, err error) {
 	cache := &w.cache
-	cache.lookups.Take(now, lookupLimit, 1)
+	if len(response.Candidates) < largeBatchSize || !cache.lookups.Take(now, lookupLimit, largeBatchCost) {
+		cache.lookups.Take(now, lookupLimit, 1)
+	}
 	cache.isLookingUp, cache.lastError, cache.answeredAt = false, err, now
 	cache.retryAt = now.Add(response.RetryAfter + w.drawJitter(response.RetryAfter))
 	w.deadline = now

@@ -64,8 +64,9 @@ type Window struct {
 	lastBusyAt     machine.Time
 	saturatedUntil machine.Time
 	// rescueSince is when the window last lost, or first lacked, a delivering relay. It is zero while it has one.
-	rescueSince machine.Time
-	isSuspended bool
+	rescueSince    machine.Time
+	rescueAttaches machine.TokenBucket
+	isSuspended    bool
 
 	reviewAt, rescueAt, deadline machine.Time
 }
