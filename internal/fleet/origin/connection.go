@@ -38,7 +38,7 @@ func (c *connection) HandleSocketEvents(now machine.Time, events machine.SocketE
 		c.drainSocket(now) // Bytes that arrived before a reset count as read.
 	}
 	if events&machine.Failed != 0 {
-		c.releaseSocket(c.socket.Reset)
+		c.handleFailure(now)
 	}
 	if c.exchange != nil && !c.isReleased {
 		c.scheduleResponses(now)
@@ -52,6 +52,23 @@ func (c *connection) releaseSocket(release func()) {
 		c.server.timers.Cancel(&c.timer)
 		release()
 	}
+}
+
+// residualReader is a socket that can return the bytes that its TCP
+// acknowledged before a reset, which the sticky error hides from Read.
+type residualReader interface {
+	ReadResidualBytes(buffer []byte) int
+}
+
+func (c *connection) handleFailure(now machine.Time) {
+	reader, canRead := c.socket.(residualReader)
+	for buffer := c.server.readBuffers[0]; canRead && !c.isReleased; {
+		count := reader.ReadResidualBytes(buffer)
+		if canRead = count > 0; canRead {
+			c.receiveBytes(now, buffer[:count])
+		}
+	}
+	c.releaseSocket(c.socket.Reset)
 }
 
 func (c *connection) drainSocket(now machine.Time) {
@@ -68,7 +85,7 @@ func (c *connection) drainSocket(now machine.Time) {
 		case errors.Is(err, io.EOF):
 			c.receiveEOF(now)
 		default:
-			c.releaseSocket(c.socket.Reset)
+			c.handleFailure(now)
 		}
 	}
 }
@@ -136,7 +153,7 @@ func (c *connection) sendResponses(now machine.Time) {
 		exchange.requests, c.shouldCloseWrite = exchange.requests[1:], request.ResponseEndsWithEOF
 	}
 	if err := c.writePendingBytes(); err != nil {
-		c.releaseSocket(c.socket.Reset)
+		c.handleFailure(now)
 	}
 }
 
