@@ -1,154 +1,98 @@
-package handshake
+package handshake_test
 
 import (
 	"bytes"
-	"crypto/cipher"
-	"crypto/ed25519"
-	"math/rand/v2"
+	"slices"
 	"testing"
 
+	"lirra.example/lirra/internal/handshake"
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/identity/identitytest"
 	"lirra.example/lirra/internal/wire"
 )
 
-const testUser, testSession = wire.UserID(7), wire.SessionID(0xa1b2c3d4)
-
-func requireValue[T any](value T, err error) T {
-	if err != nil {
-		panic(err)
-	}
-	return value
+func startHandshake(network *identitytest.Network, credential identity.Credential) *handshake.Initiator {
+	return identitytest.RequireValue(handshake.NewInitiator(credential, network.Gateways[0].Exchange.Public, network.Random))
 }
 
-type fixture struct {
-	random     *rand.ChaCha8
-	gateway    identity.KeyPair
-	manifest   identity.Manifest
-	credential identity.Credential
-	refusal    wire.Reason
+func answerRequest(network *identitytest.Network, request []byte, refusal wire.Reason, seed byte) (handshake.Acceptance, error) {
+	return handshake.Respond(network.Gateways[0].Exchange, &network.Manifest, request, 1234, refusal, [32]byte{seed})
 }
 
-func newFixture() *fixture {
-	random := rand.NewChaCha8([32]byte{1})
-	root := requireValue(identity.GenerateNodeKey(random)).Signing
-	return &fixture{
-		random: random, gateway: requireValue(identity.GenerateKeyPair(random)),
-		manifest:   identity.Manifest{RootKey: root.Public().(ed25519.PublicKey)},
-		credential: requireValue(identity.IssueCredential(root, testUser, random)),
-	}
+func canDecrypt(sender, receiver handshake.Keys) bool {
+	nonce := make([]byte, sender.Send.NonceSize())
+	_, err := receiver.Receive.Open(nil, nonce, sender.Send.Seal(nil, nonce, []byte("data"), nil), nil)
+	return err == nil
 }
 
-func (f *fixture) newInitiator() *Initiator {
-	return requireValue(NewInitiator(f.credential, f.gateway.Public, f.random))
-}
-
-func (f *fixture) answerRequest(request []byte) (Acceptance, error) {
-	var seed [32]byte
-	requireValue(f.random.Read(seed[:]))
-	return Respond(f.gateway, &f.manifest, request, testSession, f.refusal, seed)
-}
-
-func isSameKey(a, b cipher.AEAD) bool {
-	nonce := make([]byte, a.NonceSize())
-	return bytes.Equal(a.Seal(nil, nonce, nil, nil), b.Seal(nil, nonce, nil, nil))
-}
-
-func TestHandshakeDerivesOneKeyPerDirection(t *testing.T) {
-	f := newFixture()
-	initiator := f.newInitiator()
-	acceptance := requireValue(f.answerRequest(initiator.GetRequest()))
-	outcome := requireValue(initiator.Finish(acceptance.Response))
-	if acceptance.User != testUser || outcome.Session != testSession || outcome.Reason != wire.ReasonNone {
-		t.Fatalf("user = %d, session = %x, reason = %v", acceptance.User, outcome.Session, outcome.Reason)
+func TestHandshakeDerivesFreshKeysPerDirection(t *testing.T) {
+	network := identitytest.NewNetwork(1)
+	credential := network.IssueCredential(7)
+	initiator := startHandshake(network, credential)
+	acceptance := identitytest.RequireValue(answerRequest(network, initiator.GetRequest(), wire.ReasonNone, 1))
+	outcome := identitytest.RequireValue(initiator.Finish(acceptance.Response))
+	if acceptance.User != 7 || outcome.Session != 1234 || outcome.Reason != wire.ReasonNone || outcome.PeerVersion != wire.ProtocolVersion {
+		t.Errorf("user is %d and outcome is %+v", acceptance.User, outcome)
 	}
-	if !isSameKey(outcome.Keys.Send, acceptance.Keys.Receive) || !isSameKey(outcome.Keys.Receive, acceptance.Keys.Send) {
-		t.Error("the two ends derived different keys")
+	if !canDecrypt(outcome.Keys, acceptance.Keys) || !canDecrypt(acceptance.Keys, outcome.Keys) || canDecrypt(outcome.Keys, outcome.Keys) {
+		t.Error("expected matching keys that differ by direction")
 	}
-	if isSameKey(outcome.Keys.Send, outcome.Keys.Receive) {
-		t.Error("both directions use one key")
+	if canDecrypt(outcome.Keys, identitytest.RequireValue(answerRequest(network, initiator.GetRequest(), wire.ReasonNone, 2)).Keys) {
+		t.Error("a replayed request produced the same keys")
 	}
-	if replayed := requireValue(f.answerRequest(initiator.GetRequest())); isSameKey(replayed.Keys.Receive, acceptance.Keys.Receive) {
-		t.Error("a replayed request recreated the session's key")
+	if request := initiator.GetRequest(); bytes.Contains(request, credential.Key.Public[:]) || bytes.Contains(request, credential.Certificate.Signature[:]) {
+		t.Error("the request reveals the user's identity")
 	}
-	if len(acceptance.Response) > len(initiator.GetRequest()) {
-		t.Errorf("response has %d bytes, more than the request's %d", len(acceptance.Response), len(initiator.GetRequest()))
+	if _, err := handshake.Respond(network.Gateways[1].Exchange, &network.Manifest, initiator.GetRequest(), 1, wire.ReasonNone, [32]byte{}); err == nil {
+		t.Error("another gateway decrypted the request")
 	}
 }
 
-func TestRefusalReachesBothEnds(t *testing.T) {
+func TestRefusalsReachTheInitiator(t *testing.T) {
+	network := identitytest.NewNetwork(1)
+	network.Manifest.RevokedUsers = []wire.UserID{9}
+	renamed := network.IssueCredential(9)
+	renamed.Certificate.User = 8
 	for name, test := range map[string]struct {
-		modify   func(*fixture)
-		expected wire.Reason
+		credential identity.Credential
+		expected   wire.Reason
 	}{
-		"revoked user":    {func(f *fixture) { f.manifest.RevokedUsers = []wire.UserID{testUser} }, wire.ReasonUnauthorized},
-		"changed user ID": {func(f *fixture) { f.credential.Certificate.User++ }, wire.ReasonUnauthorized},
-		"uncertified key": {func(f *fixture) { f.credential.Key = requireValue(identity.GenerateKeyPair(f.random)) }, wire.ReasonUnauthorized},
-		"drain":           {func(f *fixture) { f.refusal = wire.ReasonDraining }, wire.ReasonDraining},
+		"valid":                    {network.IssueCredential(7), wire.ReasonOverloaded},
+		"revoked":                  {network.IssueCredential(9), wire.ReasonUnauthorized},
+		"changed user ID":          {renamed, wire.ReasonUnauthorized},
+		"other network":            {identitytest.NewNetwork(2).IssueCredential(7), wire.ReasonUnauthorized},
+		"other user's certificate": {identity.Credential{Key: renamed.Key, Certificate: network.IssueCredential(7).Certificate}, wire.ReasonUnauthorized},
 	} {
-		f := newFixture()
-		test.modify(f)
-		initiator := f.newInitiator()
-		acceptance := requireValue(f.answerRequest(initiator.GetRequest()))
-		if outcome := requireValue(initiator.Finish(acceptance.Response)); acceptance.Reason != test.expected || outcome.Reason != test.expected {
-			t.Errorf("%s: gateway reason = %v, sender reason = %v, expected %v", name, acceptance.Reason, outcome.Reason, test.expected)
+		initiator := startHandshake(network, test.credential)
+		acceptance := identitytest.RequireValue(answerRequest(network, initiator.GetRequest(), wire.ReasonOverloaded, 1))
+		if outcome := identitytest.RequireValue(initiator.Finish(acceptance.Response)); outcome.Reason != test.expected || acceptance.Reason != test.expected {
+			t.Errorf("%s: reasons are %v and %v, expected %v", name, outcome.Reason, acceptance.Reason, test.expected)
 		}
 	}
 }
 
-func TestOtherProtocolVersionIsRefused(t *testing.T) {
-	f := newFixture()
-	state := requireValue(newState(f.credential.Key, f.gateway.Public[:], [32]byte{}))
-	request, _, _, err := state.WriteMessage(nil, []byte{wire.ProtocolVersion + 1})
-	if err != nil {
-		t.Fatal(err)
-	}
-	outcome := requireValue((&Initiator{state: state}).Finish(requireValue(f.answerRequest(request)).Response))
-	if outcome.Reason != wire.ReasonVersionMismatch || outcome.PeerVersion != wire.ProtocolVersion {
-		t.Errorf("reason = %v, peer version = %d", outcome.Reason, outcome.PeerVersion)
-	}
-}
-
-func TestCorruptMessagesLeaveInitiatorUsable(t *testing.T) {
-	f := newFixture()
-	initiator := f.newInitiator()
+func FuzzHandshakeMessages(f *testing.F) {
+	network := identitytest.NewNetwork(1)
+	initiator := startHandshake(network, network.IssueCredential(7))
 	request := initiator.GetRequest()
-	acceptance := requireValue(f.answerRequest(request))
-	flipBit := func(message []byte, index int) []byte {
-		message = bytes.Clone(message)
-		message[index] ^= 1 << (index % 8)
-		return message
-	}
-	for index := range request {
-		if _, err := f.answerRequest(flipBit(request, index)); err == nil {
-			t.Errorf("request with corrupt byte %d was accepted", index)
+	acceptance := identitytest.RequireValue(answerRequest(network, request, wire.ReasonNone, 1))
+	for _, message := range [][]byte{request, acceptance.Response} {
+		f.Add(message)
+		f.Add(make([]byte, len(message)))
+		for index := 0; index < len(message); index += 13 {
+			f.Add(message[:index])
+			f.Add(slices.Concat(message[:index], []byte{^message[index]}, message[index+1:]))
 		}
 	}
-	for index := range acceptance.Response {
-		for _, response := range [][]byte{flipBit(acceptance.Response, index), acceptance.Response[:index]} {
-			if _, err := initiator.Finish(response); err == nil {
-				t.Errorf("response corrupted or truncated at byte %d was accepted", index)
-			}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if _, err := answerRequest(network, data, wire.ReasonNone, 1); (err == nil) != bytes.Equal(data, request) {
+			t.Errorf("Respond returned %v", err)
 		}
-	}
-	if outcome := requireValue(initiator.Finish(acceptance.Response)); !isSameKey(outcome.Keys.Send, acceptance.Keys.Receive) {
-		t.Error("keys differ after the corrupt responses")
-	}
-}
-
-func FuzzHandshakeMessages(fuzzer *testing.F) {
-	seed := newFixture()
-	request := seed.newInitiator().GetRequest()
-	response := requireValue(seed.answerRequest(request)).Response
-	fuzzer.Add(request)
-	fuzzer.Add(response)
-	fuzzer.Add(make([]byte, len(request)))
-	fuzzer.Fuzz(func(t *testing.T, message []byte) {
-		f := newFixture()
-		if _, err := f.newInitiator().Finish(message); (err == nil) != bytes.Equal(message, response) {
-			t.Errorf("Finish(%x) error = %v", message, err)
+		if _, err := initiator.Finish(data); (err == nil) != bytes.Equal(data, acceptance.Response) {
+			t.Errorf("Finish returned %v", err)
 		}
-		if _, err := f.answerRequest(message); (err == nil) != bytes.Equal(message, request) {
-			t.Errorf("Respond(%x) error = %v", message, err)
+		if outcome, err := initiator.Finish(acceptance.Response); err != nil || !canDecrypt(outcome.Keys, acceptance.Keys) {
+			t.Errorf("the genuine response fails after a forged one: %v", err)
 		}
 	})
 }

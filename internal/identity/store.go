@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -27,6 +29,15 @@ type signedManifest struct {
 	formatHeader
 	Manifest  []byte `json:"manifest"`
 	Signature []byte `json:"signature"`
+}
+
+func (m signedManifest) isSignedBy(key ed25519.PublicKey) bool {
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, append([]byte(manifestContext), m.Manifest...), m.Signature)
+}
+
+// areValidAddresses reports whether there are 1 to 255 addresses, the most that a network string holds, and none is empty.
+func areValidAddresses(addresses []netip.AddrPort) bool {
+	return len(addresses) > 0 && len(addresses) <= math.MaxUint8 && !slices.Contains(addresses, netip.AddrPort{})
 }
 
 // SignManifest returns the signed encoding of manifest, with root's public key as its RootKey.
@@ -55,24 +66,27 @@ func VerifyManifest(signed []byte, root ed25519.PublicKey) (*Manifest, error) {
 	if err := decodeVersioned(signed, &envelope); err != nil {
 		return nil, fmt.Errorf("decode manifest: %w", err)
 	}
+	// With a known root, unauthenticated content is never decoded: it can expand to many times its size.
+	if root != nil && !envelope.isSignedBy(root) {
+		return nil, errors.New("manifest belongs to another network, or its signature is invalid")
+	}
 	if err := json.Unmarshal(envelope.Manifest, &manifest); err != nil {
 		return nil, fmt.Errorf("decode manifest: %w", err)
 	}
 	if root != nil && !root.Equal(manifest.RootKey) {
 		return nil, errors.New("manifest belongs to another network: its root key differs")
 	}
-	if len(manifest.RootKey) != ed25519.PublicKeySize ||
-		!ed25519.Verify(manifest.RootKey, append([]byte(manifestContext), envelope.Manifest...), envelope.Signature) {
+	if root == nil && !envelope.isSignedBy(manifest.RootKey) {
 		return nil, errors.New("manifest signature is invalid")
 	}
 	for index, gateway := range manifest.Gateways {
 		if gateway.ID == 0 || manifest.FindGateway(gateway.ID) != &manifest.Gateways[index] ||
-			len(gateway.Addresses) == 0 || len(gateway.SigningKey) != ed25519.PublicKeySize {
+			!areValidAddresses(gateway.Addresses) || len(gateway.SigningKey) != ed25519.PublicKeySize {
 			return nil, fmt.Errorf("gateway %q needs a unique non-zero ID, an address and a signing key", gateway.Name)
 		}
 	}
 	for _, directory := range manifest.Directories {
-		if len(directory.Addresses) == 0 || len(directory.SigningKey) != ed25519.PublicKeySize {
+		if !areValidAddresses(directory.Addresses) || len(directory.SigningKey) != ed25519.PublicKeySize {
 			return nil, fmt.Errorf("directory %q needs an address and a signing key", directory.Name)
 		}
 	}

@@ -1,0 +1,131 @@
+package identity_test
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"sync"
+	"testing"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestStoreRefusesOlderManifestAfterRestart(t *testing.T) {
+	network, path := identitytest.NewNetwork(1), filepath.Join(t.TempDir(), identity.ManifestFileName)
+	if err := identitytest.RequireValue(identity.OpenManifestStore(path, network.Manifest.RootKey)).Update(network.SignManifest(5, 9, 3, 9)); err != nil {
+		t.Fatal(err)
+	}
+	store := identitytest.RequireValue(identity.OpenManifestStore(path, nil))
+	var serials []uint64
+	store.Subscribe(func(manifest *identity.Manifest) { serials = append(serials, manifest.Serial) })
+	if err := store.Update(network.SignManifest(4)); !errors.Is(err, identity.ErrOutdatedManifest) {
+		t.Errorf("serial 4 after 5 returned %v", err)
+	}
+	expectError(t, store.Update(identitytest.NewNetwork(2).SignManifest(9)), "another network")
+	if err := store.Update(network.SignManifest(5)); err != nil || !store.Get().IsRevoked(3) || !store.Get().IsRevoked(9) || store.Get().IsRevoked(4) {
+		t.Errorf("an equal serial returned %v and left the revocations %v", err, store.Get().RevokedUsers)
+	}
+	if err := store.Update(network.SignManifest(6)); err != nil || !slices.Equal(serials, []uint64{5, 6}) {
+		t.Errorf("the subscriber saw %v, expected [5 6]; error %v", serials, err)
+	}
+	_, err := identity.OpenManifestStore(path, identitytest.NewNetwork(2).Manifest.RootKey)
+	expectError(t, err, "another network")
+}
+
+func TestConcurrentUpdatesStoreTheHighestSerial(t *testing.T) {
+	network, path := identitytest.NewNetwork(1), filepath.Join(t.TempDir(), identity.ManifestFileName)
+	store := identitytest.RequireValue(identity.OpenManifestStore(path, nil))
+	var group sync.WaitGroup
+	for serial := range uint64(16) {
+		group.Go(func() { _ = store.Update(network.SignManifest(serial)) })
+	}
+	group.Wait()
+	stored, files := identitytest.RequireValue(os.ReadFile(path)), identitytest.RequireValue(os.ReadDir(filepath.Dir(path)))
+	if store.Get().Serial != 15 || !bytes.Equal(stored, store.GetSigned()) || len(files) != 1 {
+		t.Errorf("serial is %d with %d files, expected serial 15 in one file", store.Get().Serial, len(files))
+	}
+}
+
+func TestStorePublishesOnlyDurableManifests(t *testing.T) {
+	store := identitytest.RequireValue(identity.OpenManifestStore(filepath.Join(t.TempDir(), "missing", "manifest.json"), nil))
+	if err := store.Update(identitytest.NewNetwork(1).SignManifest(1)); err == nil || store.Get() != nil {
+		t.Errorf("a failed write returned %v and published %v", err, store.Get())
+	}
+}
+
+func TestSignManifestRefusesUnusableEntries(t *testing.T) {
+	for name, modify := range map[string]func(*identity.Manifest){
+		"zero ID":       func(m *identity.Manifest) { m.Gateways[0].ID = 0 },
+		"duplicate ID":  func(m *identity.Manifest) { m.Gateways[1].ID = 1 },
+		"no address":    func(m *identity.Manifest) { m.Gateways[0].Addresses = nil },
+		"empty address": func(m *identity.Manifest) { m.Directories[0].Addresses = []netip.AddrPort{{}} },
+		"256 addresses": func(m *identity.Manifest) {
+			m.Directories[0].Addresses = slices.Repeat(m.Directories[0].Addresses, 128)
+		},
+		"short key": func(m *identity.Manifest) { m.Directories[0].SigningKey = []byte{1} },
+	} {
+		network := identitytest.NewNetwork(1)
+		modify(&network.Manifest)
+		if _, err := identity.SignManifest(network.Manifest, network.Root.Signing); err == nil {
+			t.Errorf("signed a manifest with %s", name)
+		}
+	}
+}
+
+func TestRankGatewaysIsBalancedAndStableUnderRemoval(t *testing.T) {
+	manifest := identity.Manifest{Gateways: []identity.GatewayEntry{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}
+	reduced, firstCounts := identity.Manifest{Gateways: manifest.Gateways[1:]}, make([]int, 4)
+	for key := range uint64(4000) {
+		ranking := manifest.RankGateways(key)
+		firstCounts[ranking[0]-1]++
+		if !slices.Equal(slices.DeleteFunc(ranking, func(id wire.GatewayID) bool { return id == 1 }), reduced.RankGateways(key)) {
+			t.Fatalf("removing gateway 1 reordered the others for key %d", key)
+		}
+	}
+	if slices.Min(firstCounts) < 900 || slices.Max(firstCounts) > 1100 {
+		t.Errorf("first choices are %v, expected about 1000 each", firstCounts)
+	}
+}
+
+func FuzzVerifyManifest(f *testing.F) {
+	signed := []byte(readFixture("manifest.json"))
+	expected := identitytest.RequireValue(identity.VerifyManifest(signed, nil))
+	var envelope struct{ Manifest, Signature []byte }
+	if err := json.Unmarshal(signed, &envelope); err != nil {
+		f.Fatal(err)
+	}
+	for _, seed := range [][]byte{signed, envelope.Manifest, bytes.Replace(envelope.Manifest, []byte("[3,9]"), []byte("[3]"), 1), []byte("{}")} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		wrapped := identitytest.RequireValue(json.Marshal(map[string]any{"format_version": 1, "manifest": data, "signature": envelope.Signature}))
+		for _, input := range [][]byte{data, wrapped} {
+			for _, root := range []ed25519.PublicKey{nil, expected.RootKey} {
+				if manifest, err := identity.VerifyManifest(input, root); err == nil && !reflect.DeepEqual(manifest, expected) {
+					t.Fatalf("accepted the modified manifest %+v", manifest)
+				}
+			}
+		}
+	})
+}
+
+func TestManifestHolds100000Revocations(t *testing.T) {
+	network, revoked := identitytest.NewNetwork(1), make([]wire.UserID, 100_000)
+	for index := range revoked {
+		revoked[index] = wire.UserID(network.Random.Uint64())
+	}
+	manifest := identitytest.RequireValue(identity.VerifyManifest(network.SignManifest(1, revoked...), network.Manifest.RootKey))
+	for _, user := range revoked {
+		if !manifest.IsRevoked(user) || manifest.IsRevoked(user+1) {
+			t.Fatalf("wrong revocation state of user %d or its successor", user)
+		}
+	}
+}
