@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -24,8 +25,7 @@ const (
 )
 
 type pushedTable struct {
-	summary  discovery.CellSummary
-	sampler  *discovery.Sampler
+	*discovery.EncodedTable
 	pushedAt time.Time
 }
 
@@ -59,11 +59,20 @@ func (c *cellCache) findOrCreate(id wire.GatewayID) *cellEntry {
 	return c.find(id)
 }
 
-// findSampler returns nil unless the cell has a fresh table.
-func (c *cellCache) findSampler(id wire.GatewayID) *discovery.Sampler {
+// removeUnlistedCells forgets the gateways that manifest does not list.
+func (c *cellCache) removeUnlistedCells(manifest *identity.Manifest) {
+	for id := range c.entries.Range {
+		if manifest.FindGateway(id.(wire.GatewayID)) == nil {
+			c.entries.Delete(id)
+		}
+	}
+}
+
+// findTable returns nil unless the cell has a fresh table.
+func (c *cellCache) findTable(id wire.GatewayID) *discovery.EncodedTable {
 	if entry := c.find(id); entry != nil {
 		if table := entry.table.Load(); time.Since(table.pushedAt) < tableLifetime {
-			return table.sampler
+			return table.EncodedTable
 		}
 	}
 	return nil
@@ -73,15 +82,15 @@ func (c *cellCache) listSummaries() []discovery.CellSummary {
 	var summaries []discovery.CellSummary
 	for _, value := range c.entries.Range {
 		if table := value.(*cellEntry).table.Load(); time.Since(table.pushedAt) < summaryLifetime {
-			summaries = append(summaries, table.summary)
+			summaries = append(summaries, table.Summary)
 		}
 	}
 	slices.SortFunc(summaries, func(a, b discovery.CellSummary) int { return cmp.Compare(a.Gateway, b.Gateway) })
 	return summaries
 }
 
-func (c *cellCache) storeTable(table discovery.CellTable) {
-	previous := c.findOrCreate(table.Summary.Gateway).table.Swap(&pushedTable{table.Summary, discovery.NewSampler(table), time.Now()})
+func (c *cellCache) storeTable(table *discovery.EncodedTable) {
+	previous := c.findOrCreate(table.Summary.Gateway).table.Swap(&pushedTable{table, time.Now()})
 	if time.Since(previous.pushedAt) >= summaryLifetime {
 		c.encodedMutex.Lock()
 		defer c.encodedMutex.Unlock()

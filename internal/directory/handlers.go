@@ -2,7 +2,6 @@ package directory
 
 import (
 	"encoding/json"
-	"errors"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -16,41 +15,17 @@ import (
 
 const overloadRetryDelay = 5 * time.Second
 
-// endpoint answers a request's body. A *discovery.StatusError selects the status; other errors are bad requests.
-type endpoint func(request *http.Request, body []byte) ([]byte, error)
-
 var errUnauthorized = &discovery.StatusError{Code: http.StatusForbidden, Message: "the credential is invalid or revoked"}
 
 func (s *Server) buildHandler() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("POST "+discovery.LookupPath, s.wrap(discovery.MaxRequestSize, s.lookUp))
-	mux.Handle("POST "+discovery.IntroductionsPath, s.wrap(discovery.MaxRequestSize, s.queueIntroductions))
-	mux.Handle("GET "+discovery.IntroductionsPath, s.wrap(0, s.takeIntroductions))
-	mux.Handle("POST "+discovery.TablePath, s.wrap(discovery.MaxTableSize, s.storeTable))
-	mux.Handle("POST "+discovery.ManifestPath, s.wrap(discovery.MaxRequestSize, s.getNewerManifest))
-	mux.Handle("PUT "+discovery.ManifestPath, s.wrap(identity.MaxManifestSize, s.storeManifest))
+	mux.Handle("POST "+discovery.LookupPath, s.wrapEndpoint(s.lookUpCandidates))
+	mux.Handle("POST "+discovery.IntroductionsPath, s.wrapEndpoint(s.queueIntroductions))
+	mux.Handle("GET "+discovery.IntroductionsPath, s.wrapEndpoint(s.takeIntroductions))
+	mux.Handle("POST "+discovery.TablePath, s.wrapEndpoint(s.storeTable))
+	mux.Handle("POST "+discovery.ManifestPath, s.wrapEndpoint(s.getNewerManifest))
+	mux.Handle("PUT "+discovery.ManifestPath, s.wrapEndpoint(s.storeManifest))
 	return mux
-}
-
-func (s *Server) wrap(maxBodySize int64, handle endpoint) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		content, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBodySize))
-		if err == nil {
-			content, err = handle(request, content)
-		}
-		header := writer.Header()
-		header.Set(discovery.SerialHeader, strconv.FormatUint(s.config.Store.Get().Serial, 10))
-		if refusal, isRefusal := errors.AsType[*discovery.StatusError](err); isRefusal {
-			header.Set("Retry-After", strconv.Itoa(int(refusal.RetryAfter.Seconds())))
-			http.Error(writer, refusal.Message, refusal.Code)
-		} else if err != nil {
-			http.Error(writer, err.Error(), http.StatusBadRequest)
-		} else {
-			header.Set("Content-Type", "application/octet-stream")
-			header.Set("Content-Length", strconv.Itoa(len(content)))
-			_, _ = writer.Write(content) // A client that has left needs no answer.
-		}
-	}
 }
 
 func (s *Server) admitUser(request *http.Request) error {
@@ -61,7 +36,7 @@ func (s *Server) admitUser(request *http.Request) error {
 	case !isWithinLimit:
 		s.metrics.refusals.Inc()
 		return &discovery.StatusError{Code: http.StatusTooManyRequests, Message: "the user's request rate is too high", RetryAfter: overloadRetryDelay}
-	case !s.limiter.Allow():
+	case getConnection(request).requestCount == 1 && !s.newConnectionLimiter.Allow(), !s.limiter.Allow():
 		s.metrics.refusals.Inc()
 		return &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "the directory is overloaded", RetryAfter: overloadRetryDelay}
 	default:
@@ -71,29 +46,32 @@ func (s *Server) admitUser(request *http.Request) error {
 
 var errNoTable = &discovery.StatusError{Code: http.StatusNotFound, Message: "the gateway has pushed no recent relay table"}
 
-func (s *Server) lookUp(request *http.Request, body []byte) ([]byte, error) {
+func (s *Server) lookUpCandidates(request *http.Request, buffer []byte) ([]byte, error) {
 	s.metrics.lookupCount.Add(1)
 	if err := s.admitUser(request); err != nil {
+		return nil, err
+	}
+	body, err := readBody(request, discovery.MaxRequestSize)
+	if err != nil {
 		return nil, err
 	}
 	lookup, err := discovery.ParseLookupRequest(body)
 	if err != nil {
 		return nil, err
 	}
-	sampler := s.cells.findSampler(lookup.Gateway)
-	if sampler == nil {
+	table := s.cells.findTable(lookup.Gateway)
+	if table == nil {
 		return nil, errNoTable
 	}
-	candidates := sampler.Sample(lookup, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
-	content := make([]byte, 0, 64*len(candidates))
-	for index := range candidates {
-		content = candidates[index].Append(content)
-	}
-	return content, nil
+	return table.AppendSample(buffer, lookup, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))), nil
 }
 
-func (s *Server) queueIntroductions(request *http.Request, body []byte) ([]byte, error) {
+func (s *Server) queueIntroductions(request *http.Request, _ []byte) ([]byte, error) {
 	if err := s.admitUser(request); err != nil {
+		return nil, err
+	}
+	body, err := readBody(request, discovery.MaxRequestSize)
+	if err != nil {
 		return nil, err
 	}
 	var batch discovery.IntroductionBatch
@@ -119,8 +97,13 @@ func (s *Server) queueIntroductions(request *http.Request, body []byte) ([]byte,
 	return nil, nil
 }
 
+// identifyGateway returns the authenticated gateway, or zero. It verifies one signature per connection and manifest.
 func (s *Server) identifyGateway(request *http.Request) wire.GatewayID {
-	return discovery.VerifyGatewayAuthorization(request.Header.Get("Authorization"), s.config.Store.Get(), s.publicKey)
+	cached, authorization, manifest := &getConnection(request).gateway, request.Header.Get("Authorization"), s.config.Store.Get()
+	if cached.manifest != manifest || cached.authorization != authorization {
+		*cached = verifiedGateway{authorization, manifest, discovery.VerifyGatewayAuthorization(authorization, manifest, s.publicKey)}
+	}
+	return cached.id
 }
 
 func (s *Server) takeIntroductions(request *http.Request, _ []byte) ([]byte, error) {
@@ -146,12 +129,18 @@ func (s *Server) takeIntroductions(request *http.Request, _ []byte) ([]byte, err
 	}
 }
 
-func (s *Server) storeTable(request *http.Request, body []byte) ([]byte, error) {
+func (s *Server) storeTable(request *http.Request, _ []byte) ([]byte, error) {
 	gateway := s.identifyGateway(request)
 	if gateway == 0 {
+		// A gateway that only a newer manifest lists needs the serial in the response, which a reset would discard.
+		_, _ = io.CopyN(io.Discard, request.Body, discovery.MaxTableSize)
 		return nil, errUnauthorized
 	}
-	table, err := discovery.ParseCellTable(body)
+	body, err := readBody(request, discovery.MaxTableSize)
+	if err != nil {
+		return nil, err
+	}
+	table, err := discovery.ParseEncodedTable(body)
 	if err != nil {
 		return nil, err
 	}
@@ -160,14 +149,30 @@ func (s *Server) storeTable(request *http.Request, body []byte) ([]byte, error) 
 	return s.cells.encodeSummaries()
 }
 
-// getNewerManifest returns the signed manifest, unless body holds a serial that is at least as high.
-func (s *Server) getNewerManifest(_ *http.Request, body []byte) ([]byte, error) {
+// getNewerManifest returns the signed manifest, unless the body holds a serial that is at least as high.
+func (s *Server) getNewerManifest(request *http.Request, _ []byte) ([]byte, error) {
+	body, err := readBody(request, discovery.MaxRequestSize)
+	if err != nil {
+		return nil, err
+	}
 	if serial, err := strconv.ParseUint(string(body), 10, 64); err == nil && serial >= s.config.Store.Get().Serial {
 		return nil, nil
 	}
 	return s.config.Store.GetSigned(), nil
 }
 
-func (s *Server) storeManifest(_ *http.Request, body []byte) ([]byte, error) {
+func (s *Server) storeManifest(request *http.Request, _ []byte) ([]byte, error) {
+	size := min(max(request.ContentLength, 0), identity.MaxManifestSize)
+	// Gateways are exempt, so that stalled anonymous uploads cannot keep a manifest from spreading.
+	if size > discovery.MaxRequestSize && s.identifyGateway(request) == 0 {
+		if !s.uploadBytes.TryAcquire(size) {
+			return nil, &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "too many manifest uploads are in progress", RetryAfter: overloadRetryDelay}
+		}
+		defer s.uploadBytes.Release(size)
+	}
+	body, err := readBody(request, identity.MaxManifestSize)
+	if err != nil {
+		return nil, err
+	}
 	return nil, s.config.Store.Update(body)
 }

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"lirra.example/lirra/internal/discovery"
@@ -30,7 +31,11 @@ import (
 const (
 	// defaultLookupsPerCore is a little below what one core serves on reused connections.
 	defaultLookupsPerCore = 8000
-	maxConnectionCount    = 16000
+	// defaultConnectionsPerCore is the same for requests that each need a TLS handshake, as senders' do.
+	defaultConnectionsPerCore = 2000
+	maxConnectionCount        = 16000
+	// maxUploadBytes bounds the manifest uploads in progress, which anyone may start.
+	maxUploadBytes = 16 * identity.MaxManifestSize
 )
 
 // Config describes a directory replica.
@@ -48,24 +53,29 @@ type Config struct {
 
 // Server is a directory replica.
 type Server struct {
-	config    Config
-	publicKey ed25519.PublicKey
-	listener  net.Listener
-	socket    *net.UDPConn
-	limiter   *rate.Limiter
-	cells     cellCache
-	users     userTable
-	metrics   metrics
-	history   history
+	config                        Config
+	publicKey                     ed25519.PublicKey
+	listener                      net.Listener
+	socket                        *net.UDPConn
+	limiter, newConnectionLimiter *rate.Limiter
+	uploadBytes                   *semaphore.Weighted
+	cells                         cellCache
+	users                         userTable
+	metrics                       metrics
+	history                       history
 }
 
 // Listen binds the replica's ports. Run serves them.
 func Listen(config Config) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	lookupRate := cmp.Or(config.MaxLookupRate, defaultLookupsPerCore*runtime.GOMAXPROCS(0))
+	newLimiter := func(defaultRatePerCore int) *rate.Limiter {
+		limit := cmp.Or(config.MaxLookupRate, defaultRatePerCore*runtime.GOMAXPROCS(0))
+		return rate.NewLimiter(rate.Limit(limit), 1+limit/4)
+	}
 	server := &Server{
 		config: config, publicKey: config.Key.Signing.Public().(ed25519.PublicKey),
-		limiter: rate.NewLimiter(rate.Limit(lookupRate), 1+lookupRate/4),
+		limiter: newLimiter(defaultLookupsPerCore), newConnectionLimiter: newLimiter(defaultConnectionsPerCore),
+		uploadBytes: semaphore.NewWeighted(maxUploadBytes),
 	}
 	server.metrics = newMetrics(server)
 	template := &x509.Certificate{NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
@@ -77,10 +87,11 @@ func Listen(config Config) (*Server, error) {
 	if listener, server.socket, err = bindPorts(config.Address); err != nil {
 		return nil, err
 	}
-	server.listener = tls.NewListener(netutil.LimitListener(listener, maxConnectionCount), &tls.Config{
+	server.listener = tls.NewListener(connectionListener{netutil.LimitListener(listener, maxConnectionCount)}, &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.Key.Signing}},
 		MinVersion:   tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	})
+	config.Store.Subscribe(server.cells.removeUnlistedCells)
 	return server, nil
 }
 
@@ -113,6 +124,7 @@ func (s *Server) Run(ctx context.Context) error {
 	defer cancel()
 	server := &http.Server{
 		Handler: s.buildHandler(), BaseContext: func(net.Listener) context.Context { return ctx }, MaxHeaderBytes: 4 << 10,
+		ConnContext:       addConnectionToContext,
 		ReadHeaderTimeout: 3 * time.Second, ReadTimeout: 3 * discovery.IntroductionPollDuration, WriteTimeout: 3 * discovery.IntroductionPollDuration,
 		// net/http's own messages name the client's address.
 		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),

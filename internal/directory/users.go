@@ -41,11 +41,24 @@ func (t *userTable) admit(authorization string, manifest *identity.Manifest) (is
 	shard.mutex.Lock()
 	defer shard.mutex.Unlock()
 	user, isKnown := shard.users[certificate.User]
-	if (!isKnown || user.certificate != certificate) && !certificate.Verify(manifest.RootKey, key) {
-		return false, false
+	if !isKnown || user.certificate != certificate {
+		// Verification takes as long as a whole lookup, so the shard's other users do not wait for it.
+		shard.mutex.Unlock()
+		isValid = certificate.Verify(manifest.RootKey, key)
+		shard.mutex.Lock()
+		if !isValid {
+			return false, false
+		}
+		user, isKnown = shard.users[certificate.User]
 	}
-	if shard.users == nil || len(shard.users) >= maxUsersPerShard {
+	if shard.users == nil {
 		shard.users = map[wire.UserID]verifiedUser{}
+	}
+	if !isKnown && len(shard.users) >= maxUsersPerShard {
+		for evicted := range shard.users {
+			delete(shard.users, evicted)
+			break
+		}
 	}
 	user.certificate = certificate
 	isWithinLimit = user.requests.Take(machine.Time(time.Since(processStart)), userRequestLimit, 1)

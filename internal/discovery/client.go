@@ -38,6 +38,7 @@ func (c *Client) post(path string, body []byte) (content []byte, err error) {
 		replica := NewReplica(directories[index], c.authorization, c.store, c.dial)
 		content, err = replica.Call(c.ctx, requestTimeout, http.MethodPost, path, body)
 		replica.Close()
+		// Repeating a request that was refused for overload would multiply the load.
 		if refusal, isRefusal := errors.AsType[*StatusError](err); err == nil || isRefusal && refusal.Code != http.StatusNotFound {
 			break
 		}

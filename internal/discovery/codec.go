@@ -34,15 +34,20 @@ type IntroductionBatch struct {
 	Introductions []Introduction
 }
 
+func (r LookupRequest) getWeighting() byte {
+	switch {
+	case r.Uniform:
+		return 1
+	case r.Advertised:
+		return 2
+	default:
+		return 0
+	}
+}
+
 // Append encodes r after buffer.
 func (r LookupRequest) Append(buffer []byte) []byte {
-	var weighting byte
-	if r.Uniform {
-		weighting = 1
-	} else if r.Advertised {
-		weighting = 2
-	}
-	return append(binary.BigEndian.AppendUint32(buffer, uint32(r.Gateway)), byte(r.Reachability), weighting)
+	return append(binary.BigEndian.AppendUint32(buffer, uint32(r.Gateway)), byte(r.Reachability), r.getWeighting())
 }
 
 // ParseLookupRequest reverses LookupRequest.Append.
@@ -50,6 +55,9 @@ func ParseLookupRequest(data []byte) (LookupRequest, error) {
 	reader := wire.NewReader(data)
 	request := LookupRequest{Gateway: wire.GatewayID(reader.ReadUint(4)), Reachability: readReachability(&reader)}
 	weighting := reader.ReadUint(1)
+	if weighting > 2 {
+		reader.Fail()
+	}
 	request.Uniform, request.Advertised = weighting == 1, weighting == 2
 	return request, reader.Err()
 }
@@ -72,7 +80,7 @@ func readRate(reader *wire.Reader) wire.Rate { return wire.Rate(reader.ReadUint(
 func (c *Candidate) Append(buffer []byte) []byte {
 	buffer = wire.AppendAddress(append(binary.BigEndian.AppendUint64(buffer, uint64(c.ID)), c.Key[:]...), c.Address)
 	buffer = appendRate(binary.BigEndian.AppendUint32(append(buffer, byte(c.Reachability)), c.Group), c.Capacity)
-	return binary.BigEndian.AppendUint16(buffer, uint16(min(c.RTT.Milliseconds(), math.MaxUint16)))
+	return binary.BigEndian.AppendUint16(buffer, uint16(min(max(c.RTT.Milliseconds(), 0), math.MaxUint16)))
 }
 
 func readCandidate(reader *wire.Reader) Candidate {
@@ -85,6 +93,9 @@ func readCandidate(reader *wire.Reader) Candidate {
 
 // minCandidateSize is the encoded size of a candidate with an IPv4 address.
 const minCandidateSize = 57
+
+// minEntrySize adds a table entry's weight and advertised rate.
+const minEntrySize = minCandidateSize + 7
 
 // ParseCandidates decodes a lookup's response.
 func ParseCandidates(data []byte) ([]Candidate, error) {
@@ -101,27 +112,40 @@ func ParseCandidates(data []byte) ([]Candidate, error) {
 // Encode returns the summary's length, the summary in JSON and the entries.
 func (t CellTable) Encode() ([]byte, error) {
 	summary, err := json.Marshal(t.Summary)
-	buffer := make([]byte, 0, 2+len(summary)+(minCandidateSize+7)*len(t.Entries))
+	buffer := make([]byte, 0, 2+len(summary)+minEntrySize*len(t.Entries))
 	buffer = append(binary.BigEndian.AppendUint16(buffer, uint16(len(summary))), summary...)
 	for index := range t.Entries {
 		entry := &t.Entries[index]
-		buffer = appendRate(binary.BigEndian.AppendUint32(entry.Append(buffer), math.Float32bits(entry.Weight)), entry.AdvertisedRate)
+		buffer = appendRate(binary.BigEndian.AppendUint32(entry.Append(buffer), math.Float32bits(entry.getWeights().measured)), entry.AdvertisedRate)
 	}
 	return buffer, err
 }
 
+func (e *TableEntry) hasValidWeight() bool { return e.Weight >= 0 && e.Weight <= math.MaxFloat32 }
+
+// parseTable calls addEntry with each entry and the bounds of its candidate in data.
+func parseTable(data []byte, addEntry func(entry *TableEntry, start, end int)) (summary CellSummary, err error) {
+	reader := wire.NewReader(data)
+	if err := json.Unmarshal(reader.ReadBytes(int(reader.ReadUint(2))), &summary); err != nil {
+		return CellSummary{}, fmt.Errorf("decode cell summary: %w", err)
+	}
+	var entry TableEntry
+	for reader.Len() > 0 {
+		start := len(data) - reader.Len()
+		entry.Candidate = readCandidate(&reader)
+		end := len(data) - reader.Len()
+		entry.Weight, entry.AdvertisedRate = math.Float32frombits(uint32(reader.ReadUint(4))), readRate(&reader)
+		if reader.Err() != nil || !entry.hasValidWeight() {
+			return CellSummary{}, fmt.Errorf("decode the table entry at offset %d: %w", start, wire.ErrMalformed)
+		}
+		addEntry(&entry, start, end)
+	}
+	return summary, nil
+}
+
 // ParseCellTable reverses CellTable.Encode.
 func ParseCellTable(data []byte) (CellTable, error) {
-	reader, table := wire.NewReader(data), CellTable{Entries: make([]TableEntry, 0, len(data)/(minCandidateSize+7))}
-	if err := json.Unmarshal(reader.ReadBytes(int(reader.ReadUint(2))), &table.Summary); err != nil {
-		return CellTable{}, fmt.Errorf("decode cell summary: %w", err)
-	}
-	for reader.Len() > 0 {
-		entry := TableEntry{Candidate: readCandidate(&reader), Weight: math.Float32frombits(uint32(reader.ReadUint(4))), AdvertisedRate: readRate(&reader)}
-		if isValid := entry.Weight >= 0 && entry.Weight <= math.MaxFloat32; !isValid {
-			reader.Fail()
-		}
-		table.Entries = append(table.Entries, entry)
-	}
-	return table, reader.Err()
+	entries := make([]TableEntry, 0, len(data)/minEntrySize)
+	summary, err := parseTable(data, func(entry *TableEntry, _, _ int) { entries = append(entries, *entry) })
+	return CellTable{summary, entries}, err
 }

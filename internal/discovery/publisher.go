@@ -1,8 +1,10 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"net/http"
 	"sync"
@@ -37,6 +39,7 @@ type Publisher struct {
 
 // Run pushes tables and polls for introductions until ctx ends.
 func (p Publisher) Run(ctx context.Context) {
+	p.Logger = cmp.Or(p.Logger, slog.New(slog.DiscardHandler))
 	for ctx.Err() == nil {
 		p.runWithManifest(ctx, p.Store.Get())
 	}
@@ -73,16 +76,12 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 
 func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string, tables <-chan []byte) {
 	defer replica.Close()
-	for isFailing, isSynchronized := false, false; ; {
+	for isFailing := false; ; {
 		var table []byte
 		select {
 		case <-ctx.Done():
 			return
 		case table = <-tables:
-		}
-		if !isSynchronized {
-			// A replica that was down or has an old disk may have missed a manifest. It refuses an older one.
-			_, _ = replica.Call(ctx, requestTimeout, http.MethodPut, ManifestPath, p.Store.GetSigned())
 		}
 		var cells []CellSummary
 		content, err := replica.Call(ctx, requestTimeout, http.MethodPost, TablePath, table)
@@ -94,7 +93,12 @@ func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string
 		} else if !isFailing && ctx.Err() == nil {
 			p.Logger.Warn("cannot push the relay table", "directory", name, "error", err)
 		}
-		isFailing, isSynchronized = err != nil, err == nil
+		isFailing = err != nil
+		// A replica that was down or has an old disk may have missed a manifest.
+		_, isRefusal := errors.AsType[*StatusError](err)
+		if signed := p.Store.GetSigned(); (err == nil || isRefusal) && signed != nil && replica.serial.Load() < p.Store.Get().Serial {
+			_, _ = replica.Call(ctx, requestTimeout, http.MethodPut, ManifestPath, signed) // The next push repeats it.
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package discovery
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
@@ -36,6 +38,8 @@ type Replica struct {
 	transport     *http.Transport
 	authorization string
 	store         *identity.ManifestStore
+	// serial is that of the directory's manifest at its last response.
+	serial atomic.Uint64
 }
 
 // NewReplica returns a client that sends authorization with each request, and
@@ -56,18 +60,23 @@ func NewReplica(entry identity.DirectoryEntry, authorization string, store *iden
 			return connection, err
 		},
 		TLSHandshakeTimeout: requestTimeout,
-		TLSClientConfig: &tls.Config{
-			MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519},
-			// VerifyConnection replaces the chain verification with the manifest's key.
-			InsecureSkipVerify: true,
-			VerifyConnection: func(state tls.ConnectionState) error {
-				if !entry.SigningKey.Equal(state.PeerCertificates[0].PublicKey) {
-					return errors.New("directory's TLS key is not the one in the manifest")
-				}
-				return nil
-			},
-		},
+		TLSClientConfig:     NewPinnedTLSConfig(entry.SigningKey),
 	}}
+}
+
+// NewPinnedTLSConfig returns a client configuration that accepts only a server that holds key.
+func NewPinnedTLSConfig(key ed25519.PublicKey) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519},
+		// VerifyConnection replaces the chain verification with the manifest's key.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			if !key.Equal(state.PeerCertificates[0].PublicKey) {
+				return errors.New("directory's TLS key is not the one in the manifest")
+			}
+			return nil
+		},
+	}
 }
 
 // Close closes the replica's idle connections.
@@ -90,12 +99,14 @@ func (r *Replica) Call(ctx context.Context, timeout time.Duration, method, path 
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return nil, fmt.Errorf("read directory response: %w", stripLocalAddress(err))
 	}
-	if serial, _ := strconv.ParseUint(response.Header.Get(SerialHeader), 10, 64); path != ManifestPath && r.store != nil && serial > r.store.Get().Serial {
+	serial, _ := strconv.ParseUint(response.Header.Get(SerialHeader), 10, 64)
+	r.serial.Store(serial)
+	if path != ManifestPath && r.store != nil && (r.store.Get() == nil || serial > r.store.Get().Serial) {
 		_ = r.fetchManifest(ctx) // The next response announces the manifest again.
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
-		return nil, &StatusError{response.StatusCode, string(bytes.TrimSpace(content[:min(len(content), 200)])), time.Duration(min(seconds, 60)) * time.Second}
+		return nil, &StatusError{response.StatusCode, string(bytes.TrimSpace(content[:min(len(content), 200)])), time.Duration(min(max(seconds, 0), 60)) * time.Second}
 	}
 	return content, nil
 }

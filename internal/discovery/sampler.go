@@ -10,14 +10,14 @@ import (
 )
 
 const (
-	// sampleSize is the number of candidates drawn by weight alone.
-	sampleSize = 64
+	// SampleSize is the number of candidates drawn by weight alone.
+	SampleSize = 64
 	// A sample is extended until it has this many public relays. A sender of
 	// unknown NAT class may turn out to reach no others.
 	minPublicCount        = 8
-	minUnknownPublicCount = 28
+	minUnknownPublicCount = 40
 	// MaxCandidateCount is the size of the largest sample.
-	MaxCandidateCount = sampleSize + minUnknownPublicCount
+	MaxCandidateCount = SampleSize + minUnknownPublicCount
 
 	reachabilityCount = int(wire.ReachabilitySymmetric) + 1
 )
@@ -26,50 +26,125 @@ const (
 type distribution struct {
 	once       sync.Once
 	cumulative []float64
+	// guide[k] is the first index whose cumulative weight reaches k/len(cumulative) of the total.
+	guide []int32
+}
+
+func (d *distribution) buildTables(entries []entryWeights, request LookupRequest) {
+	d.cumulative, d.guide = make([]float64, len(entries)), make([]int32, len(entries)+2)
+	var total float64
+	for index := range entries {
+		total += getWeight(&entries[index], request)
+		d.cumulative[index] = total
+	}
+	if total == 0 {
+		return
+	}
+	scale := float64(len(entries)) / total
+	for _, value := range d.cumulative {
+		d.guide[int(value*scale)+1]++
+	}
+	var count int32
+	for bucket := range d.guide {
+		count += d.guide[bucket]
+		d.guide[bucket] = min(count, int32(len(entries)-1))
+	}
+}
+
+// findIndex returns the first index whose cumulative weight reaches fraction, in (0, 1], of the total.
+func (d *distribution) findIndex(fraction float64) int32 {
+	target, index := fraction*d.cumulative[len(d.cumulative)-1], d.guide[int(fraction*float64(len(d.cumulative)))]
+	for index > 0 && d.cumulative[index-1] >= target {
+		index-- // Only rounding puts the guide past the result.
+	}
+	for d.cumulative[index] < target {
+		index++
+	}
+	return index
+}
+
+// entryWeights is the part of a TableEntry that sampling reads.
+type entryWeights struct {
+	measured, advertised float32
+	reachability         wire.Reachability
+}
+
+func (e *TableEntry) getWeights() entryWeights {
+	weights := entryWeights{advertised: float32(max(cmp.Or(e.AdvertisedRate, e.Capacity), 0)), reachability: e.Reachability}
+	if e.hasValidWeight() {
+		weights.measured = e.Weight
+	}
+	return weights
+}
+
+// indexSampler draws the indexes of table entries.
+type indexSampler struct {
+	entries       []entryWeights
+	distributions [3][reachabilityCount]distribution
 }
 
 // Sampler draws candidates from one table. It is safe for concurrent use.
 type Sampler struct {
-	entries       []TableEntry
-	distributions [3][reachabilityCount]distribution
+	entries []TableEntry
+	indexes indexSampler
 }
 
 // NewSampler returns the sampler of table.
-func NewSampler(table CellTable) *Sampler { return &Sampler{entries: table.Entries} }
+func NewSampler(table CellTable) *Sampler {
+	weights := make([]entryWeights, len(table.Entries))
+	for index := range table.Entries {
+		weights[index] = table.Entries[index].getWeights()
+	}
+	return &Sampler{entries: table.Entries, indexes: indexSampler{entries: weights}}
+}
 
 // Sample returns distinct candidates that the sender's NAT can reach, in weighted random order.
 func (s *Sampler) Sample(request LookupRequest, random *rand.Rand) []Candidate {
-	isDrawn := make([]bool, len(s.entries))
-	candidates := s.draw(make([]Candidate, 0, sampleSize), sampleSize, request, isDrawn, random)
+	indexes := s.indexes.sampleIndexes(make([]int32, 0, MaxCandidateCount), request, random)
+	candidates := make([]Candidate, len(indexes))
+	for position, index := range indexes {
+		candidates[position] = s.entries[index].Candidate
+	}
+	return candidates
+}
+
+// sampleIndexes appends a sample to the empty slice indexes.
+func (s *indexSampler) sampleIndexes(indexes []int32, request LookupRequest, random *rand.Rand) []int32 {
+	// The constant capacity keeps the flags of an ordinary cell on the stack.
+	isDrawn := append(make([]bool, 0, 2048), make([]bool, len(s.entries))...)
+	indexes = s.drawIndexes(indexes, SampleSize, request, isDrawn, random)
 	missingCount := minPublicCount
 	if request.Reachability == wire.ReachabilityUnknown {
 		missingCount = minUnknownPublicCount
 	}
-	for index := range candidates {
-		if candidates[index].Reachability == wire.ReachabilityPublic {
+	for _, index := range indexes {
+		if s.entries[index].reachability == wire.ReachabilityPublic {
 			missingCount--
 		}
 	}
 	request.Reachability = wire.ReachabilitySymmetric
-	return s.draw(candidates, missingCount, request, isDrawn, random)
+	return s.drawIndexes(indexes, missingCount, request, isDrawn, random)
 }
 
-// draw appends up to count entries that are not yet drawn.
-func (s *Sampler) draw(candidates []Candidate, count int, request LookupRequest, isDrawn []bool, random *rand.Rand) []Candidate {
+// drawIndexes appends up to count indexes that are not yet drawn.
+func (s *indexSampler) drawIndexes(indexes []int32, count int, request LookupRequest, isDrawn []bool, random *rand.Rand) []int32 {
 	if count <= 0 || len(s.entries) == 0 {
-		return candidates
+		return indexes
 	}
-	cumulative := s.getCumulativeWeights(request)
-	total := cumulative[len(cumulative)-1]
-	for attemptCount := 4 * count; attemptCount > 0 && count > 0 && total > 0; attemptCount-- {
-		if index, _ := slices.BinarySearch(cumulative, (1-random.Float64())*total); !isDrawn[index] {
+	weights := &s.distributions[request.getWeighting()][request.Reachability]
+	weights.once.Do(func() { weights.buildTables(s.entries, request) })
+	if weights.cumulative[len(s.entries)-1] == 0 {
+		return indexes
+	}
+	for attemptCount := 4 * count; attemptCount > 0 && count > 0; attemptCount-- {
+		if index := weights.findIndex(1 - random.Float64()); !isDrawn[index] {
 			isDrawn[index] = true
-			candidates = append(candidates, s.entries[index].Candidate)
+			indexes = append(indexes, index)
 			count--
 		}
 	}
 	if count == 0 {
-		return candidates
+		return indexes
 	}
 	// Most of the weight is drawn. Ordering the rest by exponential keys has the same distribution.
 	type keyedIndex struct {
@@ -85,28 +160,9 @@ func (s *Sampler) draw(candidates []Candidate, count int, request LookupRequest,
 	slices.SortFunc(remaining, func(a, b keyedIndex) int { return cmp.Compare(a.key, b.key) })
 	for _, entry := range remaining[:min(count, len(remaining))] {
 		isDrawn[entry.index] = true
-		candidates = append(candidates, s.entries[entry.index].Candidate)
+		indexes = append(indexes, int32(entry.index))
 	}
-	return candidates
-}
-
-func (s *Sampler) getCumulativeWeights(request LookupRequest) []float64 {
-	weighting := 0
-	if request.Uniform {
-		weighting = 1
-	} else if request.Advertised {
-		weighting = 2
-	}
-	result := &s.distributions[weighting][request.Reachability]
-	result.once.Do(func() {
-		result.cumulative = make([]float64, len(s.entries))
-		var total float64
-		for index := range s.entries {
-			total += getWeight(&s.entries[index], request)
-			result.cumulative[index] = total
-		}
-	})
-	return result.cumulative
+	return indexes
 }
 
 // reachabilityFactors scales a relay's weight by the NAT classes of sender (row)
@@ -118,14 +174,14 @@ var reachabilityFactors = [reachabilityCount][reachabilityCount]float64{
 	wire.ReachabilitySymmetric: {0, 1, 0, 0},
 }
 
-func getWeight(entry *TableEntry, request LookupRequest) float64 {
-	factor := reachabilityFactors[request.Reachability][entry.Reachability]
+func getWeight(entry *entryWeights, request LookupRequest) float64 {
+	factor := reachabilityFactors[request.Reachability][entry.reachability]
 	switch {
 	case request.Uniform:
 		return factor
 	case request.Advertised:
-		return factor * float64(cmp.Or(entry.AdvertisedRate, entry.Capacity))
+		return factor * float64(entry.advertised)
 	default:
-		return factor * float64(entry.Weight)
+		return factor * float64(entry.measured)
 	}
 }

@@ -1,0 +1,35 @@
+package discovery
+
+import "math/rand/v2"
+
+// EncodedTable is a pushed table from which lookups copy candidates without
+// encoding them again. It is safe for concurrent use.
+type EncodedTable struct {
+	Summary CellSummary
+
+	data    []byte
+	bounds  []candidateBounds
+	indexes indexSampler
+}
+
+type candidateBounds struct{ start, end int32 }
+
+// ParseEncodedTable validates the result of CellTable.Encode. It retains data.
+func ParseEncodedTable(data []byte) (*EncodedTable, error) {
+	bounds, weights := make([]candidateBounds, 0, len(data)/minEntrySize), make([]entryWeights, 0, len(data)/minEntrySize)
+	summary, err := parseTable(data, func(entry *TableEntry, start, end int) {
+		bounds, weights = append(bounds, candidateBounds{int32(start), int32(end)}), append(weights, entry.getWeights())
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &EncodedTable{Summary: summary, data: data, bounds: bounds, indexes: indexSampler{entries: weights}}, nil
+}
+
+// AppendSample appends the encoding of the candidates that Sampler.Sample would return.
+func (t *EncodedTable) AppendSample(buffer []byte, request LookupRequest, random *rand.Rand) []byte {
+	for _, index := range t.indexes.sampleIndexes(make([]int32, 0, MaxCandidateCount), request, random) {
+		buffer = append(buffer, t.data[t.bounds[index].start:t.bounds[index].end]...)
+	}
+	return buffer
+}
