@@ -64,7 +64,8 @@ func TestFormattedQuantitiesParseBack(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		value := rapid.Int64Range(0, 1e17).Draw(t, "value")
 		for text, parse := range map[string]func(string) (int64, error){FormatRate(value): ParseRate, FormatSize(value): ParseSize} {
-			if parsed, err := parse(text); err != nil || math.Abs(float64(parsed-value)) > 0.0051*float64(value) {
+			// Formatting rounds to three digits, and parsing rounds again to a whole byte.
+			if parsed, err := parse(text); err != nil || math.Abs(float64(parsed-value)) > 0.005*float64(value)+0.5 {
 				t.Fatalf("%q gave %d, %v; expected about %d", text, parsed, err, value)
 			}
 		}
