@@ -25,14 +25,16 @@ const stepTimeout = time.Minute
 var programDirectory string
 
 func TestMain(m *testing.M) {
-	var err error
-	if programDirectory, err = os.MkdirTemp("", "lirra-e2e-"); err != nil {
+	buildDirectory, err := os.MkdirTemp("", "lirra-e2e-")
+	if err != nil {
 		log.Fatal(err)
 	}
-	defer os.RemoveAll(programDirectory)
-	if _, err := localnet.FindExecutable(context.Background(), programDirectory); err != nil {
+	defer os.RemoveAll(buildDirectory)
+	executable, err := localnet.FindExecutable(context.Background(), buildDirectory)
+	if err != nil {
 		log.Panic(err)
 	}
+	programDirectory = filepath.Dir(executable)
 	m.Run()
 }
 
