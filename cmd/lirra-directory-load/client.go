@@ -90,6 +90,9 @@ func (c *client) sendLookup(next lookup) error {
 		return errors.New("timeout while all clients were busy")
 	}
 	response, err := c.exchangeMessages(next, deadline)
+	if discovery.IsHandshakeRefusal(err) {
+		return errRefused
+	}
 	if err != nil {
 		c.closeConnection()
 		return err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
 
 	"lirra.example/lirra/internal/discovery"
 )
@@ -14,13 +15,18 @@ import (
 // A *discovery.StatusError selects the status; other errors are bad requests.
 type endpoint func(request *http.Request, buffer []byte) ([]byte, error)
 
+// bufferSize holds the response to a lookup.
+const bufferSize = 8 << 10
+
+var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+
 var binaryContentType = []string{"application/octet-stream"}
 
 func (s *Server) wrapEndpoint(handle endpoint) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		client, buffer := getConnection(request), bufferPool.Get().(*[bufferSize]byte)
+		buffer := bufferPool.Get().(*[bufferSize]byte)
 		defer bufferPool.Put(buffer)
-		client.requestCount++
+		getConnection(request).requestCount++
 		content, err := handle(request, buffer[:0])
 		header := writer.Header()
 		header[discovery.SerialHeader] = []string{strconv.FormatUint(s.config.Store.Get().Serial, 10)}
@@ -29,15 +35,7 @@ func (s *Server) wrapEndpoint(handle endpoint) http.HandlerFunc {
 			return
 		}
 		header["Content-Type"], header["Content-Length"] = binaryContentType, []string{strconv.Itoa(len(content))}
-		writeContent := func() {
-			_, _ = writer.Write(content) // A client that has left needs no answer.
-			writer.(http.Flusher).Flush()
-		}
-		if len(content) < bufferSize {
-			client.coalesceWrites(writeContent)
-		} else {
-			writeContent()
-		}
+		_, _ = writer.Write(content) // A client that has left needs no answer.
 	}
 }
 

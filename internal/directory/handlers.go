@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"reflect"
 	"strconv"
 	"time"
 
@@ -36,7 +37,7 @@ func (s *Server) admitUser(request *http.Request) error {
 	case !isWithinLimit:
 		s.metrics.refusals.Inc()
 		return &discovery.StatusError{Code: http.StatusTooManyRequests, Message: "the user's request rate is too high", RetryAfter: overloadRetryDelay}
-	case getConnection(request).requestCount == 1 && !s.newConnectionLimiter.Allow(), !s.limiter.Allow():
+	case !s.limiter.admitRequest():
 		s.metrics.refusals.Inc()
 		return &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "the directory is overloaded", RetryAfter: overloadRetryDelay}
 	default:
@@ -173,6 +174,15 @@ func (s *Server) storeManifest(request *http.Request, _ []byte) ([]byte, error) 
 	body, err := readBody(request, identity.MaxManifestSize)
 	if err != nil {
 		return nil, err
+	}
+	// Verifying here keeps unauthenticated uploads away from the store's lock.
+	current := s.config.Store.Get()
+	uploaded, err := identity.VerifyManifest(body, current.RootKey)
+	if err != nil {
+		return nil, err
+	}
+	if uploaded.Serial == current.Serial && !reflect.DeepEqual(uploaded, current) {
+		return nil, &discovery.StatusError{Code: http.StatusConflict, Message: "the directory has a different manifest with the same serial"}
 	}
 	return nil, s.config.Store.Update(body)
 }

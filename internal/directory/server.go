@@ -21,19 +21,17 @@ import (
 
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
 const (
 	// defaultLookupsPerCore is a little below what one core serves on reused connections.
 	defaultLookupsPerCore = 8000
-	// defaultConnectionsPerCore is the same for requests that each need a TLS handshake, as senders' do.
-	defaultConnectionsPerCore = 2000
-	maxConnectionCount        = 16000
+	maxConnectionCount    = 16000
 	// maxUploadBytes bounds the manifest uploads in progress, which anyone may start.
 	maxUploadBytes = 16 * identity.MaxManifestSize
 )
@@ -53,28 +51,27 @@ type Config struct {
 
 // Server is a directory replica.
 type Server struct {
-	config                        Config
-	publicKey                     ed25519.PublicKey
-	listener                      net.Listener
-	socket                        *net.UDPConn
-	limiter, newConnectionLimiter *rate.Limiter
-	uploadBytes                   *semaphore.Weighted
-	cells                         cellCache
-	users                         userTable
-	metrics                       metrics
-	history                       history
+	config      Config
+	publicKey   ed25519.PublicKey
+	listener    net.Listener
+	socket      *net.UDPConn
+	admission   handshakeAdmission
+	limiter     requestLimiter
+	uploadBytes *semaphore.Weighted
+	cells       cellCache
+	users       userTable
+	metrics     metrics
+	history     history
 }
 
 // Listen binds the replica's ports. Run serves them.
 func Listen(config Config) (*Server, error) {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	newLimiter := func(defaultRatePerCore int) *rate.Limiter {
-		limit := cmp.Or(config.MaxLookupRate, defaultRatePerCore*runtime.GOMAXPROCS(0))
-		return rate.NewLimiter(rate.Limit(limit), 1+limit/4)
-	}
+	lookupRate := cmp.Or(config.MaxLookupRate, defaultLookupsPerCore*runtime.GOMAXPROCS(0))
 	server := &Server{
 		config: config, publicKey: config.Key.Signing.Public().(ed25519.PublicKey),
-		limiter: newLimiter(defaultLookupsPerCore), newConnectionLimiter: newLimiter(defaultConnectionsPerCore),
+		limiter:     requestLimiter{limit: machine.RateLimit{PerSecond: float64(lookupRate), Burst: float64(1 + lookupRate/4)}},
+		admission:   handshakeAdmission{isSaturated: isRunQueueLong},
 		uploadBytes: semaphore.NewWeighted(maxUploadBytes),
 	}
 	server.metrics = newMetrics(server)
@@ -87,9 +84,9 @@ func Listen(config Config) (*Server, error) {
 	if listener, server.socket, err = bindPorts(config.Address); err != nil {
 		return nil, err
 	}
-	server.listener = tls.NewListener(connectionListener{netutil.LimitListener(listener, maxConnectionCount)}, &tls.Config{
+	server.listener = tls.NewListener(netutil.LimitListener(listener, maxConnectionCount), &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.Key.Signing}},
-		MinVersion:   tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		MinVersion:   tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, GetConfigForClient: server.admitHandshake,
 	})
 	config.Store.Subscribe(server.cells.removeUnlistedCells)
 	return server, nil

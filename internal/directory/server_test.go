@@ -51,6 +51,9 @@ func TestRevocationAppliesToOpenConnectionsAndCannotBeRolledBack(t *testing.T) {
 		status, _ := user(http.MethodPut, discovery.ManifestPath, signed)
 		expectStatus(t, "old or foreign manifest", status, http.StatusBadRequest)
 	}
+	status, _ := user(http.MethodPut, discovery.ManifestPath, c.SignManifest(3))
+	expectStatus(t, "other manifest with the same serial", status, http.StatusConflict)
+	c.publishManifest(0, c.SignManifest(3, 7))
 	expectStatus(t, "removed gateway", gateway.pushTable(), http.StatusForbidden)
 	expectStatus(t, "revoked user", user.sendLookup(), http.StatusForbidden)
 	expectStatus(t, "removed gateway's table", c.connectUser(8).sendLookup(), http.StatusNotFound)

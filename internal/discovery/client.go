@@ -38,6 +38,9 @@ func (c *Client) post(path string, body []byte) (content []byte, err error) {
 		replica := NewReplica(directories[index], c.authorization, c.store, c.dial)
 		content, err = replica.Call(c.ctx, requestTimeout, http.MethodPost, path, body)
 		replica.Close()
+		if errors.Is(err, ErrHandshakeRefused) {
+			continue // An unauthenticated refusal must not prevent failover.
+		}
 		// Repeating a request that was refused for overload would multiply the load.
 		if refusal, isRefusal := errors.AsType[*StatusError](err); err == nil || isRefusal && refusal.Code != http.StatusNotFound {
 			break

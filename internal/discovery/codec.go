@@ -21,8 +21,9 @@ const (
 const (
 	// SerialHeader carries the serial of the directory's manifest in every response.
 	SerialHeader = "Lirra-Serial"
-	// MaxTableSize bounds an encoded table, and MaxRequestSize any request of a sender.
-	MaxTableSize   = 4 << 20
+	// MaxTableSize bounds an encoded table.
+	MaxTableSize = 4 << 20
+	// MaxRequestSize bounds any request of a sender.
 	MaxRequestSize = 8 << 10
 
 	rateUnit = 8 * wire.Kbit

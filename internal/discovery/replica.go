@@ -33,6 +33,16 @@ func (e *StatusError) Error() string {
 	return fmt.Sprintf("directory answered %d: %q", e.Code, e.Message)
 }
 
+// ErrHandshakeRefused is a saturated directory's refusal of a new connection. It is not authenticated.
+var ErrHandshakeRefused = &StatusError{Code: http.StatusServiceUnavailable, Message: "the TLS handshake was refused, as under overload", RetryAfter: 5 * time.Second}
+
+// IsHandshakeRefusal reports whether err is the TLS alert that stands for ErrHandshakeRefused.
+func IsHandshakeRefusal(err error) bool {
+	const internalError = tls.AlertError(80)
+	operation, found := errors.AsType[*net.OpError](err)
+	return found && operation.Op == "remote error" && operation.Err.Error() == internalError.Error()
+}
+
 // Replica is an HTTPS client for one directory, pinned to that directory's key.
 type Replica struct {
 	transport     *http.Transport
@@ -92,6 +102,9 @@ func (r *Replica) Call(ctx context.Context, timeout time.Duration, method, path 
 	}
 	request.Header = http.Header{"Authorization": {r.authorization}, "User-Agent": {""}}
 	response, err := r.transport.RoundTrip(request)
+	if IsHandshakeRefusal(err) {
+		return nil, ErrHandshakeRefused
+	}
 	if err != nil {
 		return nil, fmt.Errorf("contact directory: %w", stripLocalAddress(err))
 	}

@@ -1,0 +1,65 @@
+package directory
+
+import (
+	"errors"
+	"math"
+	"net/http"
+	"net/netip"
+	"sync"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity/identitytest"
+)
+
+func TestOnlySustainedSaturationCausesRefusals(t *testing.T) {
+	now, isSaturated := time.Now(), false
+	admission := handshakeAdmission{isSaturated: func() bool { return isSaturated }}
+	for index, phase := range []struct {
+		idleDuration, duration time.Duration
+		isSaturated            bool
+		expected               float64
+	}{
+		{0, time.Minute, false, 0}, {0, burstTolerance / 2, true, 0}, {0, time.Minute, true, maxRefusalFraction},
+		{0, refusalRampDuration, false, 0}, {0, time.Minute, true, maxRefusalFraction}, {time.Minute, burstTolerance / 2, true, 0},
+	} {
+		now, isSaturated = now.Add(phase.idleDuration), phase.isSaturated
+		for range phase.duration / saturationSampleInterval {
+			now = now.Add(saturationSampleInterval)
+			admission.getRefusalFraction(now)
+		}
+		if fraction := admission.getRefusalFraction(now); math.Abs(fraction-phase.expected) > 1e-9 {
+			t.Errorf("phase %d: refusal fraction is %v, expected %v", index, fraction, phase.expected)
+		}
+	}
+}
+
+func TestSaturatedReplicaRefusesHandshakesAndServesOpenConnections(t *testing.T) {
+	network := identitytest.NewNetwork(1)
+	server := identitytest.RequireValue(Listen(Config{Key: network.Directories[0], Store: network.NewStore(1), Address: netip.MustParseAddrPort("127.0.0.1:0")}))
+	server.admission.isSaturated = func() bool { return true }
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() { _ = server.Run(t.Context()) })
+	entry := network.Manifest.Directories[0]
+	entry.Addresses = []netip.AddrPort{server.GetAddress()}
+	sendRequest := func(replica *discovery.Replica) error {
+		_, err := replica.Call(t.Context(), 20*time.Second, http.MethodPost, discovery.ManifestPath, nil)
+		return err
+	}
+	connected := discovery.NewReplica(entry, "", nil, nil)
+	defer connected.Close()
+	var refusal *discovery.StatusError
+	for deadline := time.Now().Add(20 * time.Second); refusal == nil && time.Now().Before(deadline); time.Sleep(saturationSampleInterval) {
+		if err := sendRequest(connected); err != nil {
+			t.Fatalf("the open connection failed: %v", err)
+		}
+		replica := discovery.NewReplica(entry, "", nil, nil)
+		refusal, _ = errors.AsType[*discovery.StatusError](sendRequest(replica))
+		replica.Close()
+	}
+	if refusal == nil || refusal.RetryAfter <= 0 {
+		t.Errorf("refusal is %v, expected one with a retry delay", refusal)
+	}
+}
