@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net/netip"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -112,6 +113,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		s.loops = append(s.loops, loop)
 	}
 	netio.ReserveProcessors(len(s.loops))
+	debug.SetGCPercent(dataPathGCPercent)
 	endpoints, err := netio.ListenShardedUDP(s.loops, address, netio.ListenConfig{})
 	if err != nil {
 		return address, fmt.Errorf("--listen: %w", err)

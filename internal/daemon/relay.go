@@ -3,10 +3,14 @@ package daemon
 import (
 	"context"
 	"net/http"
+	"runtime/debug"
 
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/volunteer"
 )
+
+// dataPathGCPercent keeps the heap close to its live size. Packets allocate nothing, so collections stay rare.
+const dataPathGCPercent = 30
 
 // Paths of a relay's admin port that accept POST.
 const (
@@ -22,6 +26,7 @@ func (*RelayConfig) GetRole() Role { return RoleRelay }
 
 func (c *RelayConfig) startService(_ context.Context, node NodeConfig) (*service, error) {
 	netio.ReserveProcessors(1)
+	debug.SetGCPercent(dataPathGCPercent)
 	config := volunteer.Config(*c)
 	config.StateDirectory, config.ListenAddress, config.Logger = node.StateDirectory, node.ListenAddress, node.Logger
 	relay, err := volunteer.Start(config)

@@ -155,7 +155,7 @@ func (s *session) HandlePathFailed(now machine.Time, path *transport.Path) {
 	if relay := s.shard.gateway.registry.FindByID(path.Relay); relay != nil && !relay.State.WasSilent(now) {
 		verdict = wire.VerdictBlackhole
 	}
-	if path.IsRelayAtFault(verdict) {
+	if s.IsRelayAtFault(now, path, verdict) {
 		s.accuseRelay(now, path.Relay, verdict)
 	}
 	s.ClosePath(now, path, verdict)

@@ -14,6 +14,9 @@ const (
 	pauseMemory = 4 * time.Second
 )
 
+// silenceLimit bounds the seconds in which silence explains a relay's failures. It covers a 4 s pause every minute.
+var silenceLimit = machine.RateLimit{PerSecond: 0.15, Burst: 8}
+
 // Attachment connects one path of one session to the pooled state of its relay.
 // It belongs to that session's event loop.
 type Attachment struct {
@@ -59,6 +62,16 @@ func (a *Attachment) ReportOutcomes(now machine.Time) {
 }
 
 // WasSilent reports whether a heartbeat is missing now or the relay recently resumed.
+// A relay that is silent too often gets false, so that it cannot void all evidence by withholding heartbeats.
 func (r *Relay) WasSilent(now machine.Time) bool {
+	return !r.isSilenceBudgetSpent.Load() && r.hasRecentSilence(now)
+}
+
+func (r *Relay) chargeSilence(now machine.Time) {
+	r.isSilenceBudgetSpent.Store(r.attachmentCount.Load() > 0 && r.hasRecentSilence(now) &&
+		!r.silenceBudget.Take(now, silenceLimit, UpdateInterval.Seconds()))
+}
+
+func (r *Relay) hasRecentSilence(now machine.Time) bool {
 	return r.IsSilent(now.Add(silenceTimeout/2)) || now.Sub(machine.Time(r.resumedAt.Load())) < pauseMemory
 }

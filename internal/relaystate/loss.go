@@ -87,7 +87,7 @@ func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes
 	recent := e.reports[slices.IndexFunc(e.reports, func(report lossReport) bool { return report.time >= e.settledAt }):]
 	loss, feedbackDelay := getPooledLoss(recent), r.uplink.rtt+lossSampleInterval
 	switch backlog := findOverflowBacklog(recent); {
-	case loss > overflowLoss && backlog > 0 && r.GetQueueLimit() > minQueueLimit:
+	case loss > overflowLoss && backlog > 0 && r.GetQueueLimit() > minQueueLimit*5/4:
 		r.queueLimit.Store(int64(max(min(backlog, r.GetQueueLimit())*3/4, minQueueLimit)))
 	case loss > congestionLoss || isExcessShared(recent):
 		rate := r.Pacer.GetRate()

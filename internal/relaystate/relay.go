@@ -37,6 +37,8 @@ type Relay struct {
 	resumedAt       atomic.Int64
 	history         backlogHistory
 
+	isSilenceBudgetSpent atomic.Bool
+
 	cell    *Cell
 	ceiling wire.Rate
 
@@ -46,6 +48,8 @@ type Relay struct {
 	evidence evidence
 	loss     lossEvidence
 	isFull   bool
+
+	silenceBudget machine.TokenBucket
 	// load averages over about one second, and meanLoad over ten.
 	load, meanLoad wire.Rate
 	// updatedAt and updatedBytes are the time and chargedBytes of the last update.
@@ -139,6 +143,7 @@ func (r *Relay) update(now machine.Time) Snapshot {
 	r.load += (wire.ComputeRate(chargedBytes-r.updatedBytes, now.Sub(r.updatedAt)) - r.load) / 4
 	r.meanLoad += (r.load - r.meanLoad) / 40
 	r.ageLoss(now)
+	r.chargeSilence(now)
 	r.updatedAt, r.updatedBytes = now, chargedBytes
 	r.updateUserLimit(now)
 	return r.getSnapshotLocked(now)

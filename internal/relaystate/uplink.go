@@ -23,6 +23,9 @@ type Heartbeat struct {
 }
 
 const (
+	// pauseGap is longer than any interval between heartbeats.
+	pauseGap = 1500 * time.Millisecond
+
 	historySlotShift = 25 // 34 ms per slot
 	historySlotCount = 32
 )
@@ -58,6 +61,8 @@ type uplinkEstimator struct {
 	controller congestion.RateController
 	baseDelay  congestion.BaseDelay
 	rtt        time.Duration
+	// settledAt is when the heartbeats that queued during a pause have passed.
+	settledAt machine.Time
 	// arrivals holds the last two heartbeats, newest first.
 	arrivals [2]heartbeatArrival
 }
@@ -87,7 +92,10 @@ func (r *Relay) HandleHeartbeat(now machine.Time, heartbeat Heartbeat) {
 		return
 	}
 	uplink.arrivals = [2]heartbeatArrival{arrival, previous}
-	if now.Sub(older.time) > 1500*time.Millisecond {
+	if now.Sub(previous.time) > pauseGap {
+		uplink.settledAt = now.Add(pauseGap / 2)
+	}
+	if now.Sub(older.time) > pauseGap || now < uplink.settledAt && linkDelay > congestion.ExcessThreshold {
 		// The delay of a heartbeat after a pause of either process says nothing about the link.
 		return
 	}

@@ -31,6 +31,9 @@ func (s *Session) handleFrames(now machine.Time, path *Path, number wire.PacketN
 	if path.state == pathRemoved || required == responseDiscard {
 		return
 	}
+	if required == responseEcho && s.isLagging(now) {
+		required = responseAck // One packet answers a whole round of probes.
+	}
 	s.recordArrival(now, path, number, required)
 	if s.outageSince != 0 && path.doubt.probeAt == machine.Never {
 		s.scheduleProbe(path, now)

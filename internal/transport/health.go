@@ -62,6 +62,9 @@ func (p *Path) getSuspectTime(packet *sentPacket) machine.Time {
 }
 
 func (s *Session) checkHealth(now machine.Time) {
+	if now >= min(s.pathTimerAt, s.outageAt) && s.isLagging(now) && now.Sub(s.lastConfirmAt) < maxUntrackedAge/2+s.Resources.inputLag.lag {
+		s.pathTimerAt, s.outageAt = max(s.pathTimerAt, now.Add(lagThreshold)), max(s.outageAt, now.Add(outageTimeout))
+	}
 	if now >= s.outageAt {
 		s.startOutage(now)
 	}
@@ -145,8 +148,7 @@ func (s *Session) suspectPath(now machine.Time, path *Path) {
 // judgeAfterAck updates path's state after an acknowledgment resolved some of its packets.
 func (s *Session) judgeAfterAck(now machine.Time, path *Path, hasConfirmation bool) {
 	switch {
-	case path.window.HasSustainedLoss() && path.window.LossFraction > evictionLoss+2*s.getMeanLoss(path) &&
-		!path.preference.IsTrusted():
+	case s.hasPersistentLoss(path) && !path.preference.IsTrusted():
 		s.suspectPath(now, path)
 		path.doubt.probeCount = probeRoundCount
 	case path.doubt.size > 0:
@@ -154,6 +156,7 @@ func (s *Session) judgeAfterAck(now machine.Time, path *Path, hasConfirmation bo
 			s.suspectPath(now, path)
 		}
 	case hasConfirmation && path.state != pathHealthy:
+		path.streak.recordRecovery()
 		path.state, path.isOnProbation, path.doubt.probeAt = pathHealthy, false, machine.Never
 		s.transmitAt, s.pathTimerAt = now, now
 		if s.hasPendingControl() {
@@ -185,10 +188,12 @@ func (s *Session) startOutage(now machine.Time) {
 	}
 	s.outageSince = now
 	for _, path := range s.paths {
+		path.streak = lossStreak{}
 		for packet := path.oldest; packet != nil; packet = packet.next {
 			packet.isCounted = true
 		}
-		if path.state == pathHealthy {
+		// The sender's probes find the end of an outage, so a gateway leaves its idle paths alone.
+		if path.state == pathHealthy && (path.oldest != nil || !s.isGateway()) {
 			s.suspectPath(now, path)
 		}
 		s.restartProbes(now, path)
@@ -200,9 +205,10 @@ func (s *Session) recordConfirmation(now machine.Time) {
 	if s.outageSince == 0 {
 		return
 	}
-	s.outageSince = 0
-	for _, path := range s.paths {
-		s.restartProbes(now, path)
+	s.outageSince, s.outageEndedAt = 0, now
+	for index, path := range s.paths {
+		// Answers to earlier probes are likely to be on their way.
+		s.restartProbes(now.Add(time.Duration(index)*minOutageProbeSpacing/2), path)
 	}
 }
 

@@ -68,6 +68,7 @@ type Path struct {
 	delivery, reception congestion.DeliveryMeter
 	untracked           untrackedPackets
 	doubt               doubt
+	streak              lossStreak
 
 	received   receivedPackets
 	hintedRate wire.Rate
@@ -230,7 +231,7 @@ func (s *Session) RemovePath(now machine.Time, path *Path) {
 func (s *Session) ClosePath(now machine.Time, path *Path, verdict wire.Verdict) {
 	s.RemovePath(now, path)
 	message := wire.Message{Kind: wire.MessageClosePath, Subject: uint64(path.ID), Value: uint64(verdict)}
-	if path.IsRelayAtFault(verdict) {
+	if s.IsRelayAtFault(now, path, verdict) {
 		message.Payload = wire.AppendUint(nil, uint64(path.Relay), 8)
 	}
 	s.SendMessage(now, message)
@@ -247,8 +248,8 @@ func (s *Session) RetirePathID(id wire.PathID) bool {
 
 // IsRelayAtFault reports whether verdict is evidence against the relay. Partial
 // loss is not: congestion causes it too, and it lowers the relay's rate instead.
-func (p *Path) IsRelayAtFault(verdict wire.Verdict) bool {
-	return verdict != wire.VerdictRetired && !p.window.HasSustainedLoss()
+func (s *Session) IsRelayAtFault(now machine.Time, path *Path, verdict wire.Verdict) bool {
+	return verdict != wire.VerdictRetired && !path.window.HasSustainedLoss() && !s.isRecovering(now)
 }
 
 // RemoveAllPaths retires every path. The session then sends nothing until a path is added.

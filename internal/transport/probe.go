@@ -45,6 +45,11 @@ func (s *Session) startProbation(now machine.Time, path *Path) {
 	s.restartProbes(now, path)
 }
 
+// isRecovering reports whether a recent outage, and not a relay, may explain a failure.
+func (s *Session) isRecovering(now machine.Time) bool {
+	return now.Sub(s.outageEndedAt) < probeRetention
+}
+
 func (s *Session) needsLargeProbe(path *Path) bool {
 	return path.doubt.size > smallPacketSize && s.outageSince == 0
 }
@@ -102,7 +107,9 @@ func (s *Session) countProbe(now machine.Time, path *Path) {
 		spacing := min(max(now.Sub(s.outageSince)/20, minOutageProbeSpacing), maxOutageProbeSpacing)
 		delay = outageProbeInterval + time.Duration(s.Random.Int64N(2*int64(spacing)*int64(len(s.paths))))
 	} else if path.doubt.probeCount >= probeRoundCount {
-		delay = max(minVerdictDelay, path.rtt.Smoothed+2*path.rtt.Deviation)
+		delay = max(minVerdictDelay, min(path.rtt.Smoothed+2*path.rtt.Deviation, 4*minVerdictDelay))
+	} else if s.isRecovering(now) {
+		delay += time.Duration(s.Random.Int64N(int64(2 * probeInterval * time.Duration(path.doubt.probeCount))))
 	}
 	s.scheduleProbe(path, now.Add(delay))
 }

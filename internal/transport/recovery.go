@@ -79,6 +79,8 @@ func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
 	ackTime := wire.Ticks(reader.ReadUint(4))
 	var block wire.AckBlock
 	var rtt time.Duration
+	s.prefetchOutstanding()
+	s.recordInputLag(now, ackTime)
 	for range reader.ReadUint(1) {
 		reader.ReadAckBlock(&block)
 		if reader.Err() != nil {
@@ -101,6 +103,23 @@ func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
 	if rtt > 0 {
 		s.access.FinishAck(now, ackTime, rtt)
 	}
+}
+
+// prefetchOutstanding is prefetchPaths for what an acknowledgment reads.
+func (s *Session) prefetchOutstanding() {
+	if s.lastConfirmAt.Sub(s.lastDataAt) > time.Second {
+		return
+	}
+	sum := 0
+	for _, path := range s.paths {
+		sum += int(path.nextNumber) + path.inFlightBytes
+	}
+	for _, path := range s.paths {
+		if path.oldest != nil {
+			sum += int(path.oldest.number)
+		}
+	}
+	s.Resources.prefetchSink = sum
 }
 
 func (s *Session) confirmUntracked(now machine.Time, path *Path, block *wire.AckBlock, ackTime wire.Ticks) {
@@ -127,6 +146,9 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 		if !packet.isCounted && packet.size > smallPacketSize {
 			path.window.RecordOutcome(!isConfirmed)
 			path.shared.Outcomes.Add(isConfirmed, packet.relayBacklog)
+		}
+		if packet.flow != nil && packet.size > smallPacketSize {
+			path.streak.recordOutcome(isConfirmed)
 		}
 		if isConfirmed {
 			confirmedBytes += int(packet.size)

@@ -49,6 +49,7 @@ type Resources struct {
 	packets     freeList[sentPacket]
 	controls    freeList[controlList]
 
+	inputLag     inputLag
 	prefetchSink int
 	nonce        [12]byte
 	frames       [wire.MaxPayloadSize]byte

@@ -76,6 +76,7 @@ type Session struct {
 	delivery congestion.DeliveryMeter
 	// clockOffset is the first difference between the peer's clock and the local one.
 	clockOffset     wire.Ticks
+	returnDelay     congestion.BaseDelay
 	hasClockOffset  bool
 	redundancy      redundancyBudget
 	lastDataAt      machine.Time
@@ -88,8 +89,8 @@ type Session struct {
 	lastAckPath, lastReceivePath         *Path
 	lastReceiveAt, lastConfirmAt         machine.Time
 	// dataExpectedAt is the arrival of the last stream frame if it announced more data, else zero.
-	dataExpectedAt machine.Time
-	outageSince    machine.Time
+	dataExpectedAt             machine.Time
+	outageSince, outageEndedAt machine.Time
 
 	ackAt, controlAt, transmitAt, pathTimerAt machine.Time
 	outageAt, keepaliveAt, pollAt, stallAt    machine.Time
@@ -214,7 +215,7 @@ const (
 // IsOverloaded reports whether a new flow would endanger the progress of the accepted ones.
 func (s *Session) IsOverloaded(now machine.Time) bool {
 	waitingCount := s.shortQueue.length + s.bulkQueue.length
-	return s.Resources.IsMemoryLow() || s.receiveBufferBytes > s.getReceiveMemoryLimit()/2 ||
+	return s.Resources.IsMemoryLow() || s.Resources.inputLag.get(now) > overloadLag || s.receiveBufferBytes > s.getReceiveMemoryLimit()/2 ||
 		waitingCount >= minOverloadFlowCount && s.GetBacklogDuration(now) > time.Second &&
 			s.delivery.Rate < minFlowRate*wire.Rate(waitingCount)
 }

@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"math"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	lagInterval       = 20 * time.Millisecond
+	minLagSampleCount = 32
+	// lagThreshold is the wait in the gateway's own socket beyond which timeouts are meaningless.
+	lagThreshold = 60 * time.Millisecond
+	// overloadLag is the wait beyond which the gateway refuses new flows.
+	overloadLag = 500 * time.Millisecond
+)
+
+// inputLag estimates how long datagrams wait for a gateway's event loop. It is
+// the least queueing delay that any session's acknowledgments met, so no user can raise it for others.
+type inputLag struct {
+	lag, minimum time.Duration
+	intervalEnd  machine.Time
+	sampleCount  int
+}
+
+func (l *inputLag) add(now machine.Time, delay time.Duration) {
+	if now >= l.intervalEnd {
+		l.lag = 0
+		if l.sampleCount >= minLagSampleCount && now.Sub(l.intervalEnd) < overloadLag {
+			l.lag = l.minimum
+		}
+		l.minimum, l.intervalEnd, l.sampleCount = math.MaxInt64, now.Add(lagInterval), 0
+	}
+	l.minimum = min(l.minimum, delay)
+	if l.sampleCount++; l.sampleCount >= minLagSampleCount {
+		l.lag = l.minimum
+	}
+}
+
+func (l *inputLag) get(now machine.Time) time.Duration {
+	if now.Sub(l.intervalEnd) >= overloadLag {
+		return 0
+	}
+	return l.lag
+}
+
+// recordInputLag adds the delay of an acknowledgment that the peer sent at ackTime.
+func (s *Session) recordInputLag(now machine.Time, ackTime wire.Ticks) {
+	if s.isGateway() && s.hasClockOffset {
+		delay := time.Duration(int32(convertToTicks(now)-ackTime+s.clockOffset)) * wire.TickDuration
+		s.Resources.inputLag.add(now, s.returnDelay.Update(now, delay))
+	}
+}
+
+// isLagging reports whether the event loop is behind its input. Resends and
+// probes would then add to the backlog that delays the confirmations.
+func (s *Session) isLagging(now machine.Time) bool {
+	return s.Resources.inputLag.get(now) > lagThreshold
+}

@@ -1,0 +1,34 @@
+package transport
+
+const (
+	// A lost data packet adds lossWeight to a streak's score and a confirmed one
+	// subtracts 1, so a streak lasts while over a third of the data is lost.
+	lossWeight     = 2
+	maxStreakScore = 12
+	// maxStreakRecoveries is how often probes may restore a path within one streak.
+	maxStreakRecoveries = 3
+)
+
+// lossStreak finds a relay that passes probes and drops data. Such a path gets too
+// few packets for its loss fraction to rise in time, and never fails its probe rounds.
+type lossStreak struct{ score, recoveryCount int8 }
+
+func (l *lossStreak) recordOutcome(isConfirmed bool) {
+	if !isConfirmed {
+		l.score = min(l.score+lossWeight, maxStreakScore)
+	} else if l.score--; l.score <= 0 {
+		*l = lossStreak{}
+	}
+}
+
+func (l *lossStreak) recordRecovery() {
+	if l.score > 0 {
+		l.recoveryCount = min(l.recoveryCount+1, maxStreakRecoveries)
+	}
+}
+
+// hasPersistentLoss reports whether path loses data that the session's other paths deliver.
+func (s *Session) hasPersistentLoss(path *Path) bool {
+	return path.window.HasSustainedLoss() && path.window.LossFraction > evictionLoss+2*s.getMeanLoss(path) ||
+		path.state == pathSuspect && path.streak.recoveryCount == maxStreakRecoveries && s.getMeanLoss(path) < evictionLoss
+}
