@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// InitialDownlinkRate and InitialUplinkRate are where an AccessLink starts to probe.
+	// InitialDownlinkRate is where a gateway starts to probe a user link.
 	InitialDownlinkRate = 12 * wire.Mbit
-	InitialUplinkRate   = 3 * wire.Mbit
-	maxAccessRate       = 100_000 * wire.Mbit
+	// InitialUplinkRate is where a sender starts.
+	InitialUplinkRate = 3 * wire.Mbit
+	maxAccessRate     = 100_000 * wire.Mbit
 
 	minAccessInterval = 70 * time.Millisecond
 	maxAccessInterval = 200 * time.Millisecond

@@ -59,6 +59,9 @@ type Config struct {
 	// gains nothing and exists to measure pooling (journal/pooled-relay-state.md).
 	DisablePooledState bool
 	Limits             Limits
+	// AwaitsDirectory ignores handshakes until the first SetCells. A Manifest from
+	// an old disk may lack revocations, which only a directory can correct.
+	AwaitsDirectory bool
 	// Seed must be secret and unique: it generates the session keys.
 	Seed   [32]byte
 	Logger *slog.Logger
@@ -77,6 +80,7 @@ type Gateway struct {
 	flowCount, sessionCount atomic.Int64
 	loadLevel               atomic.Int32
 	isDraining              atomic.Bool
+	isAwaitingDirectory     atomic.Bool
 }
 
 // Status is a snapshot of a gateway.
@@ -105,6 +109,7 @@ func New(config Config) *Gateway {
 
 	gateway := &Gateway{config: config, relayState: relaystate.NewCell(), users: userTable{users: map[wire.UserID]*user{}}}
 	gateway.manifest.Store(config.Manifest)
+	gateway.isAwaitingDirectory.Store(config.AwaitsDirectory)
 	entropy := rand.NewChaCha8(config.Seed)
 	gateway.registry = cell.NewRegistry(config.Shards[0].Host, cell.Config{
 		Gateway: config.ID, Key: config.Key, Manifest: config.Manifest, State: gateway.relayState,
@@ -140,6 +145,7 @@ func (g *Gateway) BuildTable(now machine.Time) discovery.CellTable {
 
 // SetCells passes on the directories' view of all cells.
 func (g *Gateway) SetCells(now machine.Time, cells []discovery.CellSummary) {
+	g.isAwaitingDirectory.Store(false)
 	g.registry.SetCells(now, cells)
 }
 

@@ -88,7 +88,7 @@ func (s *shard) handleSessionless(now machine.Time, source netip.AddrPort, route
 		if s.index == 0 {
 			registry.RequestRegistration(now, source)
 		}
-	case route.Type == wire.TypeHandshakeRequest && s.handshakes.admit(now, source, route):
+	case route.Type == wire.TypeHandshakeRequest && !s.gateway.isAwaitingDirectory.Load() && s.handshakes.admit(now, source, route):
 		s.handleHandshake(source, route, datagram[wire.RouteSize:])
 		return
 	case route.Type == wire.TypeData && len(datagram) >= wire.PacketHeaderSize+wire.TagSize &&

@@ -15,6 +15,8 @@ const (
 	lookupJitter = 10 * time.Second
 	// minLookupInterval separates the lookups of a window that still delivers.
 	minLookupInterval = 25 * time.Second
+	// depletedLookupInterval applies instead while isDepleted holds.
+	depletedLookupInterval = 2 * time.Second
 	// refreshInterval is the age at which a busy sender replaces its candidates.
 	refreshInterval       = 45 * time.Second
 	busyReviewsPerRefresh = 24
@@ -49,9 +51,19 @@ func (w *Window) isAdmissible(now machine.Time, candidate discovery.Candidate) b
 	return w.NAT.canReach(candidate.Reachability) && w.findMember(candidate.ID) == nil && !w.isQuarantined(now, candidate.ID)
 }
 
-// isQuarantined spares a relay that only detached while the window has no other.
+// isDepleted reports whether recent evictions have left the window short of relays in a cell that has no others.
+func (w *Window) isDepleted(now machine.Time) bool {
+	return !w.cache.isSample && (len(w.members) < w.Policy.GetSize().Min || w.rescueSince != 0) &&
+		len(w.evictions) > 0 && now.Sub(w.evictions[len(w.evictions)-1].Time) < initialQuarantine
+}
+
+// isQuarantined spares a relay that only detached or was silent while the window has no others.
+// Such a relay still gets no data before it has passed its probation.
 func (w *Window) isQuarantined(now machine.Time, relay wire.RelayID) bool {
 	entry := w.quarantine.find(relay)
+	if (entry.verdict == wire.VerdictDead || entry.verdict == wire.VerdictDetached) && w.isDepleted(now) {
+		entry.until = entry.depletedUntil
+	}
 	return now < entry.until && (entry.verdict != wire.VerdictDetached || w.GetRescueDuration(now) < rescueLookupDelay)
 }
 
@@ -95,6 +107,8 @@ func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
 	case cache.isLookingUp:
 	case isUrgent:
 		cache.lookupAt = min(cache.lookupAt, earliest.Add(w.drawJitter(min(now.Sub(w.rescueSince)/2, lookupJitter))))
+	case w.isDepleted(now) && cache.lookupAt > earliest.Add(2*depletedLookupInterval):
+		cache.lookupAt = max(earliest, cache.answeredAt.Add(depletedLookupInterval)).Add(w.drawJitter(depletedLookupInterval))
 	case cache.lookupAt == machine.Never:
 		cache.lookupAt = max(earliest, cache.answeredAt.Add(minLookupInterval)).Add(w.drawJitter(lookupJitter))
 	}

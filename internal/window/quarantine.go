@@ -12,13 +12,15 @@ const (
 	initialQuarantine      = 30 * time.Second
 	maxQuarantineDoublings = 7
 	maxQuarantineCount     = 128
+	// depletedQuarantine replaces initialQuarantine in a depleted window, except for blackholes.
+	depletedQuarantine = time.Second
 )
 
 type quarantineEntry struct {
-	relay        wire.RelayID
-	until        machine.Time
-	offenseCount int
-	verdict      wire.Verdict
+	relay                wire.RelayID
+	until, depletedUntil machine.Time
+	offenseCount         int
+	verdict              wire.Verdict
 }
 
 // quarantine remembers the most recently evicted relays, oldest first.
@@ -38,5 +40,6 @@ func (q *quarantine) add(now machine.Time, relay wire.RelayID, verdict wire.Verd
 	if len(*q) == maxQuarantineCount {
 		*q = slices.Delete(*q, 0, 1)
 	}
-	*q = append(*q, quarantineEntry{relay, now.Add(initialQuarantine << min(count, maxQuarantineDoublings)), count + 1, verdict})
+	doublingCount := min(count, maxQuarantineDoublings)
+	*q = append(*q, quarantineEntry{relay, now.Add(initialQuarantine << doublingCount), now.Add(depletedQuarantine << doublingCount), count + 1, verdict})
 }
