@@ -11,8 +11,8 @@ const (
 	// MinRate is the lowest rate that a RateController sets.
 	MinRate = 48 * wire.Kbit
 	// ExcessThreshold is the unpredicted queueing delay that counts as
-	// congestion. It lies above the jitter of cellular links.
-	ExcessThreshold = 22 * time.Millisecond
+	// congestion.
+	ExcessThreshold = 16 * time.Millisecond
 )
 
 // LinkSample describes a link over one measurement interval.

@@ -12,7 +12,7 @@ const (
 	initialLimit        = 4 * PacketSize
 	maxWarmLimit        = 96 * PacketSize
 	maxLimit            = 16 << 20
-	delayTarget         = 50 * time.Millisecond
+	delayTarget         = 35 * time.Millisecond
 	congestionLoss      = 0.15
 	sustainedLossRounds = 6
 	// warmHeadroom covers the acknowledgment delay and the queue that a burst builds.

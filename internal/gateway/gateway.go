@@ -72,13 +72,14 @@ type Config struct {
 type Gateway struct {
 	config     Config
 	manifest   atomic.Pointer[identity.Manifest]
+	sampler    atomic.Pointer[discovery.Sampler]
 	relayState *relaystate.Cell
 	registry   *cell.Registry
 	shards     []*shard
 	users      userTable
 
 	flowCount, sessionCount atomic.Int64
-	loadLevel               atomic.Int32
+	overload                overloadController
 	isDraining              atomic.Bool
 	isAwaitingDirectory     atomic.Bool
 }
@@ -140,6 +141,7 @@ func (g *Gateway) BuildTable(now machine.Time) discovery.CellTable {
 	summary.UserCount, summary.FlowCount = status.activeSessionCount, status.FlowCount
 	summary.RefusedFlowCount, summary.BlackholeCount = status.Transport.RefusedFlows, status.BlackholeCount
 	summary.Saturated, summary.Draining = status.Saturated, status.Draining
+	g.sampler.Store(discovery.NewSampler(table))
 	return table
 }
 
@@ -180,7 +182,7 @@ func (g *Gateway) Close(now machine.Time) {
 func (g *Gateway) GetStatus() Status {
 	status := Status{
 		SessionCount: int(g.sessionCount.Load()), FlowCount: int(g.flowCount.Load()),
-		Saturated: g.getLoadLevel() != loadNormal, Draining: g.isDraining.Load(),
+		Saturated: g.overload.isSaturated(), Draining: g.isDraining.Load(),
 	}
 	for _, shard := range g.shards {
 		shard.statusMutex.Lock()

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
@@ -25,6 +26,7 @@ const (
 
 var (
 	introductionLimit = machine.RateLimit{PerSecond: 3, Burst: 48}
+	lookupLimit       = machine.RateLimit{PerSecond: 0.05, Burst: 2}
 	openLimit         = machine.RateLimit{PerSecond: 1000, Burst: 2000}
 )
 
@@ -37,10 +39,10 @@ type session struct {
 	user  *user
 	timer machine.Timer[*session]
 
-	introductions, opens machine.TokenBucket
-	adviceAt             machine.Time
-	isWoken, isRemoved   bool
-	knowsOfDrain         bool
+	introductions, lookups, opens machine.TokenBucket
+	adviceAt                      machine.Time
+	isWoken, isRemoved            bool
+	knowsOfDrain                  bool
 }
 
 func (s *shard) addSession(now machine.Time, id wire.SessionID, acceptance handshake.Acceptance) {
@@ -123,7 +125,7 @@ func (s *session) adviseSender(now machine.Time, silence time.Duration) {
 		if target := gateway.registry.PickUserRedirect(now, s.userID); target != 0 {
 			s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect, Subject: uint64(target)})
 		}
-		if gateway.getLoadLevel() != loadNormal && s.IsBusy() {
+		if s.IsBusy() && gateway.overload.isSaturated() {
 			s.SendMessage(now, wire.Message{Kind: wire.MessageSaturated})
 		}
 	}
@@ -176,6 +178,8 @@ func (s *session) HandleMessage(now machine.Time, message wire.Message) {
 	switch message.Kind {
 	case wire.MessageClosePath:
 		s.closePath(now, message)
+	case wire.MessageLookup:
+		s.answerLookup(now, message.Payload)
 	case wire.MessageIntroduce:
 		s.introduce(now, discovery.Introduction{Relay: wire.RelayID(message.Subject), Sealed: bytes.Clone(message.Payload)})
 	default:
@@ -191,6 +195,24 @@ func (s *session) closePath(now machine.Time, message wire.Message) {
 	}
 	if reader := wire.NewReader(message.Payload); reader.Len() > 0 {
 		s.accuseRelay(now, wire.RelayID(reader.ReadUint(8)), wire.Verdict(message.Value))
+	}
+}
+
+// answerLookup serves a sender that reaches no directory. The batch is small, because it crosses relays.
+func (s *session) answerLookup(now machine.Time, encodedRequest []byte) {
+	const batchSize, candidatesPerMessage = 18, 3
+	request, err := discovery.ParseLookupRequest(encodedRequest)
+	sampler := s.shard.gateway.sampler.Load()
+	if err != nil || sampler == nil || !s.lookups.Take(now, lookupLimit, 1) {
+		return
+	}
+	candidates := sampler.Sample(request, s.Random)
+	for chunk := range slices.Chunk(candidates[:min(len(candidates), batchSize)], candidatesPerMessage) {
+		message := wire.Message{Kind: wire.MessageCandidates}
+		for index := range chunk {
+			message.Payload = chunk[index].Append(message.Payload)
+		}
+		s.SendMessage(now, message)
 	}
 }
 

@@ -135,12 +135,13 @@ func (s *shard) runHousekeeping(now machine.Time) {
 		s.resources.Trim()
 		clear(s.handshakes.limits)
 	}
+	s.resources.IsCellSaturated = s.gateway.overload.isSaturated()
 	s.totals.BufferedBytes = s.resources.GetBufferedBytes()
 	s.statusMutex.Lock()
 	s.status = s.totals
 	s.statusMutex.Unlock()
 	if s.index == 0 {
-		s.gateway.updateLoadLevel(s.gateway.relayState.Update(now))
+		s.gateway.overload.update(s.gateway.relayState.Update(now), s.gateway.GetStatus().backloggedCount)
 		s.gateway.users.expire(now)
 	}
 }

@@ -64,7 +64,7 @@ func (a *Attachment) ReportOutcomes(now machine.Time) {
 // WasSilent reports whether a heartbeat is missing now or the relay recently resumed.
 // A relay that is silent too often gets false, so that it cannot void all evidence by withholding heartbeats.
 func (r *Relay) WasSilent(now machine.Time) bool {
-	return !r.isSilenceBudgetSpent.Load() && r.hasRecentSilence(now)
+	return !r.isSilenceBudgetSpent.Load() && r.hasRecentSilence(now) || now < machine.Time(r.cell.settledAt.Load())
 }
 
 func (r *Relay) chargeSilence(now machine.Time) {

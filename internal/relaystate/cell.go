@@ -16,6 +16,9 @@ import (
 // UpdateInterval is the period at which the gateway calls Cell.Update.
 const UpdateInterval = 250 * time.Millisecond
 
+// reconnectDuration is the time in which a whole cell's senders recover, and congest relays in doing so.
+const reconnectDuration = 15 * time.Second
+
 // Cell is the set of relays of one gateway.
 type Cell struct {
 	mutex  sync.Mutex
@@ -26,6 +29,9 @@ type Cell struct {
 	// exclusionQuota is the number of further relays that evidence may exclude.
 	exclusionQuota atomic.Int64
 	exclusionCount atomic.Uint64
+	// settledAt is when failures count as evidence again after a pause or outage of the gateway itself.
+	settledAt atomic.Int64
+	updatedAt machine.Time
 }
 
 // Totals sums the usable relays of a cell.
@@ -70,6 +76,10 @@ func (c *Cell) Update(now machine.Time) Totals {
 			attachmentCount += snapshot.AttachmentCount
 		}
 	}
+	if c.updatedAt != 0 && now.Sub(c.updatedAt) > pauseGap || 4*(totals.RelayCount+excludedCount) < len(c.relays) {
+		c.settledAt.Store(int64(now.Add(reconnectDuration)))
+	}
+	c.updatedAt = now
 	c.capacityPerAttachment.Store(int64(totals.Capacity) / int64(max(attachmentCount, 1)))
 	c.exclusionQuota.Store(int64(len(c.relays)/3 - excludedCount))
 	return totals

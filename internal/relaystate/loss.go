@@ -89,6 +89,9 @@ func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes
 	switch backlog := findOverflowBacklog(recent); {
 	case loss > overflowLoss && backlog > 0 && r.GetQueueLimit() > minQueueLimit*5/4:
 		r.queueLimit.Store(int64(max(min(backlog, r.GetQueueLimit())*3/4, minQueueLimit)))
+	case loss > congestionLoss && loss < 3*congestionLoss && r.GetQueueLimit() > minQueueLimit*5/4:
+		// Uploads hide the pattern of an overflow, and shorter bursts cost less than a lower rate.
+		r.queueLimit.Store(int64(max(r.GetQueueLimit()/2, minQueueLimit)))
 	case loss > congestionLoss || isExcessShared(recent):
 		rate := r.Pacer.GetRate()
 		r.uplink.controller.Decrease(now, &r.Pacer, max(min(rate, r.load).Scale(0.97-float64(loss)), rate.Scale(0.65)), 3*feedbackDelay)

@@ -134,5 +134,5 @@ func (r *Relay) GetShapingRate() wire.Rate {
 	if !r.uplink.controller.HasFoundLimit() || r.chargedBytes.Load() == 0 {
 		return 0
 	}
-	return r.Pacer.GetRate().Scale(1.25)
+	return r.Pacer.GetRate().Scale(1.06)
 }

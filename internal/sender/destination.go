@@ -19,7 +19,8 @@ const (
 	refusalRetryInterval = 5 * time.Second
 
 	// gatewayTimeout ends a session that confirms nothing while the local link works.
-	gatewayTimeout = 9 * time.Second
+	// A response may already have waited 1.2 s in the gateway's scheduler, and the sum must stay below 10 s.
+	gatewayTimeout = 8500 * time.Millisecond
 	// recoveryDelay is the time that a session gets after the local link returns.
 	recoveryDelay = 4 * time.Second
 	// sessionTimeout ends a session whatever the cause of its silence.

@@ -18,6 +18,9 @@ const (
 	// gateway is tried in parallel, and connectDelay the same for a first connection.
 	failoverDelay = 2 * time.Second
 	connectDelay  = 4 * time.Second
+	// The relays of a failed gateway register with others between these times after its sessions notice the failure.
+	minRelayArrivalDelay = 4 * time.Second
+	maxRelayArrivalDelay = 12 * time.Second
 	// failoverCheckInterval is the period of those checks.
 	failoverCheckInterval = 250 * time.Millisecond
 )
@@ -118,6 +121,9 @@ func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
 	case r.standby.hasFailed(now.Add(-connectDelay*time.Duration(min(r.rotationCount, 6)))) || r.standby.isRedirected:
 		r.rotationCount++
 		r.standby = s.connectAfter(now, r, r.standby.gateway.ID)
+	}
+	if duration := r.active.window.GetRescueDuration(now); r.standby != nil && duration > minRelayArrivalDelay && duration < maxRelayArrivalDelay {
+		r.standby.window.PollForRelays(now)
 	}
 	if r.active.session == nil && (r.standby == nil || r.active.refusal == wire.ReasonUnauthorized || r.standby.refusal != wire.ReasonNone) {
 		return r.active.refusal

@@ -111,6 +111,9 @@ func (p *Path) GetStatus(now machine.Time) PathStatus {
 // IsHealthy reports whether the far end has confirmed the path and no confirmation is overdue.
 func (p *Path) IsHealthy() bool { return p.state == pathHealthy }
 
+// GetLastReceiveTime returns when the newest packet arrived on the path, or zero.
+func (p *Path) GetLastReceiveTime() machine.Time { return p.received.highestAt }
+
 func (p *Path) getShortID() wire.ShortPathID { return wire.ShortPathID(p.ID) }
 
 func (p *Path) isPooled() bool { return p.shared.Relay != nil }

@@ -44,6 +44,9 @@ func (c *Counters) Add(other Counters) {
 
 // Resources holds the buffers and scratch space that all sessions of one event loop share.
 type Resources struct {
+	// IsCellSaturated stops repair symbols, which would displace other users' data.
+	IsCellSaturated bool
+
 	pool        *stream.Pool
 	memoryLimit int64
 	packets     freeList[sentPacket]

@@ -153,7 +153,7 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 	if accessRoom == 0 {
 		return 0, accessReadyAt
 	}
-	request.allowance += min(now.Sub(s.lastDataAt)/4, shortAllowance)
+	request.allowance += min(now.Sub(s.lastDataAt)/10, shortAllowance)
 	options, retryAt := s.planPaths(now, request)
 	// Many waiting flows get short turns, so that each one progresses often.
 	turnLimit := min(accessRoom, max(maxTurnPackets/int(1+(s.shortQueue.length+s.bulkQueue.length)/4), 2))

@@ -17,9 +17,11 @@ const (
 	minLookupInterval = 25 * time.Second
 	// depletedLookupInterval applies instead while isDepleted holds.
 	depletedLookupInterval = 2 * time.Second
+	// pollInterval separates the lookups of PollForRelays.
+	pollInterval = 500 * time.Millisecond
 	// refreshInterval is the age at which a busy sender replaces its candidates.
-	refreshInterval       = 45 * time.Second
-	busyReviewsPerRefresh = 24
+	refreshInterval       = 35 * time.Second
+	busyReviewsPerRefresh = 18
 	// redrawsPerRefresh is the number of fresh candidates that a busy sender tries at once.
 	redrawsPerRefresh = 4
 	// largeBatchSize distinguishes a sample of a cell from a list of all its relays.
@@ -39,7 +41,10 @@ type candidateCache struct {
 	// isSample is set if the cell has more relays than the last lookup returned.
 	isSample    bool
 	isLookingUp bool
+	isPolling   bool
 	lastError   error
+	// evictedAt is the time of the last eviction, and polledAt that of the last answer to PollForRelays.
+	evictedAt, polledAt machine.Time
 	// busyReviewCount counts the busy seconds since the last lookup.
 	busyReviewCount int
 
@@ -47,21 +52,24 @@ type candidateCache struct {
 	lookups, introductions        machine.TokenBucket
 }
 
+func (c *candidateCache) getEarliestLookupTime() machine.Time {
+	return max(c.retryAt, c.lookups.GetAvailableTime(lookupLimit, largeBatchCost))
+}
+
 func (w *Window) isAdmissible(now machine.Time, candidate discovery.Candidate) bool {
 	return w.NAT.canReach(candidate.Reachability) && w.findMember(candidate.ID) == nil && !w.isQuarantined(now, candidate.ID)
 }
 
-// isDepleted reports whether recent evictions have left the window short of relays in a cell that has no others.
+// isDepleted reports whether the window has recently become short of relays in a cell that has no others.
 func (w *Window) isDepleted(now machine.Time) bool {
-	return !w.cache.isSample && (len(w.members) < w.Policy.GetSize().Min || w.rescueSince != 0) &&
-		len(w.evictions) > 0 && now.Sub(w.evictions[len(w.evictions)-1].Time) < initialQuarantine
+	return !w.cache.isSample && (len(w.members) < w.Policy.GetSize().Min || w.rescueSince != 0) && now.Sub(max(w.cache.evictedAt, w.cache.polledAt)) < initialQuarantine
 }
 
 // isQuarantined spares a relay that only detached or was silent while the window has no others.
 // Such a relay still gets no data before it has passed its probation.
 func (w *Window) isQuarantined(now machine.Time, relay wire.RelayID) bool {
 	entry := w.quarantine.find(relay)
-	if (entry.verdict == wire.VerdictDead || entry.verdict == wire.VerdictDetached) && w.isDepleted(now) {
+	if w.isDepleted(now) {
 		entry.until = entry.depletedUntil
 	}
 	return now < entry.until && (entry.verdict != wire.VerdictDetached || w.GetRescueDuration(now) < rescueLookupDelay)
@@ -100,15 +108,29 @@ func (w *Window) RefreshManifest(now machine.Time) {
 	}
 }
 
+// PollForRelays looks up without backoff if the window has no relay and the directory's last answer
+// had few or none. The sender calls it while the relays of a failed gateway may be moving to this cell.
+func (w *Window) PollForRelays(now machine.Time) {
+	if cache := &w.cache; len(w.members) == 0 && !cache.isSample && !cache.isLookingUp && cache.lastError == nil && cache.answeredAt != 0 &&
+		now >= max(cache.answeredAt.Add(pollInterval), cache.retryAt) {
+		cache.isPolling, cache.lookupAt, w.deadline = true, now, now
+	}
+}
+
 func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
 	cache := &w.cache
-	earliest := max(now, cache.retryAt, cache.lookups.GetAvailableTime(lookupLimit, largeBatchCost))
+	earliest := max(now, cache.getEarliestLookupTime())
 	switch {
 	case cache.isLookingUp:
 	case isUrgent:
 		cache.lookupAt = min(cache.lookupAt, earliest.Add(w.drawJitter(min(now.Sub(w.rescueSince)/2, lookupJitter))))
 	case w.isDepleted(now) && cache.lookupAt > earliest.Add(2*depletedLookupInterval):
-		cache.lookupAt = max(earliest, cache.answeredAt.Add(depletedLookupInterval)).Add(w.drawJitter(depletedLookupInterval))
+		interval := depletedLookupInterval
+		if cache.answeredAt.Sub(cache.polledAt) < depletedLookupInterval {
+			// The answer had only the first relays to arrive.
+			interval = pollInterval
+		}
+		cache.lookupAt = max(earliest, cache.answeredAt.Add(interval)).Add(w.drawJitter(interval / 2))
 	case cache.lookupAt == machine.Never:
 		cache.lookupAt = max(earliest, cache.answeredAt.Add(minLookupInterval)).Add(w.drawJitter(lookupJitter))
 	}
@@ -117,19 +139,38 @@ func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
 func (w *Window) lookUp() {
 	w.cache.isLookingUp, w.cache.lookupAt = true, machine.Never
 	w.Counters.Lookups++
-	request := discovery.LookupRequest{Gateway: w.gateway, Reachability: w.NAT.GetReachability()}
-	w.Directory.Lookup(w.Policy.PrepareLookup(request), w.handleLookup)
+	w.Directory.Lookup(w.buildLookup(), w.handleLookup)
+}
+
+func (w *Window) buildLookup() discovery.LookupRequest {
+	return w.Policy.PrepareLookup(discovery.LookupRequest{Gateway: w.gateway, Reachability: w.NAT.GetReachability()})
+}
+
+// addCandidates puts candidates from the gateway before the cached ones.
+func (w *Window) addCandidates(now machine.Time, encoded []byte) {
+	if added, err := discovery.ParseCandidates(encoded); err == nil {
+		merged := slices.Concat(added, w.cache.candidates)
+		w.cache.candidates, w.deadline = merged[:min(len(merged), discovery.MaxCandidateCount)], now
+	}
 }
 
 func (w *Window) handleLookup(now machine.Time, response discovery.LookupResponse, err error) {
 	cache := &w.cache
-	if len(response.Candidates) < largeBatchSize || !cache.lookups.Take(now, lookupLimit, largeBatchCost) {
+	wasPoll := cache.isPolling
+	if cache.isPolling = false; wasPoll {
+		// The caller bounds the polls, so they leave the budget for the lookups that follow.
+		cache.polledAt = now
+	} else if len(response.Candidates) < largeBatchSize || !cache.lookups.Take(now, lookupLimit, largeBatchCost) {
 		cache.lookups.Take(now, lookupLimit, 1)
 	}
 	cache.isLookingUp, cache.lastError, cache.answeredAt = false, err, now
 	cache.retryAt = now.Add(response.RetryAfter + w.drawJitter(response.RetryAfter))
 	w.deadline = now
 	if len(response.Candidates) == 0 {
+		if err != nil && w.IsDelivering() {
+			w.session.SendMessage(now, wire.Message{Kind: wire.MessageLookup, Payload: w.buildLookup().Append(nil)})
+			cache.busyReviewCount = 0
+		}
 		return
 	}
 	cache.isSample = len(response.Candidates) >= largeBatchSize

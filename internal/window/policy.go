@@ -51,7 +51,7 @@ type Adaptive struct{}
 const receiptValidity = 2 * time.Second
 
 // GetSize implements Policy.
-func (Adaptive) GetSize() Size { return Size{Min: 7, Base: 10, Max: 16} }
+func (Adaptive) GetSize() Size { return Size{Min: 6, Base: 10, Max: 16} }
 
 // PrepareLookup implements Policy.
 func (Adaptive) PrepareLookup(request discovery.LookupRequest) discovery.LookupRequest {

@@ -12,7 +12,7 @@ const (
 	initialQuarantine      = 30 * time.Second
 	maxQuarantineDoublings = 7
 	maxQuarantineCount     = 128
-	// depletedQuarantine replaces initialQuarantine in a depleted window, except for blackholes.
+	// depletedQuarantine replaces initialQuarantine in a depleted window, for a relay that was silent or detached.
 	depletedQuarantine = time.Second
 )
 
@@ -34,12 +34,16 @@ func (q quarantine) find(relay wire.RelayID) quarantineEntry {
 	return quarantineEntry{}
 }
 
-func (q *quarantine) add(now machine.Time, relay wire.RelayID, verdict wire.Verdict) {
+func (q *quarantine) add(now machine.Time, relay wire.RelayID, verdict wire.Verdict, wasAbsent bool) {
 	count := q.find(relay).offenseCount
 	*q = slices.DeleteFunc(*q, func(entry quarantineEntry) bool { return entry.relay == relay })
 	if len(*q) == maxQuarantineCount {
 		*q = slices.Delete(*q, 0, 1)
 	}
 	doublingCount := min(count, maxQuarantineDoublings)
-	*q = append(*q, quarantineEntry{relay, now.Add(initialQuarantine << doublingCount), now.Add(depletedQuarantine << doublingCount), count + 1, verdict})
+	entry := quarantineEntry{relay: relay, until: now.Add(initialQuarantine << doublingCount), offenseCount: count + 1, verdict: verdict}
+	if entry.depletedUntil = entry.until; wasAbsent {
+		entry.depletedUntil = now.Add(depletedQuarantine << doublingCount)
+	}
+	*q = append(*q, entry)
 }

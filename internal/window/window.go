@@ -248,13 +248,15 @@ func (w *Window) HandleMessage(now machine.Time, message wire.Message) {
 		if path := w.session.FindPath(wire.PathID(message.Subject)); path != nil {
 			member := w.findMember(path.Relay)
 			w.session.RemovePath(now, path)
-			member.path = nil
+			member.path, member.receiptAt = nil, max(member.receiptAt, path.GetLastReceiveTime())
 			w.evict(now, member, wire.Verdict(message.Value))
 		}
 	case wire.MessageDecline:
 		if member := w.findMember(wire.RelayID(message.Subject)); member != nil && !member.isAttached {
 			w.remove(now, member, wire.VerdictRetired)
 		}
+	case wire.MessageCandidates:
+		w.addCandidates(now, message.Payload)
 	case wire.MessageSaturated:
 		w.saturatedUntil = now.Add(SaturationValidity)
 	default:
@@ -270,11 +272,17 @@ func (w *Window) findMember(relay wire.RelayID) *member {
 	return nil
 }
 
-// evict removes and quarantines member. Every verdict has the same penalty, so
-// a relay gains nothing by withholding receipts or by detaching.
+// evict removes and quarantines member. Unless the window is depleted, every verdict
+// has the same penalty, so a relay gains nothing by withholding receipts or by detaching.
 func (w *Window) evict(now machine.Time, member *member, verdict wire.Verdict) {
+	if member.path != nil {
+		member.receiptAt = max(member.receiptAt, member.path.GetLastReceiveTime())
+	}
+	// A relay that still forwarded some packets was not silent, whatever its heartbeats suggested.
+	wasAbsent := verdict == wire.VerdictDetached || verdict == wire.VerdictDead && now.Sub(member.receiptAt) >= receiptValidity
 	w.remove(now, member, verdict)
-	w.quarantine.add(now, member.candidate.ID, verdict)
+	w.quarantine.add(now, member.candidate.ID, verdict, wasAbsent)
+	w.cache.evictedAt = now
 	if verdict == wire.VerdictDead && !w.cache.isSample {
 		// In a small cell a relay that only paused is worth another try without a lookup.
 		w.cache.candidates = append(w.cache.candidates, member.candidate)

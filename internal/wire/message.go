@@ -23,6 +23,10 @@ const (
 	MessageCloseSession
 	// MessagePreference sets the Preference in Value for the path Subject.
 	MessagePreference
+	// MessageLookup asks the gateway for candidates with the lookup request in Payload.
+	MessageLookup
+	// MessageCandidates carries some of the answer in Payload.
+	MessageCandidates
 )
 
 // Message is a session-level frame that is delivered at least once, in any order.
