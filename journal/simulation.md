@@ -68,3 +68,13 @@ Packets need not be aligned to symbols, so one lost packet can damage two symbol
 column only once, so the decoder divides the columns into stripes, and n repair symbols restore any n
 lost packets. Moving 50 KB through both buffers takes 7 µs without an allocation. With four lost packets,
 encoding and decoding raise that to 89 µs and 188 allocations (`go test -bench . ./internal/stream`).
+
+## Independent review of the two half-close checks
+
+A model that wrote neither the checks nor the transport reviewed both replacements and accepted them.
+
+- The stall check exempts only the client's wait for a FIN, and only while its own upload is undelivered. Bytes and resets still count, and the
+  origin's check covers the upload whenever the origin reads. Sending that FIN would itself break the invariant.
+- The EOF check now runs at the sender's `CloseWrite`, the last moment at which the sender can decide. It no longer exempts a paused sender, so it
+  is stricter there. It exempts a FIN of the same virtual instant, which seemed likely to hide the race at `Attach`. It does not: without the 2 ms
+  wait, the half-close and random tests report 200 violations on 200 seeds each.

@@ -1,0 +1,112 @@
+package audit
+
+import (
+	"io"
+	"maps"
+	"slices"
+	"testing"
+)
+
+const testGateway = "198.18.0.1"
+
+// testRun is a correct record of one flow from 100 s to 130 s, which a case then alters.
+type testRun struct {
+	client, origin Record
+	extra          []Record
+	faults         []Fault
+}
+
+func newTestRun(id FlowID, start Seconds) *testRun {
+	client := Record{
+		Plan: Plan{ID: id, UploadBytes: 1000, DownloadBytes: 1000}, ReadBytes: 1000, WrittenBytes: 1000, Outcome: OutcomeEOF,
+		StartTime: start, ConnectTime: start, FirstWriteTime: start, FINTime: start, ReadEndTime: start + 30, EndTime: start + 30,
+	}
+	origin := client
+	client.Client, origin.Gateway, origin.FirstWriteTime = "user", testGateway, start+1
+	return &testRun{client: client, origin: origin}
+}
+
+func (r *testRun) addFault(start, end Seconds, role Role, host string, action Action) *testRun {
+	r.faults = append(r.faults, Fault{Start: start, End: end, Role: role, Host: host, Action: action, EarlyBytes: 1})
+	return r
+}
+
+func (r *testRun) breakFlow() { r.client.Outcome = OutcomeReset }
+
+func (r *testRun) refuseFlow(reply byte) {
+	r.client = Record{Plan: r.client.Plan, Client: "user", StartTime: 100, EndTime: 101, Outcome: OutcomeRefused, Reply: reply}
+	r.origin = r.client
+}
+
+func TestEveryRuleFindsItsViolation(t *testing.T) {
+	for name, test := range map[string]struct {
+		expected Rule
+		alter    func(r *testRun)
+	}{
+		"correct":            {"", func(*testRun) {}},
+		"wrong byte":         {RuleIntegrity, func(r *testRun) { r.origin.Outcome = OutcomeCorrupt }},
+		"unwritten byte":     {RuleIntegrity, func(r *testRun) { r.origin.WrittenBytes-- }},
+		"second connection":  {RuleIntegrity, func(r *testRun) { r.extra = []Record{newTestRun(1, 101).origin} }},
+		"flow of no client":  {RuleIntegrity, func(r *testRun) { r.extra = []Record{newTestRun(9, 101).origin} }},
+		"short download":     {RuleTruncation, func(r *testRun) { r.client.ReadBytes-- }},
+		"short upload":       {RuleTruncation, func(r *testRun) { r.origin.ReadBytes, r.client.FINTime = 999, 120 }},
+		"EOF for a reset":    {RuleTruncation, func(r *testRun) { r.client.Plan.EndsWithReset, r.origin.Plan.EndsWithReset = true, true }},
+		"undelivered upload": {RuleConfirmation, func(r *testRun) { r.origin.ReadBytes, r.origin.Outcome = 10, OutcomeReset }},
+		"download stall":     {RuleStall, func(r *testRun) { r.client.Gaps = []Gap{{102, 112.1, 7}} }},
+		"upload stall":       {RuleStall, func(r *testRun) { r.origin.Gaps = []Gap{{102, 112.1, 7}} }},
+		"header stall":       {RuleStall, func(r *testRun) { r.origin.ConnectTime = 111 }},
+		"silent origin":      {"", func(r *testRun) { r.client.Gaps, r.origin.FirstWriteTime = []Gap{{100, 120, 0}}, 119 }},
+		"paused sender": {"", func(r *testRun) {
+			r.addFault(102, 107, RoleSender, "user", ActionPause).client.Gaps = []Gap{{102, 113, 7}}
+		}},
+		"stall without link": {RuleStall, func(r *testRun) {
+			r.addFault(102, 114, RoleSender, "user", ActionPartition).client.Gaps = []Gap{{102, 114, 7}}
+		}},
+		"timeout":            {RuleResolution, func(r *testRun) { r.client.Outcome = OutcomeTimeout }},
+		"no final record":    {RuleResolution, func(r *testRun) { r.client.Outcome = "" }},
+		"relay breaks flow":  {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleRelay, "relay", ActionKill).breakFlow() }},
+		"directory breaks":   {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleDirectory, AllHosts, ActionKill).breakFlow() }},
+		"short pause breaks": {RuleSurvival, func(r *testRun) { r.addFault(101, 106, RoleGateway, testGateway, ActionPause).breakFlow() }},
+		"other gateway":      {RuleSurvival, func(r *testRun) { r.addFault(10, 120, RoleGateway, "198.18.0.2", ActionKill).breakFlow() }},
+		"own gateway":        {"", func(r *testRun) { r.addFault(101, 120, RoleGateway, testGateway, ActionKill).breakFlow() }},
+		"overload breaks":    {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleSender, AllHosts, ActionOverload).breakFlow() }},
+		"overload refuses": {"", func(r *testRun) {
+			r.addFault(99, 120, RoleSender, AllHosts, ActionOverload).refuseFlow(replyOverloaded)
+		}},
+		"failover":      {"", func(r *testRun) { r.addFault(91, 120, RoleGateway, testGateway, ActionKill).refuseFlow(3) }},
+		"late failover": {RuleAvailability, func(r *testRun) { r.addFault(89, 120, RoleGateway, testGateway, ActionKill).refuseFlow(3) }},
+		"no new flow":   {RuleFailover, func(r *testRun) { r.addFault(95, 120, RoleGateway, testGateway, ActionKill).client.ConnectTime = 106 }},
+		"revoked user":  {RuleRevocation, func(r *testRun) { r.addFault(101, 200, RoleSender, "user", ActionRevoke) }},
+		"late eviction": {RuleEviction, func(r *testRun) {
+			r.addFault(101, 121, RoleRelay, "relay", ActionBlackhole).faults[0].LateBytes = 50_000
+		}},
+		"fault without load": {RuleCoverage, func(r *testRun) { r.addFault(300, 310, RoleRelay, "relay", ActionKill) }},
+	} {
+		run, earlier := newTestRun(1, 100), newTestRun(2, 1)
+		earlier.origin.Gateway = "198.18.0.2"
+		test.alter(run)
+		report := Check(append([]Record{earlier.client, earlier.origin, run.client, run.origin}, run.extra...), run.faults)
+		report.Print(io.Discard)
+		expected := slices.DeleteFunc([]Rule{test.expected}, func(rule Rule) bool { return rule == "" })
+		if violated := slices.Collect(maps.Keys(report.Violations)); !slices.Equal(violated, expected) {
+			t.Errorf("%s: violated rules = %v, expected %v", name, violated, expected)
+		}
+	}
+	if len(Check(nil, nil).Violations) == 0 {
+		t.Error("an empty record passed")
+	}
+}
+
+func FuzzParseFaults(fuzz *testing.F) {
+	for _, text := range []string{"1 2.5 relay node3 kill\n\n", "1 2 relay all blackhole 3 4", "2 1 relay a kill", "1 2 relay a", "1 2 router a kill"} {
+		fuzz.Add(text)
+	}
+	fuzz.Fuzz(func(t *testing.T, text string) {
+		faults, _ := ParseFaults(text)
+		for _, fault := range faults {
+			if parsed, err := ParseFaults(fault.String()); err != nil || parsed[0].Action != fault.Action || fault.End < fault.Start {
+				t.Errorf("fault %v is parsed as %v with error %v", fault, parsed, err)
+			}
+		}
+	})
+}

@@ -1,0 +1,111 @@
+package audit
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+)
+
+// flowTimeout exceeds the longest plan plus the 60 s for which an idle flow survives an outage.
+const flowTimeout = 90 * time.Second
+
+// Client generates open-loop load through a SOCKS5 proxy.
+type Client struct {
+	// Name is the host by which a fault refers to the client's sender.
+	Name           string
+	Proxy, Origin  netip.AddrPort
+	FlowsPerSecond float64
+	Recorder       *Recorder
+}
+
+func drawPlan() Plan {
+	plan := Plan{ID: FlowID(rand.Uint64()), UploadBytes: rand.Int64N(600), DownloadBytes: rand.Int64N(80_000)}
+	switch rand.IntN(20) {
+	case 0:
+		plan.DownloadBytes = rand.Int64N(2_000_000)
+	case 1, 2:
+		plan.UploadBytes, plan.RespondsAfterEOF = rand.Int64N(400_000), true
+	case 3, 4:
+		plan.UploadBytes, plan.DownloadBytes, plan.IsPaced = 40_000, 40_000, true
+	case 5, 6:
+		plan.ResponseDelay = rand.N(8 * time.Second)
+	case 7, 8, 9:
+		// Only Lirra can keep this early FIN from overtaking the upload.
+		plan.UploadBytes, plan.DownloadBytes, plan.ResponseDelay = maxBufferedUploadBytes, 0, 50*time.Millisecond
+	case 10:
+		plan.EndsWithReset = true
+	}
+	return plan
+}
+
+// Run starts flows until ctx ends, and then waits for the open ones.
+func (c Client) Run(ctx context.Context) {
+	var flows sync.WaitGroup
+	defer flows.Wait()
+	for next := time.Now(); ; {
+		next = next.Add(time.Duration(rand.ExpFloat64() / c.FlowsPerSecond * float64(time.Second)))
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Until(next)):
+			flows.Go(func() { c.runFlow(drawPlan()) })
+		}
+	}
+}
+
+func (c Client) runFlow(plan Plan) {
+	record := &Record{Plan: plan, Client: c.Name, StartTime: GetTime()}
+	c.Recorder.appendRecord(record)
+	defer c.Recorder.appendRecord(record)
+	conn, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(c.Proxy))
+	if err == nil {
+		defer conn.Close()
+		_ = conn.SetDeadline(time.Now().Add(flowTimeout))
+		record.Reply, err = requestConnect(conn, c.Origin)
+	}
+	if err != nil {
+		record.Outcome, record.Error, record.EndTime = OutcomeRefused, err.Error(), GetTime()
+		return
+	}
+	record.ConnectTime = GetTime()
+	if err := binary.Write(conn, binary.BigEndian, plan); err != nil {
+		record.Outcome, record.Error, record.EndTime = OutcomeReset, err.Error(), GetTime()
+		return
+	}
+	record.exchangeContent(conn)
+}
+
+// requestConnect performs a SOCKS5 CONNECT without authentication and returns the reply code.
+func requestConnect(conn net.Conn, origin netip.AddrPort) (byte, error) {
+	const version, connect, typeIPv4, typeIPv6 = 5, 1, 1, 4
+	request := []byte{version, connect, 0, typeIPv4}
+	if origin.Addr().Is6() {
+		request[3] = typeIPv6
+	}
+	request = binary.BigEndian.AppendUint16(append(request, origin.Addr().AsSlice()...), origin.Port())
+	var reply [12]byte
+	if err := exchangeMessage(conn, []byte{version, 1, 0}, reply[:2]); err != nil {
+		return 0, err
+	}
+	if err := exchangeMessage(conn, request, reply[:10]); err != nil || reply[3] != typeIPv6 {
+		return reply[1], err
+	}
+	_, err := io.ReadFull(conn, reply[:net.IPv6len-net.IPv4len])
+	return 0, err
+}
+
+func exchangeMessage(conn net.Conn, request, reply []byte) error {
+	if _, err := conn.Write(request); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(conn, reply); err != nil || reply[1] == 0 {
+		return err
+	}
+	return fmt.Errorf("SOCKS5 reply %d", reply[1])
+}

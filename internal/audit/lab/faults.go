@@ -1,0 +1,143 @@
+//go:build linux
+
+package lab
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"time"
+
+	"lirra.example/lirra/internal/audit"
+)
+
+// minDataLength separates data packets from heartbeats, receipts and acknowledgments.
+const minDataLength = 600
+
+func joinAddresses(nodes []*node) string {
+	var addresses []string
+	for _, n := range nodes {
+		addresses = append(addresses, n.ip.String())
+	}
+	return strings.Join(addresses, ",")
+}
+
+// planFault applies action to nodes of one role for duration. A restart ends when the nodes are ready.
+func (l *lab) planFault(action audit.Action, duration time.Duration, nodes ...*node) step {
+	return func(ctx context.Context) (err error) {
+		fault := audit.Fault{Start: audit.GetTime(), Role: nodes[0].role, Host: nodes[0].ip.String(), Action: action}
+		if len(nodes) == len(l.hosts[fault.Role]) {
+			fault.Host = audit.AllHosts
+		} else if len(nodes) > 1 {
+			fault.Host += fmt.Sprint("+", len(nodes)-1)
+		}
+		switch action {
+		case audit.ActionPause:
+			err = errors.Join(signalNodes(nodes, syscall.SIGSTOP), sleepFor(ctx, duration), signalNodes(nodes, syscall.SIGCONT))
+		case audit.ActionKill, audit.ActionRestartEmpty, audit.ActionRestartOld:
+			err = restartNodes(ctx, action, duration, nodes)
+		case audit.ActionOverload:
+			err = overloadSenders(ctx, duration, nodes)
+		default:
+			err = l.filterPackets(ctx, &fault, duration, nodes)
+		}
+		return errors.Join(err, l.logFault(fault))
+	}
+}
+
+func signalNodes(nodes []*node, signal syscall.Signal) error {
+	return applyToNodes(nodes, func(n *node) error { return n.process.Process.Signal(signal) })
+}
+
+func restartNodes(ctx context.Context, action audit.Action, duration time.Duration, nodes []*node) error {
+	err := applyToNodes(nodes, func(n *node) error {
+		if err := stopProcess(n.process, syscall.SIGKILL); n.process.ProcessState.Exited() {
+			return errors.Join(fmt.Errorf("%s exited before SIGKILL", n.getName()), err)
+		}
+		return n.replaceState(action)
+	})
+	if err = errors.Join(err, sleepFor(ctx, duration), applyToNodes(nodes, (*node).startLirra)); err != nil {
+		return err
+	}
+	return applyToNodes(nodes, func(n *node) error { return n.waitUntilReady(ctx) })
+}
+
+// overloadSenders offers several times the relays' capacity, and waits for the accepted flows.
+func overloadSenders(ctx context.Context, duration time.Duration, nodes []*node) error {
+	var steps []step
+	for _, n := range nodes {
+		steps = append(steps, func(ctx context.Context) error {
+			client, err := n.startClient(25 * flowsPerSecond)
+			return errors.Join(err, sleepFor(ctx, duration), stopProcess(client, syscall.SIGTERM))
+		})
+	}
+	return combineParallel(steps...)(ctx)
+}
+
+func (l *lab) runNft(format string, arguments ...any) (string, error) {
+	return runCommand("ip", "netns", "exec", l.router, "nft", fmt.Sprintf(format, arguments...))
+}
+
+// filterPackets drops at the router, so that no node gets a send error.
+func (l *lab) filterPackets(ctx context.Context, fault *audit.Fault, duration time.Duration, nodes []*node) error {
+	inbound, outbound := "ip daddr {"+joinAddresses(nodes)+"}", "ip saddr {"+joinAddresses(nodes)+"}"
+	table, rules := nodes[0].getName(), map[audit.Action]string{
+		audit.ActionDropInbound:  inbound + " drop",
+		audit.ActionDropOutbound: outbound + " drop",
+		audit.ActionPartition:    inbound + " drop; " + outbound + " drop",
+		audit.ActionBlackhole:    fmt.Sprintf("%s meta length > %d counter; %s meta length > %[2]d drop", inbound, minDataLength, outbound),
+	}
+	_, err := l.runNft("table ip %s { chain forward { type filter hook forward priority filter; %s; }; }", table, rules[fault.Action])
+	if err != nil {
+		return err
+	}
+	if fault.Action == audit.ActionBlackhole {
+		limit := time.Duration(audit.EvictionLimit) * time.Second
+		err = errors.Join(sleepFor(ctx, limit), l.readCounter(table, &fault.EarlyBytes), sleepFor(ctx, duration-limit), l.readCounter(table, &fault.LateBytes))
+		fault.LateBytes -= fault.EarlyBytes
+	} else {
+		err = sleepFor(ctx, duration)
+	}
+	_, deleteError := l.runNft("delete table ip %s", table)
+	return errors.Join(err, deleteError)
+}
+
+func (l *lab) readCounter(table string, byteCount *int64) error {
+	listing, err := l.runNft("list table ip %s", table)
+	if err == nil {
+		_, suffix, _ := strings.Cut(listing, " bytes ")
+		_, err = fmt.Sscan(suffix, byteCount)
+	}
+	return err
+}
+
+// planActiveGatewayFault selects, when it runs, the gateway of the most recent flow.
+func (l *lab) planActiveGatewayFault(action audit.Action, duration time.Duration) step {
+	return func(ctx context.Context) error {
+		records, err := audit.ReadRecords(l.OutputDirectory)
+		var latest audit.Record
+		for _, record := range records {
+			if record.Gateway != "" && record.StartTime > latest.StartTime {
+				latest = record
+			}
+		}
+		for _, gateway := range l.listNodes(audit.RoleGateway) {
+			if err == nil && gateway.ip.String() == latest.Gateway {
+				return l.planFault(action, duration, gateway)(ctx)
+			}
+		}
+		return errors.Join(errors.New("no gateway has carried a flow"), err)
+	}
+}
+
+func (l *lab) revokeUser(context.Context) error {
+	host := l.hosts[audit.RoleSender][revokedSenderIndex].String()
+	if _, err := l.runOperatorCommand("revoke", revokedUserName); err != nil {
+		return err
+	}
+	l.revocation = &audit.Fault{Start: audit.GetTime(), Role: audit.RoleSender, Host: host, Action: audit.ActionRevoke}
+	_, err := l.runOperatorCommand("publish")
+	return err
+}

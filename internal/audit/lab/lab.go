@@ -1,0 +1,168 @@
+//go:build linux
+
+package lab
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"sync"
+	"syscall"
+
+	"lirra.example/lirra/internal/audit"
+)
+
+const (
+	relayCount     = 18
+	flowsPerSecond = 6
+	// revokedSenderIndex selects the last of the senders.
+	revokedSenderIndex = 2
+	revokedUserName    = "revoked"
+)
+
+// Config describes a run on one machine.
+type Config struct {
+	// Lirra and Audit are the paths of the lirra and lirra-audit programs.
+	Lirra, Audit    string
+	OutputDirectory string
+	// Phases selects from PhaseNames.
+	Phases []string
+	// FaultLog gets one line per fault, when it ends.
+	FaultLog io.Writer
+}
+
+type lab struct {
+	Config
+	// router is the namespace that links all nodes.
+	router      string
+	hosts       Hosts
+	nodes       []*node
+	clients     []*exec.Cmd
+	provisioner *Provisioner
+	// revocation lasts until the end of the run.
+	revocation *audit.Fault
+	logMutex   sync.Mutex
+}
+
+// Run starts a network in namespaces and records its traffic during the selected phases. It needs root, ip, nft and curl.
+func Run(ctx context.Context, config Config) error {
+	for _, name := range config.Phases {
+		if phases[name] == nil {
+			return fmt.Errorf("unknown phase %q, expected one of %v", name, PhaseNames)
+		}
+	}
+	l := &lab{Config: config, router: fmt.Sprint("lirra-audit-", os.Getpid()), hosts: Hosts{}}
+	if _, err := runCommand("ip", "netns", "add", l.router); err != nil {
+		return err
+	}
+	defer l.removeNetwork()
+	if err := l.createNetwork(); err != nil {
+		return err
+	}
+	err := l.startNodes(ctx)
+	for _, name := range config.Phases {
+		if err == nil {
+			err = phases[name](l)(ctx)
+		}
+	}
+	return errors.Join(err, l.stopTraffic())
+}
+
+func (l *lab) createNetwork() error {
+	counts := map[audit.Role]int{audit.RoleOrigin: 1, audit.RoleDirectory: 2, audit.RoleGateway: 2, audit.RoleRelay: relayCount, audit.RoleSender: revokedSenderIndex + 1}
+	for _, role := range []audit.Role{audit.RoleOrigin, audit.RoleDirectory, audit.RoleGateway, audit.RoleSender, audit.RoleRelay} {
+		for index := range counts[role] {
+			created := &node{lab: l, role: role, index: index, ip: netip.AddrFrom4([4]byte{198, 18, byte(len(l.nodes)), 2})}
+			l.nodes, l.hosts[role] = append(l.nodes, created), append(l.hosts[role], created.ip)
+			if err := created.createNamespace(); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := runCommand("ip", "netns", "exec", l.router, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
+	return err
+}
+
+func (l *lab) removeNetwork() {
+	for _, n := range l.nodes {
+		_ = stopProcess(n.process, syscall.SIGKILL)
+		_, _ = runCommand("ip", "netns", "delete", n.getNamespace())
+	}
+	_, _ = runCommand("ip", "netns", "delete", l.router)
+}
+
+func (l *lab) listNodes(role audit.Role) []*node {
+	return slices.DeleteFunc(slices.Clone(l.nodes), func(n *node) bool { return n.role != role })
+}
+
+func (l *lab) runOperatorCommand(arguments ...string) (string, error) {
+	prefix := []string{"ip", "netns", "exec", l.router, l.Lirra, "network"}
+	return runCommand(slices.Concat(prefix, arguments, []string{"--state-dir", l.provisioner.operatorDirectory})...)
+}
+
+func (l *lab) startNodes(ctx context.Context) (err error) {
+	if l.provisioner, err = NewProvisioner(l.hosts, rand.Text(), filepath.Join(l.OutputDirectory, "state", "operator")); err != nil {
+		return err
+	}
+	invitation, err := l.runOperatorCommand("invite", revokedUserName)
+	if err != nil {
+		return err
+	}
+	origin, senders := l.listNodes(audit.RoleOrigin)[0], l.listNodes(audit.RoleSender)
+	senders[revokedSenderIndex].extraArguments = []string{"--invitation", regexp.MustCompile(`lirra-invitation-\S+`).FindString(invitation)}
+	origin.process, err = origin.spawnProcess(l.Audit, "origin", "--output-dir", l.OutputDirectory, "--listen", l.hosts.GetAddress(audit.RoleOrigin, 0).String())
+	for _, nodes := range [][]*node{slices.Concat(l.listNodes(audit.RoleDirectory), l.listNodes(audit.RoleGateway)), l.listNodes(audit.RoleRelay), senders} {
+		for _, action := range []func(*node) error{(*node).startLirra, func(n *node) error { return n.waitUntilReady(ctx) }, (*node).saveState} {
+			if err == nil {
+				err = applyToNodes(nodes, action)
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return applyToNodes(senders, func(n *node) error {
+		client, err := n.startClient(flowsPerSecond)
+		l.clients = append(l.clients, client)
+		return err
+	})
+}
+
+func applyToNodes(nodes []*node, action func(*node) error) error {
+	for _, n := range nodes {
+		if err := action(n); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// stopTraffic lets the open flows finish before it stops the origin.
+func (l *lab) stopTraffic() error {
+	var steps []step
+	for _, client := range l.clients {
+		steps = append(steps, func(context.Context) error { return stopProcess(client, syscall.SIGTERM) })
+	}
+	err := combineParallel(steps...)(context.Background())
+	if l.revocation != nil {
+		err = errors.Join(err, l.logFault(*l.revocation))
+	}
+	return errors.Join(err, stopProcess(l.listNodes(audit.RoleOrigin)[0].process, syscall.SIGTERM))
+}
+
+// logFault records a fault that ends now.
+func (l *lab) logFault(fault audit.Fault) error {
+	l.logMutex.Lock()
+	defer l.logMutex.Unlock()
+	fault.End = audit.GetTime()
+	_, err := fmt.Fprintln(l.FaultLog, fault)
+	return err
+}

@@ -1,0 +1,153 @@
+package audit
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// EvictionLimit is the time after which a blackhole must get no new data.
+	EvictionLimit Seconds = 15
+	stallLimit    Seconds = 10
+	// openLimit allows one stall to find a gateway and one for its answer.
+	openLimit                   = 2 * stallLimit
+	senderRecoveryLimit Seconds = 3
+	// revocationLimit is the documented "about 5 s" plus the manifest's propagation.
+	revocationLimit Seconds = 7
+	// harmlessPause is the documented 5 s plus the latency of the signals.
+	harmlessPause Seconds = 5.2
+	// injectionDelay bounds the time from the logged start of a fault to its effect.
+	injectionDelay Seconds = 1
+	// finMargin is the time by which a client's FIN must precede the origin's to have reached the sender first.
+	finMargin Seconds = 0.02
+	// maxBufferedUploadBytes fit a loopback socket buffer, so the FIN after them is visible at once.
+	maxBufferedUploadBytes = 30_000
+	// probeAllowanceBytes is three full-size probes from each end of three sessions.
+	probeAllowanceBytes = 3 * 2 * 3 * 1400
+	replyOverloaded     = 1
+)
+
+// Rule names one check. docs/audit.md maps promises to rules.
+type Rule string
+
+// The rules.
+const (
+	RuleIntegrity    Rule = "integrity"
+	RuleTruncation   Rule = "truncation"
+	RuleConfirmation Rule = "confirmation"
+	RuleStall        Rule = "stall"
+	RuleResolution   Rule = "resolution"
+	RuleSurvival     Rule = "survival"
+	RuleAvailability Rule = "availability"
+	RuleRevocation   Rule = "revocation"
+	RuleFailover     Rule = "failover"
+	RuleEviction     Rule = "eviction"
+	RuleCoverage     Rule = "coverage"
+)
+
+var flowRules = map[Rule]func(flow, []Fault) bool{
+	RuleIntegrity:    flow.violatesIntegrity,
+	RuleTruncation:   flow.violatesTruncation,
+	RuleConfirmation: flow.violatesConfirmation,
+	RuleStall:        func(f flow, faults []Fault) bool { return f.measureStall(faults) > stallLimit },
+	RuleResolution:   flow.violatesResolution,
+	RuleSurvival:     flow.violatesSurvival,
+	RuleAvailability: flow.violatesAvailability,
+	RuleRevocation:   flow.violatesRevocation,
+}
+
+// mayHaveLostClientRecord reports whether a power loss of the sender's machine explains a missing record.
+func (f flow) mayHaveLostClientRecord(faults []Fault) bool {
+	start := cmp.Or(f.client.StartTime, f.origin.StartTime)
+	return slices.ContainsFunc(faults, func(fault Fault) bool {
+		return fault.Role == RoleSender && slices.Contains([]Action{ActionKill, ActionRestartEmpty, ActionRestartOld}, fault.Action) &&
+			(!f.client.isClient() || fault.matchesFlow(f)) && start <= fault.End && start >= fault.Start-Seconds(flowTimeout.Seconds())
+	})
+}
+
+func (f flow) violatesIntegrity(faults []Fault) bool {
+	isAltered := func(reader, writer Record) bool {
+		return reader.Outcome == OutcomeCorrupt || writer.EndTime != 0 && reader.ReadBytes > writer.WrittenBytes
+	}
+	if f.isDuplicated || isAltered(f.client, f.origin) || isAltered(f.origin, f.client) {
+		return true
+	}
+	if !f.client.isClient() {
+		return !f.mayHaveLostClientRecord(faults)
+	}
+	return f.origin.StartTime != 0 && f.origin.Plan != f.client.Plan
+}
+
+func (f flow) violatesTruncation([]Fault) bool {
+	client, origin := f.client, f.origin
+	return client.Outcome == OutcomeEOF && (client.ReadBytes != client.Plan.DownloadBytes || client.Plan.EndsWithReset) ||
+		origin.Outcome == OutcomeEOF && origin.ReadBytes != origin.Plan.UploadBytes
+}
+
+// violatesConfirmation finds a half-closed client that got EOF although the origin never got its bytes.
+func (f flow) violatesConfirmation([]Fault) bool {
+	client, origin := f.client, f.origin
+	wasFINVisible := client.WrittenBytes <= maxBufferedUploadBytes && client.FINTime+finMargin < origin.FirstWriteTime
+	return f.isComplete() && (origin.StartTime == 0 || wasFINVisible && origin.ReadBytes < client.WrittenBytes)
+}
+
+func (f flow) violatesResolution(faults []Fault) bool {
+	return f.client.Outcome == OutcomeTimeout || f.measureOpen(faults) > openLimit ||
+		f.client.isClient() && f.client.Outcome == "" && !f.mayHaveLostClientRecord(faults)
+}
+
+func (f flow) violatesSurvival(faults []Fault) bool {
+	return f.isBroken() && !slices.ContainsFunc(faults, func(fault Fault) bool { return fault.isOutage() && fault.overlapsFlow(f, fault.End) })
+}
+
+func (f flow) violatesAvailability(faults []Fault) bool {
+	return f.client.Outcome == OutcomeRefused && !slices.ContainsFunc(faults, func(fault Fault) bool {
+		isCause := fault.isOutage() || fault.Action == ActionOverload && f.client.Reply == replyOverloaded
+		return isCause && fault.overlapsFlow(f, fault.getRecoveryDeadline())
+	})
+}
+
+func (f flow) violatesRevocation(faults []Fault) bool {
+	return f.client.ConnectTime != 0 && slices.ContainsFunc(faults, func(fault Fault) bool {
+		return fault.Action == ActionRevoke && fault.matchesFlow(f) && f.client.ReadEndTime > fault.Start+revocationLimit
+	})
+}
+
+// measureWait returns the time from start to end in which the flow's sender was running.
+// If isIdle is set it also omits outages of the sender's link, which idle flows survive.
+func (f flow) measureWait(start, end Seconds, isIdle bool, faults []Fault) Seconds {
+	wait := end - start
+	for _, fault := range faults {
+		if fault.Role == RoleSender && fault.matchesFlow(f) && (fault.Action == ActionPause || isIdle && fault.isOutage()) {
+			wait -= max(0, min(end, fault.End)-max(start, fault.Start))
+		}
+	}
+	return wait
+}
+
+func (f flow) measureOpen(faults []Fault) Seconds {
+	return f.measureWait(f.client.StartTime, cmp.Or(f.client.ConnectTime, f.client.EndTime), false, faults)
+}
+
+// measureStall returns the longest time for which written bytes made no progress while the client saw no error.
+func (f flow) measureStall(faults []Fault) Seconds {
+	client, origin := f.client, f.origin
+	if client.ConnectTime == 0 {
+		return 0
+	}
+	longest := f.measureWait(client.ConnectTime, min(cmp.Or(origin.ConnectTime, client.EndTime), client.EndTime), false, faults)
+	for _, gap := range origin.Gaps {
+		isIdle := gap.Offset == client.WrittenBytes
+		longest = max(longest, f.measureWait(gap.Start, min(gap.End, client.EndTime), isIdle, faults))
+	}
+	pendingTime := cmp.Or(origin.FirstWriteTime, client.EndTime)
+	if origin.Outcome == OutcomeReset {
+		pendingTime = min(pendingTime, origin.ReadEndTime)
+	}
+	for _, gap := range client.Gaps {
+		// A sender cannot know of a message of which it has received nothing.
+		isIdle := gap.Offset%chunkSize == 0 || gap.Offset == client.Plan.DownloadBytes || client.Plan.IsPaced
+		longest = max(longest, f.measureWait(max(gap.Start, pendingTime), gap.End, isIdle && origin.ReadBytes == client.WrittenBytes, faults))
+	}
+	return longest
+}
