@@ -27,11 +27,13 @@ type behavior func(w *Wrapper, intercepted interception)
 
 // behaviors maps each value of a scenario's behavior key to its implementation.
 var behaviors = map[string]behavior{
-	"drop":     dropDatagram,
-	"throttle": throttleDatagram,
-	"corrupt":  corruptDatagram,
-	"replay":   replayDatagram,
-	"close":    closeAttachment,
+	"drop":        dropDatagram,
+	"throttle":    throttleDatagram,
+	"corrupt":     corruptDatagram,
+	"replay":      replayDatagram,
+	"close":       closeAttachment,
+	"drop_bursts": dropBurst,
+	"delay":       holdDatagram,
 }
 
 func dropDatagram(w *Wrapper, intercepted interception) {

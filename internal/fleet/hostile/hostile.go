@@ -15,8 +15,8 @@ import (
 
 // Config describes the behavior of one relay. A group shares all of it but Seed.
 type Config struct {
-	// Behavior is drop, throttle, corrupt, replay or close. If it is empty, the
-	// wrapper forwards everything and only identifies users.
+	// Behavior is drop, drop_bursts, delay, throttle, corrupt, replay or close. If it
+	// is empty, the wrapper forwards everything and only identifies users.
 	Behavior string
 	// IsActive selects the times at which the behavior applies. Nil selects all.
 	IsActive func(now machine.Time) bool
@@ -32,17 +32,22 @@ type Config struct {
 	// ThrottleRate limits each user. Its queue holds ThrottleQueueDuration, and at least 3 packets.
 	ThrottleRate          wire.Rate
 	ThrottleQueueDuration time.Duration
-	Seed                  uint64
+	// Delay is the time for which the delay behavior holds a datagram.
+	Delay time.Duration
+	// HeartbeatGap is the part of every heartbeatGapPeriod in which the relay sends no heartbeat.
+	HeartbeatGap time.Duration
+	Seed         uint64
 	// OnDrop, unless nil, observes every discarded datagram. wireSize includes wire.IPOverhead.
 	OnDrop func(now machine.Time, user User, wireSize int)
 }
 
 // pair is the state that a relay keeps per user, across attachments.
 type pair struct {
-	user           User
-	isVictim       bool
-	forwardedBytes int64
-	throttleTime   machine.Time
+	user              User
+	isVictim          bool
+	forwardedBytes    int64
+	throttleTime      machine.Time
+	toUser, toGateway direction
 }
 
 type attachment struct {
@@ -113,6 +118,9 @@ func (w *Wrapper) Advance(now machine.Time) machine.Time {
 
 // Send implements machine.Host. It applies the behavior to forwarded datagrams.
 func (w *Wrapper) Send(destination netip.AddrPort, datagram []byte) {
+	if w.isInHeartbeatGap(datagram) {
+		return
+	}
 	if hasType(datagram, wire.TypeAttached) {
 		w.recordAttachment(destination, datagram)
 	} else if route, err := wire.ParseRoute(datagram); err == nil && w.behavior != nil {
@@ -121,8 +129,10 @@ func (w *Wrapper) Send(destination netip.AddrPort, datagram []byte) {
 			current.pair.forwardedBytes += int64(len(datagram))
 			if isAffected {
 				w.behavior(w, interception{current, route, destination, datagram})
-				return
+			} else {
+				w.forwardInOrder(interception{current, route, destination, datagram}, 0)
 			}
+			return
 		}
 	}
 	w.Host.Send(destination, datagram)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaywire"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -155,5 +156,37 @@ func TestCloseDetachesBothSides(t *testing.T) {
 	}
 	if detach := (wire.Signal{Type: wire.TypeDetach, Token: 9}).Append(nil); len(f.received) != 1 || !bytes.Equal(f.received[0], detach) {
 		t.Errorf("relay received %x, expected one Detach", f.received)
+	}
+}
+
+func TestDropBurstsPassesProbes(t *testing.T) {
+	f := newFixture(t, Config{Behavior: "drop_bursts"})
+	f.forwardDatagrams(userAddress, 10, 1000)
+	f.forwardDatagrams(userAddress, 10, 100)
+	f.now = f.now.Add(burstInterval)
+	f.wrapper.Advance(f.now)
+	if f.forwardDatagrams(userAddress, 1, 1000); len(f.sent) != 12 || len(f.drops) != 9 {
+		t.Errorf("sent %d and dropped %d, expected 12 and 9", len(f.sent), len(f.drops))
+	}
+}
+
+func TestDelayKeepsOrder(t *testing.T) {
+	f := newFixture(t, Config{Behavior: "delay", Delay: time.Second, MinAffectedSize: 500})
+	f.wrapper.Send(userAddress, makeDatagram(1000))
+	if f.forwardDatagrams(userAddress, 1, 100); len(f.sent) != 2 || len(f.sent[0].datagram) != 1000 || f.sent[0].time.Sub(startTime) != time.Second {
+		t.Errorf("sent %v, expected the large datagram first, after 1s", f.sent)
+	}
+}
+
+func TestHeartbeatGapWithholdsOnlyControlMessages(t *testing.T) {
+	f := newFixture(t, Config{HeartbeatGap: time.Second})
+	for range 40 {
+		f.wrapper.Send(gatewayAddress, append([]byte{byte(relaywire.TypeSealed)}, make([]byte, 40)...))
+		f.wrapper.Send(gatewayAddress, makeDatagram(100))
+		f.now = f.now.Add(100 * time.Millisecond)
+		f.wrapper.Advance(f.now)
+	}
+	if len(f.sent) != 70 {
+		t.Errorf("sent %d datagrams, expected 30 heartbeats and 40 others", len(f.sent))
 	}
 }

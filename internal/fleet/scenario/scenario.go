@@ -38,6 +38,7 @@ func (w Window) Contains(seconds float64) bool { return seconds >= w[0] && secon
 type Run struct {
 	MeasureStartS float64 `key:"measure_start_s"`
 	MeasureEndS   float64 `key:"measure_end_s" max:"1e6"`
+	ArrivalEndS   float64 `key:"arrival_end_s" max:"1e6"`
 	DrainEndS     float64 `key:"drain_end_s" max:"1e6"`
 	NATFiltering  bool    `key:"nat_filtering"`
 	MTUBytes      int     `key:"mtu_bytes"`
@@ -46,6 +47,9 @@ type Run struct {
 
 // GetMeasurementWindow returns the window that the summary describes.
 func (r Run) GetMeasurementWindow() Window { return Window{r.MeasureStartS, r.MeasureEndS} }
+
+// GetArrivalEndS returns the time from which no request is scheduled.
+func (r Run) GetArrivalEndS() float64 { return max(r.ArrivalEndS, r.MeasureEndS) }
 
 // GetFullWindow returns the window of the whole run.
 func (r Run) GetFullWindow() Window { return Window{0, r.DrainEndS} }
@@ -179,7 +183,7 @@ type HostileGroup struct {
 	Name                 string  `key:"name"`
 	RelayCount           int     `key:"relay_count"`
 	RelayClass           string  `key:"relay_class"`
-	Behavior             string  `key:"behavior" enum:",drop,throttle,corrupt,replay,close"`
+	Behavior             string  `key:"behavior" enum:",drop,throttle,corrupt,replay,close,drop_bursts,delay"`
 	StartS               float64 `key:"start_s"`
 	StartAfterPairBytes  int     `key:"start_after_pair_bytes"`
 	ActiveS              float64 `key:"active_s"`
@@ -189,6 +193,8 @@ type HostileGroup struct {
 	MinAffectedSizeBytes int     `key:"min_affected_size_bytes"`
 	VictimUserShare      float64 `key:"victim_user_share" default:"1" max:"1"`
 	ThrottleKbitS        float64 `key:"throttle_kbit_s"`
+	DelayMS              float64 `key:"delay_ms" default:"1000"`
+	HeartbeatGapMS       float64 `key:"heartbeat_gap_ms" max:"3000"`
 	AdvertisedRateFactor float64 `key:"advertised_rate_factor" default:"1"`
 	IdentityResetS       float64 `key:"identity_reset_s"`
 	UseClassLifetime     bool    `key:"use_class_lifetime" default:"true"`

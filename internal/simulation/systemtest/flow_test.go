@@ -50,15 +50,22 @@ type flow struct {
 	result             *transport.FlowResult
 }
 
-func (u *userNode) openFlow(plan flowPlan) *flow {
+func (u *userNode) addFlow(plan flowPlan) *flow {
 	n := u.network
 	f := &flow{network: n, user: u, index: len(n.flows), plan: plan, senderProcess: u.process, startTime: n.world.Now()}
 	f.client = application{script: plan.client, flow: f, peer: &f.origin, contentOffset: n.random.IntN(contentPeriod)}
 	f.origin = application{script: plan.origin, flow: f, peer: &f.client, contentOffset: n.random.IntN(contentPeriod)}
 	n.flows = append(n.flows, f)
-	u.host.Post(func(now machine.Time) {
-		f.handle = u.sender.Open(now, wire.Target{Host: plan.subdomain + originDomain, Port: uint16(f.index + 1)}, f)
-	})
+	return f
+}
+
+func (f *flow) getTarget() wire.Target {
+	return wire.Target{Host: f.plan.subdomain + originDomain, Port: uint16(f.index + 1)}
+}
+
+func (u *userNode) openFlow(plan flowPlan) *flow {
+	f := u.addFlow(plan)
+	u.host.Post(func(now machine.Time) { f.handle = u.sender.Open(now, f.getTarget(), f) })
 	return f
 }
 
