@@ -28,7 +28,6 @@ type Cell struct {
 	capacityPerAttachment atomic.Int64
 	// exclusionQuota is the number of further relays that evidence may exclude.
 	exclusionQuota atomic.Int64
-	exclusionCount atomic.Uint64
 	// settledAt is when failures count as evidence again after a pause or outage of the gateway itself.
 	settledAt atomic.Int64
 	updatedAt machine.Time
@@ -54,9 +53,6 @@ func (c *Cell) AddRelay(now machine.Time, configuredRate wire.Rate) *Relay {
 
 // RemoveRelay marks a relay as gone. Sessions stop using it at once.
 func (c *Cell) RemoveRelay(relay *Relay) { relay.removed.Store(true) }
-
-// GetExclusionCount returns how often pooled evidence has excluded a relay.
-func (c *Cell) GetExclusionCount() uint64 { return c.exclusionCount.Load() }
 
 // Update ages every relay's measurements and returns the cell's totals.
 func (c *Cell) Update(now machine.Time) Totals {

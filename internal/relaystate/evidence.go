@@ -72,6 +72,5 @@ func (r *Relay) exclude(now machine.Time) {
 	if r.GetVerdict(now) == wire.VerdictNone && r.cell.exclusionQuota.Add(-1) >= 0 {
 		r.evidence.exclusionCount++
 		r.excludedUntil.Store(int64(now.Add(duration)))
-		r.cell.exclusionCount.Add(1)
 	}
 }

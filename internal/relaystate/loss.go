@@ -92,7 +92,7 @@ func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes
 	case loss > congestionLoss && loss < 3*congestionLoss && r.GetQueueLimit() > minQueueLimit*5/4:
 		// Uploads hide the pattern of an overflow, and shorter bursts cost less than a lower rate.
 		r.queueLimit.Store(int64(max(r.GetQueueLimit()/2, minQueueLimit)))
-	case loss > congestionLoss || isExcessShared(recent):
+	case loss > congestionLoss || loss > overflowLoss/2 && isExcessShared(recent, sharedExcess) || isExcessShared(recent, 3*sharedExcess):
 		rate := r.Pacer.GetRate()
 		r.uplink.controller.Decrease(now, &r.Pacer, max(min(rate, r.load).Scale(0.97-float64(loss)), rate.Scale(0.65)), 3*feedbackDelay)
 	default:
@@ -103,11 +103,11 @@ func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes
 
 // isExcessShared reports whether nearly all of the latest users met unpredicted
 // delay. It reveals a queue in the relay's downlink, which heartbeats do not cross.
-func isExcessShared(reports []lossReport) bool {
+func isExcessShared(reports []lossReport, threshold time.Duration) bool {
 	const sampleCount, requiredCount = 7, 6
 	count := 0
 	for _, report := range reports[max(len(reports)-sampleCount, 0):] {
-		if report.Excess >= sharedExcess {
+		if report.Excess >= threshold {
 			count++
 		}
 	}

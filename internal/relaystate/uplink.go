@@ -26,6 +26,8 @@ const (
 	// pauseGap is longer than any interval between heartbeats.
 	pauseGap = 1500 * time.Millisecond
 
+	largeExcess = 50 * time.Millisecond
+
 	historySlotShift = 25 // 34 ms per slot
 	historySlotCount = 32
 )
@@ -63,8 +65,25 @@ type uplinkEstimator struct {
 	rtt        time.Duration
 	// settledAt is when the heartbeats that queued during a pause have passed.
 	settledAt machine.Time
+	// excesses holds the last two unfiltered samples, newest first.
+	excesses [2]time.Duration
 	// arrivals holds the last two heartbeats, newest first.
 	arrivals [2]heartbeatArrival
+}
+
+// isJitter reports whether excess is too brief to be a queue. The more likely
+// the rate is to be right, the longer an excess must last.
+func (u *uplinkEstimator) isJitter(excess time.Duration, isAtCeiling bool) bool {
+	previous := u.excesses
+	u.excesses = [2]time.Duration{excess, previous[0]}
+	switch {
+	case excess <= congestion.ExcessThreshold:
+		return false
+	case isAtCeiling && min(excess, previous[0]) < largeExcess:
+		return min(previous[0], previous[1]) <= congestion.ExcessThreshold
+	default:
+		return (isAtCeiling || u.controller.HasFoundLimit()) && previous[0] <= congestion.ExcessThreshold/2
+	}
 }
 
 // SetRTT records the round-trip time between the gateway and the relay.
@@ -109,6 +128,9 @@ func (r *Relay) HandleHeartbeat(now machine.Time, heartbeat Heartbeat) {
 	}
 	// A shallow queue overflows before its delay reaches the usual threshold.
 	excess = excess * 3 * congestion.ExcessThreshold / min(max(r.GetQueueLimit(), 30*time.Millisecond), 3*congestion.ExcessThreshold)
+	if uplink.isJitter(excess, rate == r.ceiling) {
+		return
+	}
 	sample := congestion.LinkSample{
 		Excess: excess,
 		Throughput: max(wire.ComputeRate(int64(arrival.sentBytes-previous.sentBytes), now.Sub(previous.time)),
@@ -119,7 +141,7 @@ func (r *Relay) HandleHeartbeat(now machine.Time, heartbeat Heartbeat) {
 	// The relay's counter can only lower the utilization that the gateway has counted itself.
 	chargedRate := wire.ComputeRate(arrival.chargedBytes-older.chargedBytes, now.Sub(older.time))
 	sample.Utilization = float64(min(chargedRate, sample.Throughput)) / float64(rate)
-	if excess > congestion.ExcessThreshold && sample.Throughput < min(rate/8, congestion.MinRate) {
+	if excess > congestion.ExcessThreshold && (sample.Throughput < min(rate/8, congestion.MinRate) || sample.Utilization < 0.3 && excess < largeExcess) {
 		// Lirra's traffic is too little to have caused the delay.
 		return
 	}

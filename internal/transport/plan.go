@@ -14,6 +14,9 @@ const (
 	// maxBulkLag excludes from bulk transfers a path that is so much slower than
 	// the fastest that its packets would hold up the receive window.
 	maxBulkLag = 350 * time.Millisecond
+	// maxPlanWait is how long a message waits for its best paths, which other
+	// sessions may keep taking, before it uses any path that has room.
+	maxPlanWait = 30 * time.Millisecond
 	// unavailablePenalty ranks a silent or unverified path behind all others.
 	unavailablePenalty = 10 * time.Second
 )
@@ -34,7 +37,7 @@ type pathOption struct {
 
 // estimateArrival returns the delay of a byte sent now, plus the expected cost of losing it.
 func (p *Path) estimateArrival(now machine.Time) time.Duration {
-	delay := p.forwardDelay + p.getPacer().GetBacklog(now) + time.Duration(2*p.getLossFraction()*float32(p.rtt.Smoothed+shortAllowance))
+	delay := p.forwardDelay + p.getPacer().GetBacklog(now) + time.Duration(2*p.getLossFraction()*float32(p.rtt.Smoothed+2*shortAllowance))
 	if p.hasLatePacket {
 		delay += p.rtt.Smoothed
 	}
@@ -122,7 +125,7 @@ func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, mac
 	if len(options) == 0 {
 		return nil, retryAt
 	}
-	if request.isOpenEnded {
+	if request.isOpenEnded || request.packetCount > 1 && now.Sub(s.lastDataAt) > maxPlanWait {
 		assignBulkQuotas(options)
 	} else {
 		assignQuotas(options, request.packetCount)
@@ -151,7 +154,7 @@ func (p *Path) buildOption(now machine.Time, allowance time.Duration) pathOption
 	if relayRate > 0 {
 		rate = min(rate, relayRate)
 	}
-	if allowance >= shortAllowance/2 {
+	if allowance >= shortAllowance {
 		limit += limit / 2
 	}
 	delivery := float64(1 - p.getLossFraction())

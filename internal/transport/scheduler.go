@@ -16,8 +16,10 @@ const (
 	// Data may join a relay's virtual queue up to an allowance that falls with the
 	// size of its message, from shortAllowance to bulkAllowance. Short messages
 	// thus pass bulk data of every session, without a threshold.
-	shortAllowance = 150 * time.Millisecond
-	bulkAllowance  = 10 * time.Millisecond
+	shortAllowance = 40 * time.Millisecond
+	bulkAllowance  = 8 * time.Millisecond
+	// firstResponseAllowance is larger, because its application has already waited for the connect.
+	firstResponseAllowance = 150 * time.Millisecond
 	// burstDuration is the time that one burst may occupy a link. Longer bursts
 	// need fewer system calls and delay short messages more.
 	burstDuration = 25 * time.Millisecond
@@ -77,7 +79,7 @@ func (s *Session) transmitData(now machine.Time) {
 			s.transmitAt, s.backloggedSince = machine.Never, 0
 			return
 		}
-		if now.Sub(flow.send.queuedAt) > shortAllowance {
+		if now.Sub(flow.send.queuedAt) > firstResponseAllowance {
 			// A repair symbol that is this late is no faster than a resend.
 			flow.send.repair.release(s.Resources.pool)
 		}
@@ -113,7 +115,7 @@ type demand struct {
 func (f *Flow) getDemand() demand {
 	send := &f.send
 	if !send.resend.IsEmpty() {
-		return demand{packetCount: countSegments(send.resend.First().Len()) + send.resend.Len() - 1, allowance: shortAllowance / 2}
+		return demand{packetCount: countSegments(send.resend.First().Len()) + send.resend.Len() - 1, allowance: shortAllowance}
 	}
 	result := demand{packetCount: countSegments(int(send.getSendableEnd() - send.nextOffset)), isOpenEnded: send.isReadable}
 	if f.isRepairable() {
@@ -124,7 +126,11 @@ func (f *Flow) getDemand() demand {
 	}
 	result.allowance = bulkAllowance
 	if !result.isOpenEnded {
-		result.allowance = max(shortAllowance*shortMessageSize/time.Duration(max(send.getMessageSize(), shortMessageSize)), bulkAllowance)
+		allowance := shortAllowance
+		if send.messageStart == 0 && f.session.isGateway() {
+			allowance = firstResponseAllowance
+		}
+		result.allowance = max(allowance*shortMessageSize/time.Duration(max(send.getMessageSize(), shortMessageSize)), bulkAllowance)
 	}
 	return result
 }
@@ -153,7 +159,7 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 	if accessRoom == 0 {
 		return 0, accessReadyAt
 	}
-	request.allowance += min(now.Sub(s.lastDataAt)/10, shortAllowance)
+	request.allowance += min(now.Sub(s.lastDataAt)/10, 2*shortAllowance)
 	options, retryAt := s.planPaths(now, request)
 	// Many waiting flows get short turns, so that each one progresses often.
 	turnLimit := min(accessRoom, max(maxTurnPackets/int(1+(s.shortQueue.length+s.bulkQueue.length)/4), 2))

@@ -18,7 +18,7 @@ import (
 const (
 	reviewInterval = time.Second
 	// busyReviewsPerRedraw is the number of busy seconds after which the worst member is redrawn.
-	busyReviewsPerRedraw = 4
+	busyReviewsPerRedraw = 2
 	// minRedrawAge is the time that a member gets to show its delivery.
 	minRedrawAge = 10 * time.Second
 	// idleShrinkDelay is the idle time after which a grown window returns to its base size.
