@@ -128,7 +128,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 	config := gateway.Config{
 		ID: s.entry.ID, Key: s.key, Manifest: s.store.Get(), Limits: s.config.Limits, Logger: s.logger,
 		ProbeHost: probeEndpoint, ProbePort: probeEndpoint.GetLocalAddress().Port(),
-		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState,
+		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
 	}
 	_, _ = rand.Read(config.Seed[:]) // crypto/rand.Read never fails.
 	policy := egress.Config{Source: s.config.EgressSource, Allow: s.config.EgressAllow, Logger: s.logger}

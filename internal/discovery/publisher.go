@@ -88,6 +88,9 @@ func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string
 		if err == nil {
 			err = json.Unmarshal(content, &cells)
 		}
+		if err == nil && replica.serial.Load() > p.Store.Get().Serial {
+			err = errors.New("cannot fetch or store the directory's newer manifest")
+		}
 		if err == nil {
 			p.HandleCells(cells)
 		} else if !isFailing && ctx.Err() == nil {

@@ -101,8 +101,7 @@ func (d *Directory) answerLookup(now machine.Time, request discovery.LookupReque
 	d.LookupCount++
 	if index := d.findCell(request.Gateway); index >= 0 && now.Sub(d.cells[index].pushTime) < tableLifetime {
 		response.Candidates = d.cells[index].getSampler().Sample(request, rand.New(d.entropy))
-	}
-	if len(response.Candidates) == 0 {
+	} else {
 		response.RetryAfter = emptyRetryDelay
 	}
 	return response

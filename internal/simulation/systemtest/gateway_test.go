@@ -176,3 +176,45 @@ func TestUserRateLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestRestartedGatewayAwaitsDirectory(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		restarted := n.deployment.Gateways[0]
+		restarted.IsPartitioned = true
+		restarted.Start()
+		n.world.RunFor(maxStall)
+		n.require(restarted.Machine.GetStatus().HandshakeCount == 0, "a handshake was answered with a manifest that may be old")
+		restarted.IsPartitioned = false
+		n.waitUntil(maxStall, "a new session", user.isConnected)
+	})
+}
+
+// A gateway that has just returned has no relays until those of the failed one arrive, after 8 s.
+func TestFailoverToAnEmptyCell(t *testing.T) {
+	cluster{gatewayCount: 2}.runTest(t, func(n *network, user *userNode) {
+		user.allowFailures(time.Minute)
+		first := user.openIdleFlow().gateway
+		first.Process.Kill()
+		n.world.RunFor(12 * time.Second)
+		first.Start()
+		n.world.RunFor(2 * time.Second)
+		user.openIdleFlow().gateway.Process.Kill()
+		user.openFlow(idlePlan)
+		n.world.RunFor(3 * time.Second)
+		n.waitUntil(maxStall-3*time.Second, "a session with the other gateway", user.isConnected)
+	})
+}
+
+func TestDelayedResponseCountsTowardTheStall(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		waiting, other := user.openIdleFlow(), user.openIdleFlow()
+		user.allowFailures(0)
+		n.world.Filter = func(_, _ netip.AddrPort, datagram []byte) bool { return len(datagram) < 1000 }
+		waiting.origin.appendBytes(1000)
+		n.world.RunFor(1200 * time.Millisecond)
+		other.client.expectDelivery(1, time.Second)
+		n.world.RunFor(50 * time.Millisecond)
+		waiting.gateway.Process.Kill()
+		waiting.client.expectReset(maxStall)
+	})
+}

@@ -212,3 +212,16 @@ func TestDirectoryAndSeveralRelaysKilled(t *testing.T) {
 		f.user.openFlow(planDownload(1_000_000)).expectSuccess(2 * time.Second)
 	})
 }
+
+func TestRecoveredRelaysReplaceTheLastOnes(t *testing.T) {
+	cluster{relayCount: 8, relayRate: wire.Mbit}.runTransferTest(t, 12_000_000, func(n *network, f *flow) {
+		for _, paused := range n.relays[:4] {
+			paused.process.Pause(4 * time.Second)
+		}
+		n.world.RunFor(6 * time.Second)
+		for _, killed := range n.relays[4:] {
+			killed.process.Kill()
+		}
+		f.expectSuccess(time.Minute).expectGapAtMost(4 * time.Second)
+	})
+}

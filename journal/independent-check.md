@@ -1,0 +1,37 @@
+# The independent check
+
+A model that did not write the system wrote `lirra-audit` (`docs/audit.md`). The runs were on a 32-core machine that was busy with other jobs.
+
+## The first run passed, wrongly
+
+It reported no violation in 5,053 flows. Its table and logs showed three gaps in the audit itself:
+
+- Gateways with "old" state read the new manifest through `--manifest`. That file is now a fixed copy of the first one.
+- Stalls during relay faults lasted as long as the faults, 4 s. One of those faults now lasts 12 s.
+- Any refusal of a flow that started within 10 s of a gateway's failure was excused, which hid failovers of up to 25 s. The `failover` rule now bounds them.
+
+## Violations
+
+| Observation | Cause | Fix | Test |
+|---|---|---|---|
+| 56 refusals while recovered relays stood idle; in virtual time, broken flows | A relay that had only paused stayed in quarantine for 30 s, even with no other left | A depleted window of a small cell looks up every 2 to 3 s, and retries silent relays after 1 s, doubling | `TestRecoveredRelaysReplaceTheLastOnes` |
+| A revoked user had 62 flows after the deadline | A gateway with an old disk answered handshakes during a directory outage | It answers none before it has a directory's manifest | `TestRestartedGatewayAwaitsDirectory` |
+| New flows 10 to 25 s after a gateway failed; the longest ran into the next fault | The other gateway had just returned, without relays. They arrive after 8 s, and by then lookups had backed off | The sender polls an empty standby cell from 4 to 12 s after the failure | `TestFailoverToAnEmptyCell` |
+| One stall of 10.04 s | The response had waited 1 s at the gateway before the 9 s timeout began | A timeout of 8.5 s | `TestDelayedResponseCountsTowardTheStall` |
+
+No run had a wrong byte, a silent truncation or an early confirmation. The two full runs after the fixes had no violation in 5,174 and 5,269 flows.
+Their longest stall was 8.69 s. Failover took at most 2.8 s to a cell with relays, and 7.7 to 8.3 s to an empty one.
+
+## Fixes that failed
+
+- Sparing every relay with the verdict "dead" readmitted a size-selective blackhole that had that verdict (seed 60 of `TestRandomFaults`).
+  A relay is now spared only if it detached or the sender itself heard nothing from it.
+- Polling for the first 8 s of the standby's own search still gave 10.1 and 10.5 s. The polls now follow the failed gateway's timeline.
+- A poll can find only the first relay to arrive, and 8 s of waiting flows then overload it. The next lookup now follows within 0.75 s.
+
+## Remaining limits
+
+- A gateway that restarts during a directory outage serves nobody. If it and the first directory to answer both have old disks, it serves revoked users until another directory answers.
+- The 8.5 s timeout covers a response that had waited up to 1.5 s, of which the sender had received nothing. A longer wait just before the gateway's failure would exceed 10 s.
+- Seed 1691 of `TestRandomFaults`, one of 1,200 new seeds, failed with and without the quarantine fix: after an 11 s outage of the user's link,
+  a blackhole got a full-size packet 16.3 s after its first drop. Eviction is suspended during an outage.
