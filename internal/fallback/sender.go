@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
 )
 
 const (
@@ -71,7 +72,8 @@ func (w *SenderWrapper) Advance(now machine.Time) machine.Time {
 // Send implements machine.Host.
 func (w *SenderWrapper) Send(destination netip.AddrPort, datagram []byte) {
 	if isCarried(datagram) {
-		w.hasSent = true
+		// A relay answers only signals itself. Forwarded datagrams also go unanswered when the gateway fails.
+		w.hasSent = w.hasSent || !wire.Type(datagram[0]).IsForwarded()
 		current := w.byPeer[destination]
 		if current == nil && w.unansweredDuration > activationDelay && len(w.connections) < maxSenderConnectionCount {
 			current = w.dialRelay(destination)

@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -34,14 +35,16 @@ type doubt struct {
 	size       int32
 	probeCount int32
 	number     wire.PacketNumber
-	probeAt    machine.Time
+	// since is the send time of the packet with that size and number.
+	since   machine.Time
+	probeAt machine.Time
 	// lastProbeAt orders the paths for keepalives.
 	lastProbeAt machine.Time
 }
 
 func (d *doubt) add(packet *sentPacket) {
 	if packet.size > d.size {
-		d.size, d.number = max(packet.size, smallPacketSize), packet.number
+		d.size, d.number, d.since = max(packet.size, smallPacketSize), packet.number, packet.sendTime
 	}
 }
 
@@ -133,10 +136,13 @@ func (s *Session) suspectPath(now machine.Time, path *Path) {
 	path.doubt.size = max(path.doubt.size, smallPacketSize)
 	path.state = pathSuspect
 	s.restartProbes(now, path)
+	if path.inFlightBytes > congestion.PacketSize {
+		// This applies in an outage too, or a peer would gain by withholding its acknowledgments.
+		path.window.Reduce(now, 0.6, path.rtt.Smoothed)
+	}
 	if s.outageSince != 0 {
 		return
 	}
-	path.window.Reduce(now, 0.7, path.rtt.Smoothed)
 	if !isSessionConfirming {
 		// Nothing else is confirming, so find out whether the fault is this relay's.
 		s.keepaliveAt = now

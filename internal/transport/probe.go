@@ -20,6 +20,8 @@ const (
 	// In an outage the probes of all paths together are about this far apart.
 	minOutageProbeSpacing = 150 * time.Millisecond
 	maxOutageProbeSpacing = time.Second
+	// maxDoubtAge is the age beyond which a doubt, which an outage prolonged, gets only one large probe.
+	maxDoubtAge = 12 * time.Second
 	// probeRetention bounds how long an unconfirmed packet of a probed path is remembered.
 	probeRetention = 8 * time.Second
 )
@@ -75,7 +77,7 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 		return
 	}
 	// Three large probes stay within 4 KiB, which is all that a blackhole gets to swallow.
-	isLarge := s.needsLargeProbe(path) && round != 2
+	isLarge := s.needsLargeProbe(path) && round != 2 && (round == 0 || now.Sub(path.doubt.since) < maxDoubtAge)
 	if path.isOnProbation {
 		isLarge = s.needsLargeProbe(path) && s.takeProbationProbe(path)
 	}
