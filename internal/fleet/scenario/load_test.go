@@ -109,6 +109,8 @@ func TestErrorNamesFileKeyAndValue(t *testing.T) {
 		{"relay_count = 1000", "relay_count = 999", "population.relay_count = 999: expected 1000"},
 		{"schema_version = 1", "schema_version = 2", "schema_version = 2"},
 		{"drain_end_s = 180", "drain_end_s = 100", "run.drain_end_s = 100"},
+		{"drain_end_s = 180", "drain_end_s = 180\narrival_end_s = 149", "run.arrival_end_s = 149"},
+		{"drain_end_s = 180", "drain_end_s = 180\narrival_end_s = 181", "run.arrival_end_s = 181"},
 		{`"poisson"`, `"periodic"`, `traffic_class[probe].arrival = "periodic"`},
 		{`"weibull"`, `"gamma"`, `lifetime_s.kind = "gamma"`},
 		{"mean = 180", "median = 180", "unknown key relay_class[phone].lifetime_s.median = 180"},

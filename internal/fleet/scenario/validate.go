@@ -32,6 +32,9 @@ func (s *Scenario) validateSizes() error {
 		return newValueError("run.measure_end_s", run.MeasureEndS, fmt.Sprintf("more than measure_start_s = %v", run.MeasureStartS))
 	case run.DrainEndS < run.MeasureEndS:
 		return newValueError("run.drain_end_s", run.DrainEndS, fmt.Sprintf("at least measure_end_s = %v", run.MeasureEndS))
+	case run.ArrivalEndS != 0 && (run.ArrivalEndS < run.MeasureEndS || run.ArrivalEndS > run.DrainEndS):
+		return newValueError("run.arrival_end_s", run.ArrivalEndS,
+			fmt.Sprintf("a number from measure_end_s = %v to drain_end_s = %v", run.MeasureEndS, run.DrainEndS))
 	case population.UserCount == 0 || population.UserCount > maxHostCount:
 		return newValueError("population.user_count", population.UserCount, countRange)
 	case population.RelayCount <= 0 || population.RelayCount > maxHostCount:

@@ -63,7 +63,7 @@ func New(host machine.Host, config Config) *Generator {
 		idealPathRTT:       s.GetMedianRelayRTT() + scenario.ConvertMilliseconds(s.Run.OperatorRTTMs),
 		meanActivityWeight: s.Population.ActivityWeight.GetMean(),
 	}
-	g.arrivalEnd = g.getTime(s.Run.MeasureEndS)
+	g.arrivalEnd = g.getTime(s.Run.GetArrivalEndS())
 	var totalWeight float64
 	for index := range s.Population.DestinationCount {
 		totalWeight += math.Pow(float64(index+1), -s.Population.DestinationZipfExponent)

@@ -61,7 +61,7 @@ func newRequestPlan(s *scenario.Scenario, class *scenario.TrafficClass, destinat
 		plan.remainingCount, plan.isUnlimited = 1, false // Rounding must not mean unlimited.
 	}
 	if random.Float64() < class.CancelShare {
-		plan.placeCancel(scenario.ConvertSeconds(s.Run.MeasureEndS - startS))
+		plan.placeCancel(scenario.ConvertSeconds(s.Run.GetArrivalEndS() - startS))
 	}
 	return plan
 }

@@ -186,3 +186,11 @@ func BenchmarkCalibration(b *testing.B) {
 		}
 	}
 }
+
+func TestArrivalsAfterMeasurementWindowAreExcludedFromSummary(t *testing.T) {
+	s := parseTestScenario(t, `arrival = "synchronized", burst_times_s = [1, 45, 55]`)
+	s.Run.ArrivalEndS = 50
+	summary := newTestSystem(s, 0, 1).computeResult(t).Summary
+	expectNear(t, "accepted flows of the whole run", summary.AcceptedFlowCount, 20, 0)
+	expectNear(t, "requests in the measurement window", summary.TrafficClasses[0].RequestCount, 10, 0)
+}
