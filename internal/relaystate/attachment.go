@@ -3,7 +3,9 @@ package relaystate
 import (
 	"time"
 
+	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
 )
 
 const (
@@ -41,6 +43,15 @@ func (a *Attachment) Detach() { a.attachmentCount.Add(-1) }
 // IsAdmitted reports whether the relay's limit on active users lets this user send data.
 func (a *Attachment) IsAdmitted(now machine.Time) bool {
 	return !a.crowded.Load() || a.activeSlot > getActivitySlot(now)-activitySlotCount
+}
+
+// GetRateHint returns the user's share of the relay. A relay that has proved
+// sensitive to crowding gets almost none from further users, which also diverts their acknowledgments.
+func (a *Attachment) GetRateHint(now machine.Time) wire.Rate {
+	if !a.IsAdmitted(now) && a.hasLoweredLimit.Load() {
+		return congestion.MinRate / 4
+	}
+	return a.GetUserShare(now)
 }
 
 // MarkActive counts the user as active on the relay.

@@ -33,6 +33,7 @@ type Relay struct {
 	lossPermille                                        atomic.Int32
 	removed, crowded                                    atomic.Bool
 
+	hasLoweredLimit atomic.Bool
 	attachmentCount atomic.Int32
 	resumedAt       atomic.Int64
 	history         backlogHistory

@@ -12,11 +12,12 @@ const (
 	// activitySlotCount makes a user active for a little over one second after its last data.
 	activitySlotCount = 5
 	initialUserLimit  = 44
-	minUserLimit      = 12
+	minUserLimit      = 10
 	// uploadBacklog is the backlog beyond which uploads yield to the other traffic.
 	uploadBacklog = 40 * time.Millisecond
 	// collapseRecovery is the time after a collapse at which the rate is probed quickly again.
-	collapseRecovery = 7 * time.Second
+	collapseRecovery   = 7 * time.Second
+	trialProbeDuration = 2 * time.Second
 )
 
 // activitySlot numbers the intervals in which activeUsers counts.
@@ -34,8 +35,38 @@ type activeUsers struct {
 	// peakCount and peakRate are maxima that decay within a few seconds.
 	peakCount    float32
 	peakRate     wire.Rate
-	recoveryTime machine.Time
+	trial        limitTrial
 	hasCollapsed bool
+}
+
+// limitTrial tests whether fewer users restore a rate that has fallen.
+type limitTrial struct {
+	previousLimit float32
+	previousRate  wire.Rate
+	// endTime is zero unless a trial is running.
+	endTime   machine.Time
+	isProbing bool
+}
+
+func (u *activeUsers) lowerLimit(now machine.Time) {
+	u.limit = max(u.limit*0.6, minUserLimit)
+	u.trial.endTime, u.trial.isProbing = now.Add(collapseRecovery), false
+}
+
+// continueTrial keeps a limit that restores the rate. If even the lowest does not, crowding was not the cause.
+func (r *Relay) continueTrial(now machine.Time) {
+	switch users, trial := &r.users, &r.users.trial; {
+	case now < trial.endTime:
+	case !trial.isProbing:
+		trial.endTime, trial.isProbing = now.Add(trialProbeDuration), true
+		r.uplink.controller.Restart()
+	case r.Pacer.GetRate() >= trial.previousRate.Scale(0.7) || !r.uplink.controller.HasFoundLimit():
+		users.hasCollapsed, users.peakRate, users.trial = true, r.Pacer.GetRate(), limitTrial{}
+	case users.limit > minUserLimit:
+		users.lowerLimit(now)
+	default:
+		users.limit, users.peakRate, users.trial = trial.previousLimit, r.Pacer.GetRate(), limitTrial{}
+	}
 }
 
 func (u *activeUsers) advanceTo(slot activitySlot) {
@@ -86,14 +117,12 @@ func (r *Relay) updateUserLimit(now machine.Time) {
 	users.peakRate = max(users.peakRate.Scale(0.97), rate)
 	users.advanceTo(getActivitySlot(now))
 	switch {
-	case users.recoveryTime != 0:
-		if now >= users.recoveryTime {
-			users.recoveryTime, users.peakRate = 0, rate
-			r.uplink.controller.Restart()
-		}
-	case rate < users.peakRate.Scale(0.6) && users.peakCount > minUserLimit:
-		users.limit = max(min(users.limit, users.peakCount)*0.7, minUserLimit)
-		users.recoveryTime, users.hasCollapsed = now.Add(collapseRecovery), true
+	case users.trial.endTime != 0:
+		r.continueTrial(now)
+	case rate < users.peakRate.Scale(0.6) && users.peakCount > 1.5*minUserLimit:
+		users.trial = limitTrial{previousLimit: users.limit, previousRate: users.peakRate}
+		users.limit = min(users.limit, users.peakCount)
+		users.lowerLimit(now)
 	case wasCrowded && r.load < rate.Scale(0.7):
 		if users.hasCollapsed {
 			users.limit *= 1.0003
@@ -102,4 +131,5 @@ func (r *Relay) updateUserLimit(now machine.Time) {
 		}
 	}
 	r.crowded.Store(users.getCount() >= users.limit)
+	r.hasLoweredLimit.Store(users.hasCollapsed || users.trial.endTime != 0)
 }

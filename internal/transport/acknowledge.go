@@ -167,7 +167,7 @@ func (p *Path) updateRateHint(now machine.Time) bool {
 		return false
 	}
 	p.hintedAt = now
-	share := p.shared.GetUserShare(now)
+	share := p.shared.GetRateHint(now)
 	if p.state == pathHealthy && share > p.hintedRate.Scale(0.95) && share < p.hintedRate.Scale(1.05) {
 		return false
 	}

@@ -111,7 +111,7 @@ func (s *Session) checkOutstanding(now machine.Time, path *Path) {
 			break
 		}
 		packet.isLate, path.hasLatePacket = true, true
-		if packet.flow == nil || packet.isCovered || packet.flow.isWaitingForTail() && s.redundancy.take(now, packet.data.Len()) {
+		if packet.flow == nil || packet.isCovered || s.isLatenessLoss() && packet.flow.isWaitingForTail() && s.redundancy.take(now, packet.data.Len()) {
 			s.resendContent(now, packet)
 		}
 	}

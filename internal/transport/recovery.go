@@ -150,6 +150,9 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 		if packet.flow != nil && packet.size > smallPacketSize {
 			path.streak.recordOutcome(isConfirmed)
 		}
+		if packet.isLate && packet.flow != nil {
+			s.recordLateOutcome(isConfirmed)
+		}
 		if isConfirmed {
 			confirmedBytes += int(packet.size)
 			if packet.isWindowLimited {

@@ -14,6 +14,8 @@ const (
 	redundancyRate     = 24 * wire.Kbit
 	maxRedundancyBytes = 64 << 10
 
+	maxLateLossScore = 12
+
 	// repairLimit is the size up to which a flow's first message gets repair symbols.
 	repairLimit    = 256 << 10
 	maxRepairBlock = stream.MaxBlockSymbols * stream.SymbolSize
@@ -46,6 +48,18 @@ func (s *Session) takeRedundancy(now machine.Time, byteCount int) bool {
 	s.Counters.RedundantBytes += uint64(byteCount)
 	return true
 }
+
+// recordLateOutcome tracks whether at least a quarter of the recent late packets were lost.
+func (s *Session) recordLateOutcome(isConfirmed bool) {
+	if isConfirmed {
+		s.lateLossScore = max(s.lateLossScore-1, -maxLateLossScore)
+	} else {
+		s.lateLossScore = min(s.lateLossScore+3, maxLateLossScore)
+	}
+}
+
+// isLatenessLoss reports whether early resends pay. Where jitter makes packets late, they only add load.
+func (s *Session) isLatenessLoss() bool { return s.lateLossScore >= 0 }
 
 func countSegments(byteCount int) int {
 	return (byteCount + wire.MaxSegmentSize - 1) / wire.MaxSegmentSize

@@ -79,6 +79,7 @@ type Session struct {
 	returnDelay     congestion.BaseDelay
 	hasClockOffset  bool
 	redundancy      redundancyBudget
+	lateLossScore   int
 	lastDataAt      machine.Time
 	backloggedSince machine.Time
 
