@@ -1,0 +1,53 @@
+# The relay window and the three failures at scale
+
+Figures are single `lirra-fleet simulate` runs at scale 0.3 to 0.4 unless noted.
+
+## Idle or dead (`idle-or-dead.toml`)
+
+| Sender | Lookups per user and second, mean and peak | Idle cost |
+|---|---|---|
+| Naive: replaces each relay after 20 s, 10 candidates per lookup | 0.0123, 0.064 | 691 bytes/s |
+| First version: 12 relays, keepalive rotation of 16 s, any recent activity permits a lookup | 0.0036, 0.034 | 175 bytes/s |
+| Now: 10 relays, 18 s, a lookup only below 6 relays or after sustained demand | 0.0011, 0.012 | 144 bytes/s |
+
+The design's rule that one missed keepalive probes all paths would have cost an estimated 49 bytes/s, so a miss probes that path and one other.
+
+Few lookups have a price that we had not foreseen: only fresh batches contain new relays, so a tenth of the relays had no attachment while
+the rest were full. Busy senders therefore refresh their batch and redraw, and weights favor relays with few attachments and little load.
+Halving the busy time between refreshes lowered late stream segments from 2.0% to 0.7%, and raised lookups from 0.0017 to 0.0031. We took the middle.
+
+With all directories down for two minutes, 7 flows broke and 31% of the segments were late. A sender whose lookup fails now asks its gateway for
+18 candidates through the session: none broke, and 0.7% were late.
+
+## Liars (`liars.toml`)
+
+| Policy | Bytes swallowed | Eviction p99 |
+|---|---|---|
+| Weights and eviction by receipts | 2.94% | 109 s |
+| Confirmations only, no pooled state | 0.15% | 2.4 s |
+| With pooled loss, without exclusion | 0.16% | 1.9 s |
+| Default | 0.09% | 1.9 s |
+
+The sender-side window does nearly all of the work. The first loss rule evicted a path whose loss average passed 17%, which 13 tail drops
+during slow start achieve; it removed honest relays in 3 of 10 testbed runs. Loss must now outlast six window reductions.
+
+## Herding (`herding.toml`)
+
+The first version of the scenario did not provoke the failure even with naive weights, because a few bulk users filled the fast relays.
+It now adds many small requests.
+
+| Fast relays collapse above | Capacity-squared weights, no user limit | Proportional weights, no user limit | Default |
+|---|---|---|---|
+| 120 users | 21.6% of the time collapsed | 0 | 0 |
+| 50 users | | | 3.8% |
+| 25 users | 100% | 94% | 34% |
+
+The limit starts at 44 active users and grows while it binds on an underused relay. When a relay's rate falls, the gateway tries lower limits
+and keeps the first that restores the rate. At 25 users a single cut gave 69%, repeated trials 48%, and rate hints that also divert
+uploads and acknowledgments 34%. A relay that is collapsed from its first second is never recognized, because its rate never falls.
+
+## Rescue storms
+
+With real processes on a starved machine, a whole cell lost its paths at once and stayed at 2 of 737 Mbit/s. Each sender attached up to 24
+public relays and probed each every 0.7 s, which filled those relays' admission and signal limits. Attaches, renewals, probes and lookups
+during a rescue now have budgets, and the time allowed to each further gateway grows. `cell-reconnect.toml` covers a whole cell reconnecting.
