@@ -30,3 +30,20 @@ and flows broken. The socket buffer held seconds of probes, so every timeout fir
 Slower probes after an outage did not help. The gateway now estimates its input lag as the least queueing delay in any session's
 acknowledgments. While it lags it postpones path timeouts, answers a round of probes with one packet, and beyond 0.5 s refuses new flows.
 The same test then had no verdict and no broken flow, and was back at full goodput after about 8 s.
+
+## Unequal cells
+
+A small cell that has drawn none of the fast relays can be overloaded while the others are not. A cell under pressure now asks some busy
+users to open new flows elsewhere. Four cells of 75 relays (`gateway-paused.toml`), with 10% of the busy users asked every 5 s:
+
+| Rule | Failed requests, seeds 1 and 2 | Late stream segments | Handshakes of 1,125 users |
+|---|---|---|---|
+| No moves | 0.43%, 0.52% | 17%, 36% | 1,450, 1,446 |
+| To a less utilized cell, and home again at once | 0.05% | 13% | 3,747 |
+| The same, but not home while home is busier | 0.43% | 17% | 2,567 |
+| By backlog per relay instead of utilization | 0.33%, 0.26% | 12%, 22% | 3,107, 2,636 |
+
+Utilization misleads, because capacity includes relays that few users can reach. We kept the last rule and lowered the share to 6% without
+measuring it again. The second row failed fewer requests, but it is a single run, and it moves users back and forth.
+
+A pause of 5 s or a synchronized burst also exceeds the backlog target for a moment, so refusals start only after 4 s above it.

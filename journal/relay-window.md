@@ -51,3 +51,12 @@ uploads and acknowledgments 34%. A relay that is collapsed from its first second
 With real processes on a starved machine, a whole cell lost its paths at once and stayed at 2 of 737 Mbit/s. Each sender attached up to 24
 public relays and probed each every 0.7 s, which filled those relays' admission and signal limits. Attaches, renewals, probes and lookups
 during a rescue now have budgets, and the time allowed to each further gateway grows. `cell-reconnect.toml` covers a whole cell reconnecting.
+
+## A stall of 44 s
+
+With real processes and all directories down, two users of 3,750 ran out of relays. Nothing answered them, which a sender took for an outage of its own
+link, so a pending push was reported only at the 60 s session timeout. Besides the candidates from the gateway, a sender now ends its
+session after 8.5 s if it had at most two relays left.
+
+A user who withheld 80% of the acknowledgments raised other users' p99 by 11% without pooled state, and failed that test. Timeouts during an outage did not
+shrink windows; now they do, and the figure is -6%. The statistic moves by about 10% between strategies, so part of that change may be chance.

@@ -70,6 +70,12 @@ func (s *stateDirectory) loadFiles(config Config) (err error) {
 
 func (s *stateDirectory) close() error { return s.lock.Close() }
 
+func (r *Relay) fetchManifest(ctx context.Context) {
+	if err := discovery.FetchManifest(ctx, r.state.manifests, nil); err != nil && ctx.Err() == nil {
+		r.config.Logger.Warn("cannot fetch the manifest after a redirect", "error", err)
+	}
+}
+
 // pollManifest polls more often while no gateway answers, because the cached list may be outdated.
 func (r *Relay) pollManifest(ctx context.Context) {
 	initial := r.state.manifests.Get()

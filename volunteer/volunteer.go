@@ -21,6 +21,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"lirra.example/lirra/internal/fallback"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
@@ -94,6 +96,8 @@ func (r *Relay) buildCoreConfig(ctx context.Context) relay.Config {
 		Logger:         r.config.Logger,
 	}
 	rand.Read(config.Seed[:])
+	fetches := rate.Sometimes{Interval: 5 * time.Second}
+	config.OnUnknownGateway = func() { fetches.Do(func() { r.tasks.Go(func() { r.fetchManifest(ctx) }) }) }
 	if r.config.EnablePortMapping && !r.config.ListenAddress.Addr().IsLoopback() {
 		config.OnFiltered = func() { r.tasks.Go(func() { r.maintainPortMapping(ctx) }) }
 	}

@@ -16,7 +16,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"lirra.example/lirra/internal/cli"
-	"lirra.example/lirra/internal/fleet/population"
 	"lirra.example/lirra/internal/fleet/runner"
 	"lirra.example/lirra/internal/fleet/worker"
 )
@@ -72,7 +71,7 @@ func addScenarioFlags(command *cobra.Command, options *runner.Options) {
 	})
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "number of gateways (default: derived from the scenario)")
 	flags.IntVar(&options.DirectoryCount, "directories", 0, "number of directories (default: derived from the scenario)")
-	flags.DurationVar(&options.WarmUp, "warm-up", population.DefaultWarmUp, "time before second 0 in which relays, then senders, start")
+	flags.DurationVar(&options.WarmUp, "warm-up", 0, "time before second 0 in which relays, then senders, start (default: 2 ms per user, from 4 s to 1 min)")
 }
 
 func newRunCommand(exitStatus *int) *cobra.Command {

@@ -140,6 +140,7 @@ func (g *Gateway) BuildTable(now machine.Time) discovery.CellTable {
 	summary := &table.Summary
 	summary.UserCount, summary.FlowCount = status.activeSessionCount, status.FlowCount
 	summary.RefusedFlowCount, summary.BlackholeCount = status.Transport.RefusedFlows, status.BlackholeCount
+	summary.Pressure = g.overload.getPressure()
 	summary.Saturated, summary.Draining = status.Saturated, status.Draining
 	g.sampler.Store(discovery.NewSampler(table))
 	return table
@@ -148,6 +149,7 @@ func (g *Gateway) BuildTable(now machine.Time) discovery.CellTable {
 // SetCells passes on the directories' view of all cells.
 func (g *Gateway) SetCells(now machine.Time, cells []discovery.CellSummary) {
 	g.isAwaitingDirectory.Store(false)
+	g.overload.setCells(g.config.ID, cells)
 	g.registry.SetCells(now, cells)
 }
 

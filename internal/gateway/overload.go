@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"math/rand/v2"
+	"slices"
 	"sync"
 
+	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/wire"
@@ -20,6 +23,13 @@ const (
 	proportionalGain = 1.2
 	minOpenRate      = 1
 	minOpenBurst     = 16
+	// onsetUpdateCount is the 4 s for which a burst, or the end of a pause, may exceed the target without refusals.
+	onsetUpdateCount = 16
+
+	// From sheddingPressure on, a cell asks busy users to open new flows in a cell
+	// with less than half its pressure. sheddingShare of them are asked every adviceInterval.
+	sheddingPressure = 0.3
+	sheddingShare    = 0.06
 )
 
 // overloadController limits the rate of new flows in a saturated cell to what
@@ -31,9 +41,13 @@ type overloadController struct {
 	limit  machine.RateLimit
 	bucket machine.TokenBucket
 	// pressure is the backlog divided by its target.
-	pressure      float64
-	admittedCount int
-	admittedRate  float64
+	pressure float64
+	// excessCount counts the consecutive updates with a pressure above 1.
+	excessCount int
+	// spareCells are the cells that can take users from this one, and busierCells those that cannot.
+	spareCells, busierCells []wire.GatewayID
+	admittedCount           int
+	admittedRate            float64
 }
 
 func (c *overloadController) isSaturated() bool {
@@ -51,9 +65,13 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 	c.admittedRate += (float64(c.admittedCount)/relaystate.UpdateInterval.Seconds() - c.admittedRate) / 16
 	c.admittedCount = 0
 
+	if c.excessCount++; c.pressure <= 1 {
+		c.excessCount = 0
+	}
+
 	rate := c.limit.PerSecond
 	switch {
-	case rate == 0 && c.pressure > 1 && totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate*wire.Rate(backloggedCount):
+	case rate == 0 && c.excessCount > onsetUpdateCount && totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate*wire.Rate(backloggedCount):
 		rate = c.admittedRate
 	case rate == 0 || c.pressure < 0.5:
 		c.limit = machine.RateLimit{}
@@ -63,6 +81,45 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 	}
 	rate = max(min(rate, 2*c.admittedRate), minOpenRate)
 	c.limit = machine.RateLimit{PerSecond: rate, Burst: 2*rate + minOpenBurst}
+}
+
+func (c *overloadController) getPressure() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.pressure
+}
+
+// setCells compares the other cells' pressure with this one's.
+func (c *overloadController) setCells(own wire.GatewayID, cells []discovery.CellSummary) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.spareCells, c.busierCells = c.spareCells[:0], c.busierCells[:0]
+	for _, cell := range cells {
+		switch {
+		case cell.Gateway == own || cell.Draining || cell.Capacity <= cell.Load:
+		case cell.Pressure < c.pressure/2:
+			c.spareCells = append(c.spareCells, cell.Gateway)
+		case cell.Pressure > sheddingPressure/3:
+			c.busierCells = append(c.busierCells, cell.Gateway)
+		}
+	}
+}
+
+// isBusier reports whether sending a user home to cell would only be undone by that cell.
+func (c *overloadController) isBusier(cell wire.GatewayID) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Contains(c.busierCells, cell)
+}
+
+// pickSpareCell returns the cell to which a busy user should move, or zero.
+func (c *overloadController) pickSpareCell(random *rand.Rand) wire.GatewayID {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pressure < sheddingPressure || len(c.spareCells) == 0 || random.Float64() >= sheddingShare {
+		return 0
+	}
+	return c.spareCells[random.IntN(len(c.spareCells))]
 }
 
 // admit reports whether a new flow fits. A user who already waits for capacity is refused first.

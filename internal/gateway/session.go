@@ -122,7 +122,14 @@ func (s *session) adviseSender(now machine.Time, silence time.Duration) {
 	case s.knowsOfDrain:
 		s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect})
 	default:
-		if target := gateway.registry.PickUserRedirect(now, s.userID); target != 0 {
+		target := gateway.registry.PickUserRedirect(now, s.userID)
+		if gateway.overload.isBusier(target) {
+			target = 0
+		}
+		if target == 0 && s.IsBusy() {
+			target = gateway.overload.pickSpareCell(s.Random)
+		}
+		if target != 0 {
 			s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect, Subject: uint64(target)})
 		}
 		if s.IsBusy() && gateway.overload.isSaturated() {

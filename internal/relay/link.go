@@ -117,8 +117,10 @@ func (r *Relay) handleSealed(now machine.Time, datagram []byte) bool {
 	case relaywire.KindIntroduction:
 		r.handleIntroduction(now, message.Introduction)
 	case relaywire.KindRedirect:
-		if r.search == nil && r.config.Manifest.FindGateway(message.Gateway) != nil {
+		if isListed := r.config.Manifest.FindGateway(message.Gateway) != nil; isListed && r.search == nil {
 			r.startSearch(now, placement{message.Gateway, bytes.Clone(message.Ticket)})
+		} else if !isListed && r.config.OnUnknownGateway != nil {
+			r.config.OnUnknownGateway()
 		}
 	case relaywire.KindProbeSent:
 		r.handleProbeSent(now)

@@ -37,7 +37,9 @@ type Config struct {
 	// probes first fail to arrive. The classification then waits for
 	// RepeatClassification, so that the caller can request a port mapping.
 	OnFiltered func()
-	Seed       [32]byte
+	// OnUnknownGateway, unless nil, is called when the gateway redirects the relay to one that the manifest lacks.
+	OnUnknownGateway func()
+	Seed             [32]byte
 	// Logger may be nil.
 	Logger *slog.Logger
 }

@@ -135,7 +135,7 @@ func (d *destination) checkTimeouts(now machine.Time) machine.Time {
 	if d.localLinkAt != 0 {
 		deadline = d.localLinkAt.Add(recoveryDelay)
 	}
-	if now >= deadline {
+	if now >= deadline || d.window.HasRunOut() {
 		d.session.Close(now, wire.ReasonGatewayUnreachable, false)
 	}
 	return deadline

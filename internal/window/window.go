@@ -25,6 +25,7 @@ const (
 	idleShrinkDelay = 30 * time.Second
 	// SaturationValidity is how long a gateway's report of saturation stops the window's growth.
 	SaturationValidity = 8 * time.Second
+	maxRunOutCount     = 2
 	maxEvictionCount   = 16
 )
 
@@ -66,7 +67,9 @@ type Window struct {
 	// rescueSince is when the window last lost, or first lacked, a delivering relay. It is zero while it has one.
 	rescueSince    machine.Time
 	rescueAttaches machine.TokenBucket
-	isSuspended    bool
+	// hadFewMembers is set if the last review of a delivering window found at most maxRunOutCount members.
+	hadFewMembers bool
+	isSuspended   bool
 
 	reviewAt, rescueAt, deadline machine.Time
 }
@@ -113,6 +116,10 @@ func (w *Window) GetRescueDuration(now machine.Time) time.Duration {
 	}
 	return now.Sub(w.rescueSince)
 }
+
+// HasRunOut reports whether the window had so few relays left that their end
+// explains an outage as well as a failure of the user's own link does.
+func (w *Window) HasRunOut() bool { return w.hadFewMembers }
 
 // needsRescue tolerates a moment without healthy paths, which a burst of loss can cause.
 func (w *Window) needsRescue() bool {
@@ -171,6 +178,7 @@ func (w *Window) review(now machine.Time) {
 		}
 	}
 	size := w.Policy.GetSize()
+	w.hadFewMembers = len(w.members) <= maxRunOutCount
 	if w.session.IsBusy() {
 		w.adaptToDemand(now, size)
 	} else if now.Sub(w.lastBusyAt) > idleShrinkDelay {

@@ -12,6 +12,7 @@ import (
 
 	"lirra.example/lirra/internal/fleet/checker"
 	"lirra.example/lirra/internal/fleet/policy"
+	"lirra.example/lirra/internal/fleet/population"
 	"lirra.example/lirra/internal/fleet/report"
 	"lirra.example/lirra/internal/fleet/result"
 	"lirra.example/lirra/internal/fleet/scenario"
@@ -50,6 +51,10 @@ func (o *Options) prepareRun() (*scenario.Scenario, policy.Policy, error) {
 	}
 	if err := s.ApplyScale(o.Scale); err != nil {
 		return nil, selectedPolicy, err
+	}
+	if o.WarmUp == 0 {
+		// The first handshakes of all senders cost CPU time that real users would not share.
+		o.WarmUp = max(population.DefaultWarmUp, min(time.Duration(s.Population.UserCount)*2*time.Millisecond, time.Minute))
 	}
 	if o.Seed != nil {
 		s.Seed = *o.Seed
