@@ -75,7 +75,7 @@ func New(host machine.Host, config Config) *Sender {
 	var introductionSecret [32]byte
 	_, _ = entropy.Read(introductionSecret[:]) // ChaCha8.Read never fails.
 	sender.windowConfig = window.Config{
-		Host: host, Directory: config.Directory, Policy: config.Policy, NAT: &sender.nat,
+		Host: host, Directory: config.Directory, Policy: config.Policy, NAT: &sender.nat, History: &window.History{},
 		Random: rand.New(entropy), Entropy: entropy, Counters: &sender.counters.Window,
 		IntroductionKey: identity.NewIntroductionKey(introductionSecret),
 	}

@@ -38,8 +38,6 @@ type member struct {
 	cookie     wire.Cookie
 	attachment wire.AttachmentID
 	isAttached bool
-	// hasLostSession is set if an ended session may have taken evidence against the relay with it.
-	hasLostSession bool
 	// path is set while the member is attached and the window has a session.
 	path *transport.Path
 
@@ -299,7 +297,7 @@ func (w *Window) handleAttached(now machine.Time, member *member, signal wire.Si
 
 func (w *Window) addPath(now machine.Time, member *member) {
 	if w.session != nil && member.isAttached {
-		isOnProbation := member.hasLostSession || w.quarantine.find(member.candidate.ID).offenseCount > 0
+		isOnProbation := w.History.add(member.candidate.ID) || w.quarantine.find(member.candidate.ID).offenseCount > 0
 		member.path = w.session.AddPath(now, member.candidate.ID, member.address, member.attachment, isOnProbation)
 	}
 }

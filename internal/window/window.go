@@ -43,6 +43,7 @@ type Config struct {
 	Directory discovery.Directory
 	Policy    Policy
 	NAT       *NAT
+	History   *History
 	Random    *rand.Rand
 	// Entropy is the source of Random as a byte stream.
 	Entropy         io.Reader
@@ -83,7 +84,7 @@ func New(config Config, gateway wire.GatewayID) *Window {
 func (w *Window) SetSession(now machine.Time, session *transport.Session) {
 	w.session, w.deadline = session, now
 	for _, member := range w.members {
-		member.hasLostSession, member.path = member.hasLostSession || member.path != nil, nil
+		member.path = nil
 		w.addPath(now, member)
 	}
 }

@@ -35,3 +35,17 @@ func TestPushIsReportedBrokenAfterTheLastRelay(t *testing.T) {
 		idle.client.expectReset(maxStall)
 	})
 }
+
+// A redraw retires the relay that delivers least, which can be a blackhole that has no verdict yet.
+func TestRedrawnBlackholeGetsNoDataWhenItReturns(t *testing.T) {
+	behavior := dropEverything
+	behavior.MinAffectedSize = 700
+	cluster{behavior: behavior, relayRate: 128 * wire.Kbit, relayCount: 30}.runTransferTest(t, 30_000_000, func(n *network, f *flow) {
+		n.world.RunFor(30 * time.Second)
+		for _, dropper := range f.user.listWindowRelays()[:10] {
+			dropper.isHostile = true
+			n.world.RunFor(500 * time.Millisecond)
+		}
+		f.expectSuccess(5 * time.Minute)
+	})
+}
