@@ -60,3 +60,13 @@ session after 8.5 s if it had at most two relays left.
 
 A user who withheld 80% of the acknowledgments raised other users' p99 by 11% without pooled state, and failed that test. Timeouts during an outage did not
 shrink windows; now they do, and the figure is -6%. The statistic moves by about 10% between strategies, so part of that change may be chance.
+
+## Relays that return
+
+A redraw retires the relay that delivers least. That can be a blackhole whose verdict is still two seconds away, and it later came back from the
+cache and got data, 20 s after its first drop. We found this by reading the code; a directed test then failed in 3 of 3 seeds. Every second path
+through a relay now starts on probation.
+
+Probation's own large probes exceeded the probing allowance in 3 of 5,000 random seeds. A short quarantine for retired relays changed nothing and was
+reverted. Sending a large probe only after a small one has been answered removed all three. Two of those 5,000 seeds (7938 and 9843) still end with
+a flow that is visibly refused or broken after several overlapping faults, where the test expects success.

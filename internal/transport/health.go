@@ -36,8 +36,9 @@ type doubt struct {
 	probeCount int32
 	number     wire.PacketNumber
 	// since is the send time of the packet with that size and number.
-	since   machine.Time
-	probeAt machine.Time
+	since      machine.Time
+	probeAt    machine.Time
+	lateProbes machine.TokenBucket
 	// lastProbeAt orders the paths for keepalives.
 	lastProbeAt machine.Time
 }

@@ -20,11 +20,13 @@ const (
 	// In an outage the probes of all paths together are about this far apart.
 	minOutageProbeSpacing = 150 * time.Millisecond
 	maxOutageProbeSpacing = time.Second
-	// maxDoubtAge is the age beyond which a doubt, which an outage prolonged, gets only one large probe.
+	// maxDoubtAge is the age beyond which a doubt, which an outage prolonged, gets large probes only within lateProbeLimit.
 	maxDoubtAge = 12 * time.Second
 	// probeRetention bounds how long an unconfirmed packet of a probed path is remembered.
 	probeRetention = 8 * time.Second
 )
+
+var lateProbeLimit = machine.RateLimit{PerSecond: 0.05, Burst: 1}
 
 func (s *Session) scheduleProbe(path *Path, deadline machine.Time) {
 	if path.state == pathHealthy {
@@ -77,9 +79,11 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 		return
 	}
 	// Three large probes stay within 4 KiB, which is all that a blackhole gets to swallow.
-	isLarge := s.needsLargeProbe(path) && round != 2 && (round == 0 || now.Sub(path.doubt.since) < maxDoubtAge)
+	isLarge := s.needsLargeProbe(path) && round != 2
 	if path.isOnProbation {
 		isLarge = s.needsLargeProbe(path) && s.takeProbationProbe(path)
+	} else if isLarge && now.Sub(path.doubt.since) >= maxDoubtAge {
+		isLarge = path.doubt.lateProbes.Take(now, lateProbeLimit, 1)
 	}
 	if !isLarge || round > 0 {
 		s.sendProbe(now, path, 0)
@@ -90,10 +94,16 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 	s.countProbe(now, path)
 }
 
+// HasFailedProbation reports whether the path has used all large probes of its probation without passing it.
+func (p *Path) HasFailedProbation() bool {
+	return p.isOnProbation && p.probationProbeCount == maxProbationProbes
+}
+
 // takeProbationProbe bounds the large probes that a probation sends into a
-// blackhole from both ends together: the gateway's follow a large packet from the sender.
+// blackhole from both ends together: the sender's follow an answered small probe,
+// and the gateway's a large packet from the sender.
 func (s *Session) takeProbationProbe(path *Path) bool {
-	if path.probationProbeCount == maxProbationProbes || s.isGateway() && path.receivedBytes < wire.MaxDatagramSize {
+	if path.probationProbeCount == maxProbationProbes || path.receivedBytes == 0 || s.isGateway() && path.receivedBytes < wire.MaxDatagramSize {
 		return false
 	}
 	path.probationProbeCount++
