@@ -68,5 +68,5 @@ cache and got data, 20 s after its first drop. We found this by reading the code
 through a relay now starts on probation.
 
 Probation's own large probes exceeded the probing allowance in 3 of 5,000 random seeds. A short quarantine for retired relays changed nothing and was
-reverted. Sending a large probe only after a small one has been answered removed all three. Two of those 5,000 seeds (7938 and 9843) still end with
-a flow that is visibly refused or broken after several overlapping faults, where the test expects success.
+reverted. Sending a large probe only after a small one has been answered removed all three. One of those 5,000 seeds (9843) still ends with
+a flow that is visibly broken after a gateway pause and an address change with no public relay, where the test expects success.

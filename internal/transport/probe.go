@@ -94,11 +94,6 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 	s.countProbe(now, path)
 }
 
-// HasFailedProbation reports whether the path has used all large probes of its probation without passing it.
-func (p *Path) HasFailedProbation() bool {
-	return p.isOnProbation && p.probationProbeCount == maxProbationProbes
-}
-
 // takeProbationProbe bounds the large probes that a probation sends into a
 // blackhole from both ends together: the sender's follow an answered small probe,
 // and the gateway's a large packet from the sender.

@@ -83,13 +83,9 @@ func New(config Config, gateway wire.GatewayID) *Window {
 // SetSession makes the attached relays paths of session, which may be nil.
 func (w *Window) SetSession(now machine.Time, session *transport.Session) {
 	w.session, w.deadline = session, now
-	for _, member := range slices.Clone(w.members) {
-		previous := member.path
-		if member.path = nil; previous != nil && previous.HasFailedProbation() {
-			w.evict(now, member, wire.VerdictDead)
-		} else {
-			w.addPath(now, member)
-		}
+	for _, member := range w.members {
+		member.path = nil
+		w.addPath(now, member)
 	}
 }
 
