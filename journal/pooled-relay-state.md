@@ -44,3 +44,10 @@ Telling such a relay to shape at 1.06 times the estimate, instead of 1.5 times, 
 Per-path windows alone let ten paths fill one access link. A session pacer, driven by the least excess over all paths, lowered the p95 of
 small requests beside an upload from 0.87 to 0.19 s, and beside a download from 0.26 to 0.22 s (0.12 s without either).
 Its first version required three paths within 70 ms, which a 2 Mbit/s uplink rarely produces.
+
+## Delay that all relays share
+
+In the first launch-size run the gateways' capacity estimates fell from 51 to 33 Gbit/s in 150 s, while the machines' tunnels added a varying delay.
+More jitter per relay did not reproduce it. Adding 40 to 100 ms to every heartbeat in a third of all half seconds did: 81% of the stream segments were late.
+A late heartbeat is now ignored while 24 of the cell's last 64 were late, which gives 3.4%. The scenarios without configured rates and the second
+fleet did not change. The fix has not run at launch size.

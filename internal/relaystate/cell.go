@@ -29,8 +29,9 @@ type Cell struct {
 	// exclusionQuota is the number of further relays that evidence may exclude.
 	exclusionQuota atomic.Int64
 	// settledAt is when failures count as evidence again after a pause or outage of the gateway itself.
-	settledAt atomic.Int64
-	updatedAt machine.Time
+	settledAt   atomic.Int64
+	updatedAt   machine.Time
+	commonDelay commonDelay
 }
 
 // Totals sums the usable relays of a cell.
@@ -76,6 +77,7 @@ func (c *Cell) Update(now machine.Time) Totals {
 		c.settledAt.Store(int64(now.Add(reconnectDuration)))
 	}
 	c.updatedAt = now
+	c.commonDelay.relayCount.Store(int32(totals.RelayCount))
 	c.capacityPerAttachment.Store(int64(totals.Capacity) / int64(max(attachmentCount, 1)))
 	c.exclusionQuota.Store(int64(len(c.relays)/3 - excludedCount))
 	return totals

@@ -121,6 +121,9 @@ func (r *Relay) HandleHeartbeat(now machine.Time, heartbeat Heartbeat) {
 	rate := r.Pacer.GetRate()
 	predicted := r.history.getBacklog(now.Add(-linkDelay - uplink.rtt))
 	excess := linkDelay + rate.GetDuration(min(max(heartbeat.QueuedBytes, 0), 1<<24)) - predicted
+	if r.cell.commonDelay.record(min(linkDelay, excess) > congestion.ExcessThreshold) {
+		return
+	}
 	if linkDelay <= congestion.ExcessThreshold && excess > congestion.ExcessThreshold {
 		// Only the relay's shaper has a queue. Uploads cause that, and the rate is right.
 		r.Pacer.AddBacklog(now, max(0, excess-r.Pacer.GetBacklog(now))/3)
