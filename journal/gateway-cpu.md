@@ -5,7 +5,7 @@ Real processes, `peak.toml` at scale 1, 20 s windows, single runs on a 32-core m
 | Change | Result |
 |---|---|
 | Scheduling fields of a path in two cache lines, a prefetch loop, a new plan only when a window blocked, bursts of at least 4 packets | Path planning fell from 15.4% to 3.9% of the profile. The total did not move beyond the noise |
-| Polling every 3 ms instead of 0.5 ms | 0.79 Gbit/s per core. The default is 2 ms |
+| Polling every 3 ms instead of 0.5 ms | 0.79 Gbit/s per core. At 2 ms one upload fell from 2.8-4.4 to 1.2-1.8 Gbit/s, so the default is 1 ms |
 | Huge pages for the heap | 0.67 against 0.66 in the same run. Not adopted |
 | One event loop instead of two | It saturated: 630 of 741 Mbit/s |
 

@@ -11,6 +11,9 @@ The first run broke 778 flows and had a stall of 22 s that nobody reported. Ther
 - The gateway counted resends of bytes that repair had already restored as progress, while the application saw none (18 s, with real processes).
   The receiver now has its own stall timer, and late repair packets are dropped.
 
+At full size one flow still broke. A one-packet message waited for its best path, which bulk data kept full, and blocked the whole short queue
+behind it. One-packet messages now also use any path after 30 ms.
+
 ## Admission
 
 | Rule | Goodput / capacity | Failed requests, 5 to 35 s after the overload |

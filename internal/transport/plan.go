@@ -125,7 +125,7 @@ func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, mac
 	if len(options) == 0 {
 		return nil, retryAt
 	}
-	if request.isOpenEnded || request.packetCount > 1 && now.Sub(s.lastDataAt) > maxPlanWait {
+	if request.isOpenEnded || now.Sub(s.lastDataAt) > maxPlanWait {
 		assignBulkQuotas(options)
 	} else {
 		assignQuotas(options, request.packetCount)
