@@ -44,7 +44,12 @@ func divideRoundingUp(dividend, divisor float64) int { return int(math.Ceil(divi
 
 // getGatewayCount returns enough gateways for the cell size, and for the open flows after the largest partial failure.
 func getGatewayCount(s *scenario.Scenario) int {
-	neededForFlows := divideRoundingUp(s.Population.ExpectedOpenFlowCount, flowsPerGateway)
+	flowCount := s.Population.ExpectedOpenFlowCount
+	if slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Action == scenario.ActionScaleArrivalRate && e.Value > 1 }) {
+		// A surge must reach the relays' capacity before the descriptor limit.
+		flowCount *= 1.6
+	}
+	neededForFlows := divideRoundingUp(flowCount, flowsPerGateway)
 	count := max(1, neededForFlows, int(math.Round(float64(s.Population.RelayCount)/relaysPerGateway)))
 	limit := max(minFaultGatewayCount, 3*count)
 	for index := range s.Events {
