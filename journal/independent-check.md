@@ -35,3 +35,8 @@ Their longest stall was 8.69 s. Failover took at most 2.8 s to a cell with relay
 - The 8.5 s timeout covers a response that had waited up to 1.5 s, of which the sender had received nothing. A longer wait just before the gateway's failure would exceed 10 s.
 - Seed 1691 of `TestRandomFaults`, one of 1,200 new seeds, failed with and without the quarantine fix: after an 11 s outage of the user's link,
   a blackhole got a full-size packet 16.3 s after its first drop. Eviction is suspended during an outage.
+
+## Repeat after the last tuning
+
+A run at `930d5ab` kept the five promises but had 15 refusals, 10 s into a failover to an empty cell. A new session that starts with all waiting
+flows and few relays can look overloaded. In its first 4 s a session now refuses only beyond 192 waiting flows.

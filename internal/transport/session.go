@@ -96,6 +96,7 @@ type Session struct {
 	ackAt, controlAt, transmitAt, pathTimerAt machine.Time
 	outageAt, keepaliveAt, pollAt, stallAt    machine.Time
 
+	createdAt   machine.Time
 	closeReason wire.Reason
 	wasBulkTurn bool
 	// isWindowBlocked is set if the last plan had data for a path whose window was full.
@@ -106,7 +107,7 @@ type Session struct {
 func NewSession(now machine.Time, config Config) *Session {
 	const never = machine.Never
 	session := &Session{
-		Config: config, lastReceiveAt: now,
+		Config: config, createdAt: now, lastReceiveAt: now,
 		serviceQueue: flowQueue{kind: serviceQueueKind}, controlQueue: flowQueue{kind: controlQueueKind},
 		shortQueue: flowQueue{kind: dataQueueKind}, bulkQueue: flowQueue{kind: dataQueueKind},
 		pollQueue: flowQueue{kind: pollQueueKind},
@@ -211,6 +212,9 @@ const (
 	// minFlowRate is the share below which a backlogged session refuses further flows.
 	minFlowRate          = 128 * wire.Kbit
 	minOverloadFlowCount = 24
+	// startupDuration is the time in which a new session's window fills. After a
+	// failover it starts with every waiting flow, and its rate is no evidence of overload yet.
+	startupDuration = 4 * time.Second
 )
 
 // IsOverloaded reports whether a new flow would endanger the progress of the accepted ones.
@@ -218,6 +222,7 @@ func (s *Session) IsOverloaded(now machine.Time) bool {
 	waitingCount := s.shortQueue.length + s.bulkQueue.length
 	return s.Resources.IsMemoryLow() || s.Resources.inputLag.get(now) > overloadLag || s.receiveBufferBytes > s.getReceiveMemoryLimit()/2 ||
 		waitingCount >= minOverloadFlowCount && s.GetBacklogDuration(now) > time.Second &&
+			(now.Sub(s.createdAt) > startupDuration || waitingCount >= 8*minOverloadFlowCount) &&
 			s.delivery.Rate < minFlowRate*wire.Rate(waitingCount)
 }
 
