@@ -9,6 +9,9 @@
 | Scale 10 | 30, 2, 80 | `9f05a29` | Valid, 7,381 Mbit/s, but probe p99 22% above scale 2 |
 | 1,000 machines | 10, 2, 988 of one core | `9f05a29` | Started, ran and merged; 982 of 9,897 requests refused |
 | `launch.toml` compressed to 290 s, scale 2 | 6, 1, 15 | `e87cc30` | Promises held. The longest stall, 8.8 s, followed the gateway kill |
+| `launch.toml`, scale 40 | 120, 4, 295 | `27a9dbe` | Stopped after 150 s: goodput fell from 27.2 to 24.9 Gbit/s |
+| `launch-half-rate.toml`, scale 40 | 90, 4, 223 | `27a9dbe` | Valid, 15 minutes at 14.9 Gbit/s. The stall and eviction promises failed |
+| Its first 120 s at scale 2 | 4, 1, 11 | `27a9dbe` | The reference for the steady period. A start with the full 450 s was cancelled for lack of time |
 
 ## Why scale 10 was slower
 
@@ -29,3 +32,34 @@ dropped datagrams at their receive buffers. Which of the two caused the refusals
 
 Operator CPU and memory are reported only for the measurement window, whose end also stopped the arrivals. New metrics for criteria would have
 covered those two figures. `arrival_end_s` keeps the faults out of the whole summary instead, the breakdown of the slowest probes included.
+
+## Why the full rate decayed
+
+| Second | Before 0 | 28 | 48 | 68 | 108 | 149 |
+|---|---|---|---|---|---|---|
+| Sum of the gateways' capacity estimates, Gbit/s | 51.3 | 45.4 | 40.7 | 38.2 | 34.8 | 33.5 |
+| Saturated cells of 120 | 0 | 0 | 0 | 1 | 8 | 27 |
+
+The estimates fell in all cells, while the emulated capacity stayed at 50 Gbit/s. The likely cause is that the gateway took delay in the tunnels
+for queues at the relays; [pooled-relay-state.md](pooled-relay-state.md) has the later change. Copying logs from all machines between seconds 35 and 55 coincided with the steepest fall.
+The remaining machine time allowed one run, on a quarter fewer machines, so it used half the rate.
+
+## The violations at half the rate
+
+The checker keeps three incidents of a kind per worker. Of the 137 stalls that it kept from before the faults, 135 belong to users of one gateway, as do 503 of 512 broken flows.
+That machine lost about 2 of its 4 cores to CPU steal from second 40. The 25 stalls kept after the loss of the fiber relays are in 15 cells, so overload alone also causes them.
+All had download bytes pending. By the code, a gateway breaks such a flow after 8.5 s, but a sender that does not know of pending bytes has no timer and depends on the reset. That was not reproduced.
+
+Six late evictions involve size-selective relays and four involve relays that start dropping after 100 KB. No run of 3 to 5 minutes at scales 2 and 10 showed either violation.
+
+## What would break first at ten times launch
+
+These are projections from the runs and the code, not measurements.
+
+| Order | Limit | Evidence | At ten times |
+|---|---|---|---|
+| 1 | A slow gateway keeps its users | One of 90 caused nearly all sampled violations of the steady period | Several are slow at any time |
+| 2 | Lookups after a gateway loss | 28,300 in one second for 15,000 users. A replica used 1.3 cores at 1,250 first lookups/s, with pushes | About 280,000/s unless senders spread them |
+| 3 | Every push returns every cell's summary | Each replica sent 48 Mbit/s to 120 gateways before any user had started | Quadratic: 0.5 Gbit/s with 400 gateways and 4.8 with 1,200. More replicas do not divide it |
+| 4 | Sessions of moved users | The gateways' user count grew from 150,000 to 183,000 in 15 minutes, without levelling off | Memory and keepalives grow with the time since the start, at any size |
+| 5 | Ranking gateways for a redirect | One SHA-256 per gateway for each session every 5 s, under one mutex | 300,000 hashes/s per gateway with 400 cells |
