@@ -200,12 +200,20 @@ func (s *Session) transmitAck(now machine.Time) {
 }
 
 // sendEcho answers a probe on its own path. A small probe that is due there shares the packet.
+// So do control frames that found no usable path: a peer that gets echoes must also get resets.
 func (s *Session) sendEcho(now machine.Time, path *Path) {
 	packet := s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, false)
-	if path.doubt.probeAt <= now && !s.needsLargeProbe(path) {
-		s.sendTracked(now, path, append(packet, byte(wire.FrameProbe)))
+	var controls *controlList
+	if s.controlAt == machine.Never {
+		packet, controls = s.appendControls(packet, min(len(packet)+maxControlSize/2, maxUnsealedSize-1))
+	}
+	switch {
+	case path.doubt.probeAt <= now && !s.needsLargeProbe(path):
+		s.sendTracked(now, path, append(packet, byte(wire.FrameProbe))).attachControls(controls)
 		s.countProbe(now, path)
-	} else {
+	case controls != nil:
+		s.sendTracked(now, path, packet).attachControls(controls)
+	default:
 		s.sendUntracked(now, path, packet)
 	}
 }
