@@ -63,3 +63,8 @@ These are projections from the runs and the code, not measurements.
 | 3 | Every push returns every cell's summary | Each replica sent 48 Mbit/s to 120 gateways before any user had started | Quadratic: 0.5 Gbit/s with 400 gateways and 4.8 with 1,200. More replicas do not divide it |
 | 4 | Sessions of moved users | The gateways' user count grew from 150,000 to 183,000 in 15 minutes, without levelling off | Memory and keepalives grow with the time since the start, at any size |
 | 5 | Ranking gateways for a redirect | One SHA-256 per gateway for each session every 5 s, under one mutex | 300,000 hashes/s per gateway with 400 cells |
+
+## After the run
+
+The sampled long stalls had received no byte of the pending response, so only the gateway's reset could end them. A gateway without a usable path
+answered probes but sent no control frames. Since `e0530b8` it sends them with its echoes. We found this by reading, and no test reproduces the stall.
