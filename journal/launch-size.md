@@ -68,3 +68,7 @@ These are projections from the runs and the code, not measurements.
 
 The sampled long stalls had received no byte of the pending response, so only the gateway's reset could end them. A gateway without a usable path
 answered probes but sent no control frames. Since `e0530b8` it sends them with its echoes. We found this by reading, and no test reproduces the stall.
+
+Scale 10 again at `e0530b8`, against `9f05a29`: failed requests fell from 0.088% to 0.028% and the longest stall from 7.7 to 3.7 s. The probe p99 did not move
+(1.52 against 1.55 times the ideal), lookups rose from 0.0019 to 0.0033, and fiber utilization fell from 0.83 to 0.69. Something other than common heartbeat delay
+still holds back the fast relays across tunnels; bursts that the tunnels compress into their 60 ms queues are our next suspect.
