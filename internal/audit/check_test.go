@@ -98,7 +98,7 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 }
 
 func FuzzParseFaults(fuzz *testing.F) {
-	for _, text := range []string{"1 2.5 relay node3 kill\n\n", "1 2 relay all blackhole 3 4", "2 1 relay a kill", "1 2 relay a", "1 2 router a kill"} {
+	for _, text := range []string{"1 2.5 relay host-c kill\n\n", "1 2 relay all blackhole 3 4", "2 1 relay a kill", "1 2 relay a", "1 2 router a kill"} {
 		fuzz.Add(text)
 	}
 	fuzz.Fuzz(func(t *testing.T, text string) {
