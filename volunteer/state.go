@@ -43,7 +43,7 @@ func openStateDirectory(config Config) (*stateDirectory, error) {
 	if err := os.MkdirAll(config.StateDirectory, 0o700); err != nil {
 		return nil, fmt.Errorf("create state directory: %w", err)
 	}
-	if isLocked, err := s.lock.TryLock(); err != nil {
+	if isLocked, err := identity.AcquireLock(s.lock); err != nil {
 		return nil, fmt.Errorf("lock state directory %s: %w", config.StateDirectory, err)
 	} else if !isLocked {
 		return nil, fmt.Errorf("state directory %s is in use by another relay", config.StateDirectory)

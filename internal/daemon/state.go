@@ -27,7 +27,7 @@ func LockStateDirectory(directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("create state directory %q: %w", directory, err)
 	}
 	lock := flock.New(filepath.Join(directory, lockFileName))
-	if isLocked, err := lock.TryLock(); err != nil {
+	if isLocked, err := identity.AcquireLock(lock); err != nil {
 		return nil, fmt.Errorf("lock state directory %s: %w", directory, err)
 	} else if !isLocked {
 		return nil, fmt.Errorf("state directory %s is in use by another lirra process; select another with --state-dir", directory)
