@@ -40,3 +40,22 @@ Their longest stall was 8.69 s. Failover took at most 2.8 s to a cell with relay
 
 A run at `930d5ab` kept the five promises but had 15 refusals, 10 s into a failover to an empty cell. A new session that starts with all waiting
 flows and few relays can look overloaded. In its first 4 s a session now refuses only beyond 192 waiting flows.
+
+## A false report of the `failover` rule
+
+The run at `e0530b8` reported one client without a new flow 10 s after a gateway's 5 s pause. Its record, in seconds from the pause:
+
+| Time | Event |
+|---|---|
+| 2.75 to 6.96 | The client's new flows connect through the second gateway |
+| 7.04 | The second gateway is killed |
+| 10.20 | Flows opened from 7.64 on connect through the first gateway, 3.2 s after that kill |
+
+Both failovers were in time, so the rule was wrong. It skipped every flow whose gateway had another outage before the deadline. That discarded the
+connections which proved the first failover, and charged the wait for the second failover to the first fault.
+
+Another outage now only excuses a flow that waits. The set of waiting flows and the deadline are unchanged, so a report disappears only if the client
+did connect in time. We rejected excusing every wait after a later fault: that would pass a client that never failed over.
+
+The 14 stored records were checked with both versions. Only this report differs; the 10 reports from before the failover fixes (five records) remain.
+`TestFailoverWithConsecutiveGatewayFaults` has the false case, which fails with the old rule, and four true ones.

@@ -73,6 +73,7 @@ func Check(records []Record, faults []Fault) *Report {
 }
 
 // checkFailover requires a new connection by the recovery deadline for every client that was then waiting for one.
+// Another outage excuses a flow that waits, but does not invalidate a flow that connected.
 func (r *Report) checkFailover(fault Fault) {
 	deadline, isWaiting, hasConnected := fault.getRecoveryDeadline(), map[string]bool{}, map[string]bool{}
 	for _, observed := range r.flows {
@@ -81,10 +82,10 @@ func (r *Report) checkFailover(fault Fault) {
 			return other != fault && other.isOutage() && other.matchesFlow(observed) && other.Start < deadline && other.End > fault.Start
 		})
 		switch {
-		case client.StartTime < fault.Start+injectionDelay || client.StartTime > deadline || hasOtherOutage:
+		case client.StartTime < fault.Start+injectionDelay || client.StartTime > deadline:
 		case client.ConnectTime != 0 && client.ConnectTime <= deadline:
 			hasConnected[client.Client] = true
-		case client.EndTime > deadline:
+		case client.EndTime > deadline && !hasOtherOutage:
 			isWaiting[client.Client] = true
 		}
 	}

@@ -97,6 +97,40 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 	}
 }
 
+// The first gateway fails at 100 s and the second at 107 s, so the deadlines are 110 s and 117 s.
+func TestFailoverWithConsecutiveGatewayFaults(t *testing.T) {
+	const secondGateway = "198.18.0.2"
+	faults := []Fault{
+		{Start: 100, End: 105, Role: RoleGateway, Host: testGateway, Action: ActionKill},
+		{Start: 107, End: 119, Role: RoleGateway, Host: secondGateway, Action: ActionKill},
+	}
+	type connection struct {
+		client, gateway        string
+		startTime, connectTime Seconds
+	}
+	afterSecondFault := connection{"user", testGateway, 108.5, 110.2}
+	for name, test := range map[string]struct {
+		connections   []connection
+		expectedCount int
+	}{
+		"two timely failovers":          {[]connection{{"user", secondGateway, 101.5, 102.75}, afterSecondFault}, 0},
+		"no first failover":             {[]connection{{"user", testGateway, 101.5, 110.2}, afterSecondFault}, 1},
+		"late second failover":          {[]connection{{"user", secondGateway, 101.5, 102.75}, {"user", testGateway, 108.5, 117.2}}, 1},
+		"failover of another client":    {[]connection{{"other", secondGateway, 101.5, 102.75}, afterSecondFault}, 1},
+		"connect within injectionDelay": {[]connection{{"user", secondGateway, 100.5, 100.6}, afterSecondFault}, 1},
+	} {
+		var records []Record
+		for index, c := range test.connections {
+			run := newTestRun(FlowID(index+1), c.startTime)
+			run.client.Client, run.client.ConnectTime, run.origin.Gateway = c.client, c.connectTime, c.gateway
+			records = append(records, run.client, run.origin)
+		}
+		if violations := Check(records, faults).Violations[RuleFailover]; len(violations) != test.expectedCount {
+			t.Errorf("%s: failover violations = %q, expected %d", name, violations, test.expectedCount)
+		}
+	}
+}
+
 func FuzzParseFaults(fuzz *testing.F) {
 	for _, text := range []string{"1 2.5 relay host-c kill\n\n", "1 2 relay all blackhole 3 4", "2 1 relay a kill", "1 2 relay a", "1 2 router a kill"} {
 		fuzz.Add(text)
