@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"encoding/json"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -34,20 +35,50 @@ func mustParse(t testing.TB, text string) *Scenario {
 	return parsed
 }
 
-func TestEveryScenarioFileLoadsAndSurvivesJSON(t *testing.T) {
-	paths, _ := filepath.Glob(filepath.Join(scenarioDirectory, "*.toml"))
-	if len(paths) == 0 {
-		t.Fatal("no scenario files")
-	}
-	for _, path := range paths {
-		loaded, err := Load(path)
-		if err != nil {
-			t.Fatal(err)
+// loadScenarioTree returns every scenario below directory by its path.
+func loadScenarioTree(t *testing.T, directory string) map[string]*Scenario {
+	t.Helper()
+	scenarios := map[string]*Scenario{}
+	err := filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+		if err == nil && filepath.Ext(path) == ".toml" {
+			scenarios[path], err = Load(path)
 		}
+		return err
+	})
+	if err != nil || len(scenarios) == 0 {
+		t.Fatalf("%s has %d scenarios (error %v)", directory, len(scenarios), err)
+	}
+	return scenarios
+}
+
+func TestEveryScenarioFileLoadsAndSurvivesJSON(t *testing.T) {
+	for path, loaded := range loadScenarioTree(t, scenarioDirectory) {
 		encoded, _ := json.Marshal(loaded)
 		decoded := &Scenario{}
 		if err := json.Unmarshal(encoded, decoded); err != nil || !reflect.DeepEqual(loaded, decoded) {
 			t.Errorf("%s changes in JSON (error %v)", path, err)
+		}
+	}
+}
+
+func TestHostileScenariosCoverEveryBehaviorAndOption(t *testing.T) {
+	base := mustParse(t, `extends = "hostile/drop.toml"`).HostileGroups[0]
+	isCovered := map[string]bool{"name": true, "relay_count": true}
+	for _, s := range loadScenarioTree(t, filepath.Join(scenarioDirectory, "hostile")) {
+		for _, group := range s.HostileGroups {
+			isCovered[group.Behavior], isCovered[group.Direction] = true, true
+			for field, value := range reflect.ValueOf(group).Fields() {
+				if !value.Equal(reflect.ValueOf(base).FieldByIndex(field.Index)) {
+					isCovered[field.Tag.Get("key")] = true
+				}
+			}
+		}
+	}
+	for field := range reflect.TypeOf(base).Fields() {
+		for name := range strings.SplitSeq(field.Tag.Get("key")+","+field.Tag.Get("enum"), ",") {
+			if name != "" && !isCovered[name] {
+				t.Errorf("no file in scenarios/hostile sets %s", name)
+			}
 		}
 	}
 }
