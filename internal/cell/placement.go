@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -68,6 +69,18 @@ func selectCell(cells []*cellView, group addressGroup, getWeight func(*cellView)
 		}
 	}
 	return best
+}
+
+// NewHomeSelector returns a function that maps a relay's address to its gateway
+// under Config.SeparateAddresses, while all cells of manifest are open and balanced.
+func NewHomeSelector(manifest *identity.Manifest) func(address netip.AddrPort) wire.GatewayID {
+	cells := make([]*cellView, len(manifest.Gateways))
+	for index, entry := range manifest.Gateways {
+		cells[index] = &cellView{id: entry.ID}
+	}
+	return func(address netip.AddrPort) wire.GatewayID {
+		return selectCell(cells, hashAddress(address), getEqualWeight).id
+	}
 }
 
 func getEqualWeight(*cellView) float64 { return 1 }

@@ -13,6 +13,10 @@ import (
 type Config struct {
 	// Address is the external address, at which the host's mappings are bound.
 	Address netip.Addr
+	// SharesAddress means that all hosts of a machine have Address, so a peer with another one is on another machine.
+	SharesAddress bool
+	// FirstPortPool, unless nil, supplies the port of the first mapping. All others are ephemeral.
+	FirstPortPool *PortPool
 	// UplinkRate and DownlinkRate are the nominal rates. Zero means no limit.
 	UplinkRate, DownlinkRate wire.Rate
 	// QueueDuration is a queue's size at the nominal rate. A queue holds at least 3 packets.
@@ -42,7 +46,11 @@ type Counters struct {
 	// EvictedMappings ended before their timeout, because the emulator had too many sockets.
 	EvictedMappings uint64
 	// OperatorBytes were offered to or by an operator's address.
-	OperatorBytes     uint64
+	OperatorBytes uint64
+	// PeerBytes were offered to or by any other address, and CrossMachineBytes are those of peers on another machine.
+	PeerBytes, CrossMachineBytes uint64
+	// PortPoolMisses is 1 if FirstPortPool had no free port.
+	PortPoolMisses    uint64
 	CollapsedDuration time.Duration
 }
 
@@ -60,7 +68,8 @@ type Host struct {
 	runTime                          machine.Time
 	isReady, needsAdvance, isStopped bool
 
-	operatorBytes           uint64
+	operatorBytes, peerBytes, crossMachineBytes uint64
+
 	rateFactor              float64
 	resumeTime, restoreTime machine.Time
 	collapse                collapseDetector
@@ -131,7 +140,11 @@ func (h *Host) IsDown(now machine.Time) bool { return now < h.restoreTime }
 func (h *Host) GetCounters(now machine.Time) Counters {
 	h.uplink.updateCounters(now)
 	h.downlink.updateCounters(now)
-	counters := Counters{h.uplink.counters, h.downlink.counters, h.nat.filteredPackets, h.nat.evictedMappings, h.operatorBytes, h.collapsedDuration}
+	counters := Counters{
+		Uplink: h.uplink.counters, Downlink: h.downlink.counters, CollapsedDuration: h.collapsedDuration,
+		FilteredPackets: h.nat.filteredPackets, EvictedMappings: h.nat.evictedMappings, PortPoolMisses: h.nat.portPoolMisses,
+		OperatorBytes: h.operatorBytes, PeerBytes: h.peerBytes, CrossMachineBytes: h.crossMachineBytes,
+	}
 	if h.isCollapsed {
 		counters.CollapsedDuration += now.Sub(h.collapseStartTime)
 	}
@@ -191,8 +204,13 @@ func (h *Host) enqueue(now machine.Time, direction *pipe, peer netip.AddrPort, d
 		return
 	}
 	isOperator := h.config.IsOperator != nil && h.config.IsOperator(peer)
-	if isOperator {
-		h.operatorBytes += uint64(len(datagram) + wire.IPOverhead)
+	if wireSize := uint64(len(datagram) + wire.IPOverhead); isOperator {
+		h.operatorBytes += wireSize
+	} else {
+		h.peerBytes += wireSize
+		if h.config.SharesAddress && peer.Addr() != h.nat.address {
+			h.crossMachineBytes += wireSize
+		}
 	}
 	deliveryTime := direction.enqueue(now, makePeerKey(peer), isOperator, datagram)
 	if h.runTime == 0 {

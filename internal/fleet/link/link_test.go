@@ -194,3 +194,35 @@ func TestSteadyStateDoesNotAllocate(t *testing.T) {
 	})
 	expectNear(t, "allocations per round trip", allocations, 0, 0)
 }
+
+func TestFirstMappingUsesLeastRecentlyReleasedPort(t *testing.T) {
+	config := link.Config{Address: hostAddress, FirstPortPool: link.NewPortPool([]uint16{2000, 2001, 2002})}
+	f := newFixture(t, config)
+	process := f.NewProcess(0)
+	if _, err := process.ListenUDP(netip.AddrPortFrom(hostAddress, 2000)); err != nil {
+		t.Fatal(err)
+	}
+	emulator := link.NewEmulator(link.NewNetwork(process, process.Now, process.ListenUDP), nil)
+	for index, expectedPort := range []uint16{2001, 2002, 2001} {
+		if port := f.openMapping(0).Port(); port != expectedPort {
+			t.Errorf("port of host %d = %d, expected %d", index, port, expectedPort)
+		}
+		if index == 0 {
+			f.host.Close()
+		}
+		f.host = emulator.NewHost(config)
+		f.host.Start(&f.receiver)
+	}
+	if port := f.openMapping(1).Port(); port <= 2002 || f.host.GetCounters(f.Now()).PortPoolMisses != 1 {
+		t.Errorf("port from an exhausted pool = %d, expected an ephemeral port and one miss", port)
+	}
+}
+
+func TestCrossMachineBytesExcludePeersAtSharedAddress(t *testing.T) {
+	f := newFixture(t, link.Config{SharesAddress: true})
+	f.sendToPeer(0, 2, wire.MaxDatagramSize)
+	sendStamped(f.host, f.Now(), netip.AddrPortFrom(hostAddress, 2000), wire.MaxDatagramSize)
+	if counters := f.host.GetCounters(f.Now()); counters.PeerBytes != 3*fullWireSize || counters.CrossMachineBytes != 2*fullWireSize {
+		t.Errorf("counters = %+v, expected 2 of 3 datagrams to cross machines", counters)
+	}
+}

@@ -38,6 +38,8 @@ type mapping struct {
 	// peer is zero unless the NAT has a mapping per peer.
 	peer                peerKey
 	useTime, expiryTime machine.Time
+	// portPool is nil for an ephemeral port.
+	portPool *PortPool
 }
 
 // nat translates between a host and its mappings.
@@ -54,11 +56,15 @@ type nat struct {
 	sweepTime       machine.Time
 	filteredPackets uint64
 	evictedMappings uint64
+	// firstPortPool is nil once the first mapping has been opened.
+	firstPortPool  *PortPool
+	portPoolMisses uint64
 }
 
 func newNAT(host *Host) nat {
 	config := host.config.NAT
 	n := nat{host: host, address: host.config.Address, mappingsByPeer: map[peerKey]*mapping{}, sweepTime: machine.Never}
+	n.firstPortPool = host.config.FirstPortPool
 	switch config.Kind {
 	case wire.ReachabilityCone:
 		n.idleTimeout = config.IdleTimeout
@@ -94,21 +100,34 @@ func (n *nat) openMapping(now machine.Time, key peerKey) *mapping {
 		n.evictedMappings++
 		n.removeExpired(now)
 	}
-	endpoint, err := emulator.network.ListenUDP(netip.AddrPortFrom(n.address, 0))
-	if err != nil {
+	opened := &mapping{nat: n, peer: key}
+	if err := n.bindMapping(opened); err != nil {
 		if emulator.socketError == nil {
 			emulator.socketError = fmt.Errorf("open a NAT mapping: %w", err)
 		}
 		return nil
 	}
 	emulator.socketCount++
-	opened := &mapping{nat: n, endpoint: endpoint, peer: key}
 	n.mappings, n.mappingsByPeer[key] = append(n.mappings, opened), opened
 	if n.idleTimeout > 0 {
 		n.sweepTime = min(n.sweepTime, now.Add(n.idleTimeout))
 	}
-	endpoint.Start(opened)
+	opened.endpoint.Start(opened)
 	return opened
+}
+
+func (n *nat) bindMapping(opened *mapping) (err error) {
+	network := n.host.emulator.network
+	if pool := n.firstPortPool; pool != nil {
+		n.firstPortPool = nil
+		if opened.endpoint = pool.bindPort(network, n.address); opened.endpoint != nil {
+			opened.portPool = pool
+			return nil
+		}
+		n.portPoolMisses++
+	}
+	opened.endpoint, err = network.ListenUDP(netip.AddrPortFrom(n.address, 0))
+	return err
 }
 
 func (n *nat) refreshMapping(now machine.Time, used *mapping, peer peerKey) {
@@ -129,6 +148,9 @@ func (n *nat) removeExpired(limit machine.Time) {
 			return false
 		}
 		candidate.expiryTime = 0
+		if candidate.portPool != nil {
+			candidate.portPool.releasePort(candidate.endpoint.GetLocalAddress().Port())
+		}
 		candidate.endpoint.Close()
 		n.host.emulator.socketCount--
 		if n.mappingsByPeer[candidate.peer] == candidate {

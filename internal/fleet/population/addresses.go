@@ -43,7 +43,7 @@ func (a LoopbackAddresses) GetRelayAddress(relay *scenario.Relay, generation int
 	prefixesPerRelay := max(relayPrefixCount/relayCount, 1)
 	prefix, host := relay.Index+generation%prefixesPerRelay*relayCount, generation/prefixesPerRelay
 	if group := relay.Group; group != nil && group.AddressPrefixCount > 0 {
-		prefix = relay.Index - relay.MemberIndex + relay.MemberIndex%group.AddressPrefixCount
+		prefix = getPrefixIndex(relay)
 		memberCount := getMembersPerPrefix(group)
 		host = relay.MemberIndex/group.AddressPrefixCount + generation%max(hostsPerPrefix/memberCount, 1)*memberCount
 	}
@@ -78,6 +78,14 @@ func (a LoopbackAddresses) GetHostIndex(address netip.Addr) int {
 		}
 	}
 	return index
+}
+
+// getPrefixIndex returns the lowest index among the relays that share relay's address prefix.
+func getPrefixIndex(relay *scenario.Relay) int {
+	if group := relay.Group; group != nil && group.AddressPrefixCount > 0 {
+		return relay.Index - relay.MemberIndex + relay.MemberIndex%group.AddressPrefixCount
+	}
+	return relay.Index
 }
 
 func getMembersPerPrefix(group *scenario.HostileGroup) int {

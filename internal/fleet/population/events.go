@@ -84,13 +84,8 @@ func (p *Population) scheduleEvents() {
 }
 
 func (p *Population) findTarget(event *scenario.Event, index int) eventTarget {
-	partition := p.config.Partition
-	switch {
-	case index%partition.Count != partition.Index:
-		return nil
-	case IsRelayAction(event.Action):
-		return p.relays[index/partition.Count]
-	default:
-		return p.users[index/partition.Count]
+	if IsRelayAction(event.Action) {
+		return p.relaysByIndex[index]
 	}
+	return p.usersByIndex[index]
 }

@@ -31,11 +31,6 @@ const (
 	memoryBytesPerUser = 4 << 20
 )
 
-// Partition selects the relays and users whose index modulo Count is Index.
-type Partition struct {
-	Index, Count int
-}
-
 // Config describes one event loop's part of a run.
 type Config struct {
 	Scenario  *scenario.Scenario
@@ -74,6 +69,9 @@ type Population struct {
 	relays    []*relaySlot
 	users     []*userSlot
 
+	relaysByIndex, usersByIndex map[int]eventTarget
+
+	portPools         map[wire.GatewayID]*link.PortPool
 	operatorAddresses map[netip.AddrPort]bool
 	groupIdentities   map[int]map[wire.RelayID]bool
 	// rankedTargets holds, per event that needs ranking, the indexes that match its target.
@@ -90,25 +88,36 @@ func Start(config Config) *Population {
 		config:            config,
 		emulator:          link.NewEmulator(config.Network, config.Recorder.RecordLinkLag),
 		scheduler:         newScheduler(config.Network),
-		resources:         transport.NewResources(baseMemoryBytes + memoryBytesPerUser*int64(s.Population.UserCount/partition.Count)),
+		resources:         transport.NewResources(baseMemoryBytes + memoryBytesPerUser*int64(len(partition.UserIndexes))),
+		relaysByIndex:     map[int]eventTarget{},
+		usersByIndex:      map[int]eventTarget{},
+		portPools:         map[wire.GatewayID]*link.PortPool{},
 		operatorAddresses: listOperatorAddresses(config.Manifest),
 		groupIdentities:   map[int]map[wire.RelayID]bool{},
 	}
 	p.emulator.SocketLimit = config.SocketLimit
+	for gateway, ports := range partition.RelayPorts {
+		p.portPools[gateway] = link.NewPortPool(ports)
+	}
 	generatorEndpoint := config.Network.NewEndpoint()
 	p.generator = workload.New(generatorEndpoint, workload.Config{
 		Scenario: s, Start: config.StartTime, Now: config.Network.Now,
 		Recorder: config.Recorder, Origin: config.Origin, OriginAddress: config.OriginAddress,
 	})
 	warmUpS := config.WarmUp.Seconds()
-	for index := partition.Index; index < s.Population.RelayCount; index += partition.Count {
+	for _, index := range partition.RelayIndexes {
 		slot := newRelaySlot(p, index)
-		p.relays = append(p.relays, slot)
-		p.scheduleAt(warmUpS*(s.NewRandom("relay start", index).Float64()/4-1), slot.startSchedules)
+		p.relays, p.relaysByIndex[index] = append(p.relays, slot), slot
+		startS := warmUpS * (s.NewRandom("relay start", index).Float64()/4 - 1)
+		p.scheduleAt(startS, slot.startSchedules)
+		if partition.RelayPorts != nil {
+			slot.homeGateway = GetRelayGateway(s, config.Manifest, index)
+			p.scheduleAt(startS+warmUpS/4, slot.restartMisplacedRelay)
+		}
 	}
-	for index := partition.Index; index < s.Population.UserCount; index += partition.Count {
+	for _, index := range partition.UserIndexes {
 		slot := &userSlot{population: p, parameters: s.GetUser(index)}
-		p.users = append(p.users, slot)
+		p.users, p.usersByIndex[index] = append(p.users, slot), slot
 		p.scheduleAt(warmUpS*(s.NewRandom("user start", index).Float64()-1)/2-minIntervalS, slot.startSender)
 	}
 	p.scheduleAt(-minIntervalS/2, func(machine.Time) { generatorEndpoint.Start(p.generator) })
@@ -158,6 +167,7 @@ func (p *Population) makeLinkConfig(parameters *scenario.Link, crossingsPerRound
 		scenario.NATCone:      wire.ReachabilityCone,
 		scenario.NATSymmetric: wire.ReachabilitySymmetric,
 	}
+	_, sharesAddress := p.config.Addresses.(SharedAddress)
 	return link.Config{
 		UplinkRate: wire.Rate(parameters.UplinkBytesPerS), DownlinkRate: wire.Rate(parameters.DownlinkBytesPerS),
 		QueueDuration: parameters.Queue, Delay: parameters.RTT / crossingsPerRoundTrip, Jitter: parameters.Jitter,
@@ -165,6 +175,7 @@ func (p *Population) makeLinkConfig(parameters *scenario.Link, crossingsPerRound
 		NAT:           link.NATConfig{Kind: kinds[parameters.NAT], Filtering: run.NATFiltering, IdleTimeout: parameters.NATIdleTimeout},
 		OperatorDelay: scenario.ConvertMilliseconds(run.OperatorRTTMs) / 2,
 		IsOperator:    p.isOperator,
+		SharesAddress: sharesAddress,
 	}
 }
 

@@ -27,6 +27,8 @@ type relaySlot struct {
 	population *Population
 	parameters scenario.Relay
 	generation int
+	// homeGateway is zero unless the partition has RelayPorts.
+	homeGateway wire.GatewayID
 	// host and relay are nil while the slot is empty.
 	host    *link.Host
 	relay   *relay.Relay
@@ -67,6 +69,16 @@ func (r *relaySlot) startSchedules(now machine.Time) {
 		})
 	}
 	r.startRelay(now)
+}
+
+// restartMisplacedRelay runs once, before any sender starts. Gateways place the
+// first relays of a fleet with a shared address by count instead of by hash.
+func (r *relaySlot) restartMisplacedRelay(now machine.Time) {
+	if r.host != nil && r.relay.GetStatus(now).Gateway != r.homeGateway {
+		r.population.config.Recorder.AddDiagnostic("fleet.restarted_relay_count", 1)
+		r.stopRelay(now, false)
+		r.startRelay(now)
+	}
 }
 
 func (r *relaySlot) scheduleRateChange(random *rand.Rand, atS float64) {
@@ -138,6 +150,8 @@ func (r *relaySlot) newHost(address netip.Addr, onInbound func(machine.Time, []b
 	class := r.parameters.Class
 	config := r.population.makeLinkConfig(&r.parameters.Link, relayCrossingsPerRoundTrip)
 	config.Address, config.OnInbound, config.Seed = address, onInbound, r.newRandom("relay link").Uint64()
+	// The first gateway that a relay contacts hashes its address, and the others accept that gateway's ticket.
+	config.FirstPortPool = r.population.portPools[r.homeGateway]
 	config.Collapse = link.CollapseConfig{UserCount: class.CollapseUserCount, RateFactor: class.CollapseRateFactor}
 	return r.population.emulator.NewHost(config)
 }

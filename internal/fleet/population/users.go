@@ -38,8 +38,7 @@ type userSlot struct {
 func (u *userSlot) startSender(now machine.Time) {
 	p, index := u.population, u.parameters.Index
 	s := p.config.Scenario
-	userID := wire.UserID(s.NewRandom("user id", index).Uint64())
-	credential, err := identity.IssueCredential(p.config.RootKey, userID, rand.NewChaCha8(DeriveSeed(s, "user key", index)))
+	credential, err := identity.IssueCredential(p.config.RootKey, deriveUserID(s, index), rand.NewChaCha8(DeriveSeed(s, "user key", index)))
 	if p.recordFailure(err) {
 		return
 	}

@@ -14,7 +14,7 @@ import (
 // Roles is a set of the kinds of process that a machine runs.
 type Roles uint8
 
-// The roles. A gateway machine also runs the origins of its gateways' flows.
+// The roles.
 const (
 	RoleWorker Roles = 1 << iota
 	RoleGateway

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -37,7 +38,8 @@ type layout struct {
 	hosts                 []Host
 	gateways, directories []nodePlacement
 	// shareOwners holds, for each equal share of the relays and users, the index of its host.
-	shareOwners []int
+	shareOwners   []int
+	reservedPorts []int
 }
 
 func divideRoundingUp(dividend, divisor float64) int { return int(math.Ceil(dividend / divisor)) }
@@ -126,7 +128,7 @@ func newLayout(s *scenario.Scenario, hosts []Host, options *RunOptions) (*layout
 		return nil, fmt.Errorf("--base-port %d: ports %d to %d are not all valid", options.BasePort, options.BasePort, lastPort)
 	}
 
-	l := &layout{hosts: hosts}
+	l := &layout{hosts: hosts, reservedPorts: options.ReservedPorts}
 	nodeCounts := make([]int, len(hosts))
 	placeNodes := func(count int, hostIndexes []int) []nodePlacement {
 		placements := make([]nodePlacement, count)
@@ -146,28 +148,24 @@ func newLayout(s *scenario.Scenario, hosts []Host, options *RunOptions) (*layout
 	return l, nil
 }
 
-// listPartitions returns the partition of each worker of a host. A host divides
-// its shares further without affecting any other, so machines need not know
-// each other's core counts. workerCount 0 selects a count for coreCount cores.
-func (l *layout) listPartitions(s *scenario.Scenario, hostIndex, workerCount, coreCount int) []population.Partition {
-	shareCount, weight := len(l.shareOwners), l.hosts[hostIndex].Weight
-	workersPerShare := (workerCount + weight - 1) / weight
-	if workerCount == 0 {
-		workersPerShare = getWorkerCount(s, 1/float64(shareCount), coreCount/weight)
+// getHostWorkerCount returns the number of workers at hostIndex. It affects no other
+// machine. requestedCount 0 selects a count for coreCount cores.
+func (l *layout) getHostWorkerCount(s *scenario.Scenario, hostIndex, requestedCount, coreCount int) int {
+	if !slices.Contains(l.shareOwners, hostIndex) {
+		return 0
 	}
-	var partitions []population.Partition
-	for shareIndex, owner := range l.shareOwners {
-		for workerIndex := 0; owner == hostIndex && workerIndex < workersPerShare; workerIndex++ {
-			partitions = append(partitions, population.Partition{Index: shareIndex + shareCount*workerIndex, Count: shareCount * workersPerShare})
-		}
-	}
-	return partitions
+	return cmp.Or(requestedCount, getWorkerCount(s, float64(l.hosts[hostIndex].Weight)/float64(len(l.shareOwners)), coreCount))
 }
 
-// getRankingQuota returns how many of its relays or users a host selects for an
-// event that ranks by traffic. Machines exchange no measurements, so the total
-// is divided as if the targets with the fastest uplinks were selected.
-func (l *layout) getRankingQuota(s *scenario.Scenario, event *scenario.Event, hostIndex int) int {
+// getRankingQuota returns how many relays or users of its partition a host selects
+// for an event that ranks by traffic. Machines exchange no measurements, so
+// the total is divided as if the targets with the fastest uplinks were selected.
+func getRankingQuota(s *scenario.Scenario, event *scenario.Event, partition population.Partition) int {
+	ownIndexes := partition.UserIndexes
+	if population.IsRelayAction(event.Action) {
+		ownIndexes = partition.RelayIndexes
+	}
+	ownIndexes = slices.Sorted(slices.Values(ownIndexes))
 	var targets []population.Traffic
 	for _, index := range population.ListTargets(s, event) {
 		target := population.Traffic{Index: index}
@@ -178,7 +176,7 @@ func (l *layout) getRankingQuota(s *scenario.Scenario, event *scenario.Event, ho
 	}
 	quota := 0
 	for _, index := range population.SelectTop(targets, population.GetSelectedCount(event, len(targets))) {
-		if l.shareOwners[index%len(l.shareOwners)] == hostIndex {
+		if _, isOwn := slices.BinarySearch(ownIndexes, index); isOwn {
 			quota++
 		}
 	}

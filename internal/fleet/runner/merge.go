@@ -132,6 +132,9 @@ func Merge(options Options, paths []string, allowMissing bool) (int, error) {
 		}
 		merged.Merge(recorder.Finish())
 	}
+	if peerBytes := merged.Diagnostics["user_link.peer_bytes"]; peerBytes > 0 {
+		options.printMessage("%.1f%% of the bytes between relays and users crossed machines", 100*merged.Diagnostics["user_link.cross_machine_bytes"]/peerBytes)
+	}
 	if err := prepareOutputDirectory(options.OutputDirectory); err != nil {
 		return ExitInvalid, err
 	}

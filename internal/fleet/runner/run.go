@@ -40,6 +40,8 @@ type RunOptions struct {
 	WritesProfiles bool
 	// BasePort is the first port of each machine's gateways and directories.
 	BasePort int
+	// ReservedPorts are UDP ports that no relay selects in a run on several machines.
+	ReservedPorts []int
 	// HostsPath, unless empty, selects a run on several machines, of which this one has HostIndex.
 	HostsPath string
 	HostIndex int
@@ -59,6 +61,8 @@ type machineRun struct {
 	scenario *scenario.Scenario
 	policy   policy.Policy
 	layout   *layout
+	// partition holds the relays and users of all workers of this machine.
+	partition population.Partition
 	// privateAddress is a loopback address that no other run on this machine uses.
 	privateAddress netip.Addr
 	// recorder measures time from second 0 of the scenario.
@@ -158,6 +162,9 @@ func (r *machineRun) runProcesses(ctx context.Context) error {
 	if err := r.operator.startNodes(ctx); err != nil {
 		return err
 	}
+	if r.partition = population.NewPartition(r.scenario); r.HostsPath != "" {
+		r.partition = r.layout.placePopulation(r.scenario, r.operator.network.Manifest, r.HostIndex)
+	}
 	earliestStart := time.Now().Add(workerStartDuration + r.WarmUp)
 	if r.StartTime.IsZero() {
 		r.StartTime = earliestStart
@@ -183,17 +190,17 @@ func (r *machineRun) startWorkers(ctx context.Context) error {
 	if len(r.operator.listPIDs()) > 0 {
 		coreCount = coreCount * 2 / 3
 	}
-	partitions := r.layout.listPartitions(r.scenario, r.HostIndex, r.WorkerCount, coreCount)
+	workerCount := r.layout.getHostWorkerCount(r.scenario, r.HostIndex, r.WorkerCount, coreCount)
 	r.printMessage("%s: %d relays, %d users, %d gateways, %d directories; %d workers on this machine", r.scenario.Name,
-		r.scenario.Population.RelayCount, r.scenario.Population.UserCount, len(r.layout.gateways), len(r.layout.directories), len(partitions))
-	for _, partition := range partitions {
-		name := fmt.Sprintf("worker-%d", partition.Index)
+		r.scenario.Population.RelayCount, r.scenario.Population.UserCount, len(r.layout.gateways), len(r.layout.directories), workerCount)
+	for workerIndex := range workerCount {
+		name := fmt.Sprintf("worker-%d", workerIndex)
 		assignment := &worker.Assignment{
-			Scenario: r.scenario, Policy: r.Policy, Partition: partition, StartTime: r.StartTime, WarmUp: r.WarmUp,
+			Scenario: r.scenario, Policy: r.Policy, Partition: r.partition.GetPart(workerIndex, workerCount), StartTime: r.StartTime, WarmUp: r.WarmUp,
 			Manifest: r.operator.network.Manifest, RootKey: r.operator.network.RootKey,
 			MachineAddress: r.layout.hosts[r.HostIndex].Address, SharesAddress: r.HostsPath != "",
 		}
-		assignment.SocketLimit = getSocketLimit(assignment.SharesAddress, len(partitions))
+		assignment.SocketLimit = getSocketLimit(assignment.SharesAddress, workerCount)
 		if r.WritesProfiles {
 			assignment.ProfilePath = r.getLogPath(name + ".pprof")
 		}
@@ -294,7 +301,7 @@ func (r *machineRun) handleRanking(ranking *worker.Ranking) error {
 	for _, received := range r.rankings[eventIndex] {
 		traffic = append(traffic, received.Traffic...)
 	}
-	quota := r.layout.getRankingQuota(r.scenario, &r.scenario.Events[eventIndex], r.HostIndex)
+	quota := getRankingQuota(r.scenario, &r.scenario.Events[eventIndex], r.partition)
 	selection := worker.Selection{EventIndex: eventIndex, Indexes: population.SelectTop(traffic, quota)}
 	for _, w := range r.workers {
 		if err := w.encoder.Encode(selection); err != nil {

@@ -124,7 +124,7 @@ func (f *fleet) startWorker(index int) *worker {
 	w.origin = origin.NewServer(originEndpoint, w.recorder)
 	originEndpoint.Start(w.origin)
 	w.population = population.Start(population.Config{
-		Scenario: f.Scenario, Policy: f.Policy, Partition: population.Partition{Index: index, Count: len(f.workers)},
+		Scenario: f.Scenario, Policy: f.Policy, Partition: population.NewPartition(f.Scenario).GetPart(index, len(f.workers)),
 		StartTime: f.startTime, WarmUp: f.WarmUp, Network: link.NewNetwork(process, process.Now, process.ListenUDP),
 		Addresses: population.LoopbackAddresses{Scenario: f.Scenario}, Manifest: f.deployment.Manifest, RootKey: f.deployment.RootKey,
 		Recorder: w.recorder, Origin: w.origin, OriginAddress: netip.AddrPortFrom(originAddress, uint16(index+1)),
