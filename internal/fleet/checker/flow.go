@@ -115,6 +115,7 @@ func (f *FlowMonitor) CheckDelivered(endTime machine.Time, deliveredBytes int64,
 
 // RecordSource records the address from which the flow reached the origin.
 func (f *FlowMonitor) RecordSource(session *SessionMonitor, source netip.Addr) {
+	f.user.recorder.countSource(f.scopes, f.user.recorder.getSeconds(f.openTime), source)
 	if !session.firstSource.IsValid() {
 		session.firstSource, session.firstSeconds = source, f.user.recorder.getSeconds(f.openTime)
 		return

@@ -17,6 +17,8 @@ const (
 	FormulaCapacityRatio
 	// FormulaGrowth is numerator / denominator, and infinite if either was not sampled.
 	FormulaGrowth
+	// FormulaBalance is the smallest count of a source divided by the mean count.
+	FormulaBalance
 )
 
 // Measurement lists the observations that one criterion needs.
@@ -60,7 +62,7 @@ func PlanMeasurement(s *scenario.Scenario, criterion scenario.Criterion) Measure
 	window := scenario.Window{criterion.WindowS[0], min(criterion.WindowS[1], s.Run.DrainEndS)}
 	isAggregate := criterion.Statistic == "total" || criterion.Statistic == "mean"
 	newQuery := func(quantity Quantity, scope string) Query {
-		query := Query{Quantity: quantity, Scope: scope, Window: window}
+		query := Query{Quantity: quantity, Scope: scope, Cells: criterion.Cells, Window: window}
 		if !isAggregate && !quantity.IsSampled() {
 			query.BucketS = 1
 		}
@@ -91,6 +93,11 @@ func PlanMeasurement(s *scenario.Scenario, criterion scenario.Criterion) Measure
 		return Measurement{FormulaRatio, newQuery(RelayUplinkBytes, scope), newQuery(RelayCapacityBytes, scope), 1}
 	case metric == "starved_user_fraction", metric == "user_overhead_bytes_per_s" && isAggregate:
 		return Measurement{Formula: FormulaSampleMean, Numerator: newQuery(directMetrics[metric], scope)}
+	case metric == "cell_balance_ratio":
+		return Measurement{Formula: FormulaBalance, Numerator: newQuery(SourceFlows, scope)}
+	case criterion.RelativeToWindowS != scenario.Window{}:
+		reference := Query{Quantity: CompletionSeconds, Scope: scope, Window: criterion.RelativeToWindowS}
+		return Measurement{FormulaStatistic, newQuery(CompletionSeconds, scope), reference, 1}
 	case criterion.RelativeToIdeal:
 		return Measurement{FormulaStatistic, newQuery(CompletionSeconds, scope), newQuery(IdealSeconds, scope), 1}
 	}

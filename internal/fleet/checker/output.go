@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 )
 
@@ -28,6 +29,8 @@ type Output struct {
 	// Transfers maps a traffic class's index to the bytes and microseconds of
 	// its successful requests in the measurement window.
 	Transfers map[int][]int64 `json:"transfers,omitempty"`
+	// SourceFlows maps a query to the number of flows that origins saw from each address.
+	SourceFlows map[string]map[netip.Addr]int64 `json:"source_flows,omitempty"`
 	// FailureReasons counts the whole run's failed requests by cause.
 	FailureReasons map[string]int64   `json:"failure_reasons,omitempty"`
 	Diagnostics    map[string]float64 `json:"diagnostics,omitempty"`
@@ -64,6 +67,10 @@ func (o *Output) Merge(other *Output) {
 	mergeMaps(&o.ProbeBins, other.ProbeBins, addVectors)
 	mergeMaps(&o.RelayLoads, other.RelayLoads, addVectors)
 	mergeMaps(&o.Transfers, other.Transfers, addVectors)
+	mergeMaps(&o.SourceFlows, other.SourceFlows, func(sum, addend map[netip.Addr]int64) map[netip.Addr]int64 {
+		mergeMaps(&sum, addend, addNumbers)
+		return sum
+	})
 	mergeMaps(&o.FailureReasons, other.FailureReasons, addNumbers)
 	mergeMaps(&o.Diagnostics, other.Diagnostics, addNumbers)
 	mergeMaps(&o.HostCPU, other.HostCPU, func(left, right float64) float64 { return max(left, right) })

@@ -55,6 +55,8 @@ const (
 	UserOverheadRate
 	GeneratorLagSeconds
 	LinkLagSeconds
+	// SourceFlows is counted by source address instead.
+	SourceFlows
 	quantityCount
 )
 
@@ -66,14 +68,16 @@ func (q Quantity) IsSampled() bool { return q >= OvercountedBytes }
 type Query struct {
 	Quantity Quantity
 	// Scope is "all" or the name of a class or hostile group.
-	Scope  string
+	Scope string
+	// Cells narrows Scope like scenario.Criterion.Cells. It is empty for all users.
+	Cells  string
 	Window scenario.Window
 	// BucketS is the width of a series' buckets; 0 gives one bucket for the whole window.
 	BucketS float64
 }
 
 func (q Query) getKey() string {
-	return fmt.Sprintf("%d/%s/%v-%v/%v", q.Quantity, q.Scope, q.Window[0], q.Window[1], q.BucketS)
+	return fmt.Sprintf("%d/%s/%v-%v/%v", q.Quantity, q.Scope, q.Window[0], q.Window[1], q.BucketS) + q.Cells
 }
 
 // GetBucketCount returns the length of the query's series.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"net/netip"
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/fleet/scenario"
@@ -28,6 +30,8 @@ type accumulator struct {
 	histogram Histogram
 	// userTotals is non-nil if the accumulator sums by user instead of by bucket.
 	userTotals map[int]float64
+	// sourceCounts is used by SourceFlows.
+	sourceCounts map[netip.Addr]int64
 }
 
 func (a *accumulator) getBucketIndex(seconds float64) int {
@@ -101,7 +105,7 @@ func (r *Recorder) findAccumulators(quantity Quantity, scopes []scopeID) iter.Se
 				continue
 			}
 			for _, found := range byScope[scope] {
-				if !yield(found) {
+				if (found.Cells == "" || slices.Contains(scopes, getCellScope(found.Cells))) && !yield(found) {
 					return
 				}
 			}

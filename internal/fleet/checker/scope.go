@@ -14,6 +14,7 @@ const (
 	relayClassScope
 	hostileGroupScope
 	userClassScope
+	cellScope
 	scopeKindCount
 )
 

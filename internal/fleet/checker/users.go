@@ -57,7 +57,7 @@ func (r *Recorder) finishUsers() {
 type UserMonitor struct {
 	scenario.User
 	recorder *Recorder
-	// classScopes is indexed by traffic class.
+	// classScopes is indexed by traffic class. Each list ends with the user's cell scope.
 	classScopes  [][]scopeID
 	isLinkDown   bool
 	linkDownTime machine.Time
@@ -69,7 +69,7 @@ func (r *Recorder) AddUser(index int) *UserMonitor {
 	user := &UserMonitor{User: r.scenario.GetUser(index), recorder: r}
 	scopes := slices.Clip(listUserScopes(r.scenario, index))
 	for classIndex := range r.scenario.TrafficClasses {
-		user.classScopes = append(user.classScopes, append(scopes, getScopeID(trafficClassScope, classIndex)))
+		user.classScopes = append(user.classScopes, append(scopes, getScopeID(trafficClassScope, classIndex), getCellScope("")))
 	}
 	r.users = append(r.users, user)
 	r.addInterval(UserMilliseconds, r.getLinkScopes(index), r.scenario.Run.GetFullWindow(), 1000, 0)

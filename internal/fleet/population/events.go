@@ -70,6 +70,8 @@ func (p *Population) scheduleEvents() {
 	for eventIndex := range s.Events {
 		event := &s.Events[eventIndex]
 		switch {
+		case scenario.IsGatewayAction(event.Action):
+			p.scheduleAt(event.AtS, func(now machine.Time) { p.classifyUsers(now, eventIndex) })
 		case NeedsRanking(event):
 			p.rankedTargets[eventIndex] = ListTargets(s, event)
 		case isPopulationEvent(event):

@@ -21,12 +21,7 @@ func IsRelayAction(action string) bool {
 
 // IsOperatorAction reports whether an event's action applies to gateways or directories.
 func IsOperatorAction(action string) bool {
-	return action == scenario.ActionKillDirectories || IsGatewayAction(action)
-}
-
-// IsGatewayAction reports whether an event's action applies to gateways.
-func IsGatewayAction(action string) bool {
-	return action == scenario.ActionKillGateways || action == scenario.ActionPauseGateways || action == scenario.ActionPartitionGateways
+	return action == scenario.ActionKillDirectories || scenario.IsGatewayAction(action)
 }
 
 // GetSelectedCount returns the event's share of targetCount, rounded up.

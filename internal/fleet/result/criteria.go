@@ -3,6 +3,7 @@ package result
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 
 	"lirra.example/lirra/internal/fleet/checker"
@@ -48,6 +49,9 @@ func evaluateCriterion(s *scenario.Scenario, output *checker.Output, criterion s
 }
 
 func computeValue(s *scenario.Scenario, output *checker.Output, measurement checker.Measurement, statistic string) (value float64, hasSamples bool) {
+	if measurement.Formula == checker.FormulaBalance {
+		return computeBalance(output.GetSourceFlows(measurement.Numerator))
+	}
 	if measurement.Numerator.Quantity.IsSampled() {
 		if measurement.Formula == checker.FormulaSampleMean {
 			statistic = "mean"
@@ -77,6 +81,14 @@ func computeValue(s *scenario.Scenario, output *checker.Output, measurement chec
 		}
 	}
 	return summarizeBuckets(ratios, statistic), len(ratios) > 0
+}
+
+func computeBalance(flowCounts map[netip.Addr]int64) (value float64, hasSamples bool) {
+	smallest, total := int64(math.MaxInt64), int64(0)
+	for _, count := range flowCounts {
+		smallest, total = min(smallest, count), total+count
+	}
+	return ComputeRatio(float64(smallest)*float64(len(flowCounts)), float64(total)), total > 0
 }
 
 // ComputeRatio divides numerator by denominator, with 0/0 as 0.

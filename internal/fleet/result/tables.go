@@ -33,8 +33,14 @@ func (r *Result) BuildCriteriaTable() Table {
 			value += " (no samples)"
 		} else if criterion.RelativeToIdeal {
 			value += " x ideal"
+		} else if window := criterion.RelativeToWindowS; window[1] > 0 {
+			value += fmt.Sprintf(" x %v-%v", window[0], window[1])
 		}
-		table.addRow(criterion.Metric, criterion.Scope, criterion.Statistic, fmt.Sprintf("%v-%v", criterion.WindowS[0], criterion.WindowS[1]),
+		scope := criterion.Scope
+		if criterion.Cells != "" {
+			scope += ", " + criterion.Cells + " cells"
+		}
+		table.addRow(criterion.Metric, scope, criterion.Statistic, fmt.Sprintf("%v-%v", criterion.WindowS[0], criterion.WindowS[1]),
 			value, criterion.Operator+" "+Number(criterion.Limit).String(), criterion.Basis, criterion.GetVerdict())
 	}
 	return table

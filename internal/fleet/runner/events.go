@@ -71,7 +71,7 @@ func (o *operatorNodes) scheduleEvent(eventIndex int) {
 func (o *operatorNodes) selectNodes(ctx context.Context, eventIndex int) []*operatorNode {
 	s := o.run.scenario
 	event, role, totalCount := &s.Events[eventIndex], localnet.RoleDirectory, len(o.run.layout.directories)
-	if population.IsGatewayAction(event.Action) {
+	if scenario.IsGatewayAction(event.Action) {
 		role, totalCount = localnet.RoleGateway, len(o.run.layout.gateways)
 	}
 	nodes := slices.DeleteFunc(slices.Clone(o.nodes), func(node *operatorNode) bool { return node.Role != role })

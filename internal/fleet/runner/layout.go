@@ -56,7 +56,7 @@ func getGatewayCount(s *scenario.Scenario) int {
 	limit := max(minFaultGatewayCount, 3*count)
 	for index := range s.Events {
 		event := &s.Events[index]
-		if !population.IsGatewayAction(event.Action) {
+		if !scenario.IsGatewayAction(event.Action) {
 			continue
 		}
 		count = max(count, minFaultGatewayCount)

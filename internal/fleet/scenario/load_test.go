@@ -151,6 +151,7 @@ func TestErrorNamesFileKeyAndValue(t *testing.T) {
 		{`relay_class = "fiber"`, `relay_class = "cable"`, `hostile_group[blackhole].relay_class = "cable"`},
 		{`name = "page"`, `name = "probe"`, `traffic_class[1].name = "probe"`},
 		{`scope = "bulk_download"`, `scope = "bulk"`, `criterion[7].scope = "bulk"`},
+		{`scope = "bulk_download"`, `cells = "other"`, `criterion[7].cells = "other"`},
 		{`"stall_s"`, `"stall"`, `criterion[3].metric = "stall"`},
 		{"window_s = [30, 150]", "window_s = [150, 30]", "window_s = [150 30]"},
 		{"seed = 1", `event = [{ action = "kill_relays", target = "mobile" }]`, `event[0].target = "mobile"`},

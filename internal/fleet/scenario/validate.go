@@ -3,6 +3,7 @@ package scenario
 import (
 	"cmp"
 	"fmt"
+	"slices"
 )
 
 // maxHostCount bounds the numbers of users, relays and destinations.
@@ -125,7 +126,26 @@ func (s *Scenario) validateCriteria() error {
 			return newValueError(path+".window_s", criterion.WindowS, fmt.Sprintf("a start before drain_end_s = %v", s.Run.DrainEndS))
 		case criterion.RelativeToIdeal && criterion.Metric != "completion_s":
 			return newValueError(path+".relative_to_ideal", true, `false unless metric = "completion_s"`)
+		case criterion.RelativeToWindowS != Window{} && (criterion.Metric != "completion_s" || criterion.RelativeToIdeal):
+			return newValueError(path+".relative_to_window_s", criterion.RelativeToWindowS, `no value unless metric = "completion_s" without relative_to_ideal`)
+		case criterion.Cells == "":
+		case criterion.Cells != CellsTargeted && criterion.Cells != CellsOther:
+			return newValueError(path+".cells", criterion.Cells, `"targeted" or "other"`)
+		case !slices.Contains(cellMetrics, criterion.Metric):
+			return newValueError(path+".cells", criterion.Cells, fmt.Sprintf(`no value unless metric is one of %q`, cellMetrics))
+		case !s.hasKnownGatewayTargets(criterion.WindowS):
+			return newValueError(path+".cells", criterion.Cells, `no value unless window_s starts at or after a gateway event and none selects by top_forwarded_bytes`)
 		}
 	}
 	return nil
+}
+
+// cellMetrics are the metrics that Criterion.Cells can narrow.
+var cellMetrics = []string{"completion_s", "refusal_s", "failed_request_fraction", "late_request_fraction", "broken_flow_fraction"}
+
+// hasKnownGatewayTargets reports whether every worker can tell which gateways are targeted throughout window.
+func (s *Scenario) hasKnownGatewayTargets(window Window) bool {
+	events := slices.DeleteFunc(slices.Clone(s.Events), func(event Event) bool { return !IsGatewayAction(event.Action) })
+	return slices.ContainsFunc(events, func(event Event) bool { return event.AtS <= window[0] }) &&
+		!slices.ContainsFunc(events, func(event Event) bool { return event.Selection == SelectionTopForwardedBytes })
 }

@@ -105,7 +105,7 @@ func (f *fleet) applyRankedEvent(eventIndex int) {
 
 func (f *fleet) selectNodes(eventIndex int) []int {
 	event := &f.Scenario.Events[eventIndex]
-	if !population.IsGatewayAction(event.Action) {
+	if !scenario.IsGatewayAction(event.Action) {
 		return population.SelectRandom(f.Scenario, eventIndex, f.DirectoryCount)
 	}
 	if event.Selection != scenario.SelectionTopForwardedBytes {

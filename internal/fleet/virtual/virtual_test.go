@@ -95,3 +95,25 @@ func TestCancellationStopsTheRun(t *testing.T) {
 		t.Fatalf("error = %v, expected context.Canceled", err)
 	}
 }
+
+func TestCellCriteriaSeparateTheUsersOfAKilledGateway(t *testing.T) {
+	t.Parallel()
+	config := loadConfig(t, "ci")
+	config.GatewayCount = 2
+	s := config.Scenario
+	s.Events = []scenario.Event{{AtS: 4, Action: scenario.ActionKillGateways, Selection: scenario.All, Share: 0.5}}
+	s.Criteria = nil
+	for _, keys := range [][2]string{
+		{"failed_request_fraction", scenario.CellsTargeted}, {"failed_request_fraction", scenario.CellsOther}, {"cell_balance_ratio", ""},
+	} {
+		s.Criteria = append(s.Criteria, scenario.Criterion{
+			Metric: keys[0], Cells: keys[1], Scope: scenario.All, Statistic: "total", WindowS: scenario.Window{4, s.Run.DrainEndS},
+		})
+	}
+	evaluated, _ := evaluateRun(t, config)
+	for _, criterion := range evaluated.Criteria {
+		if criterion.NoSamples || (criterion.Value > 0) != (criterion.Cells == scenario.CellsTargeted) {
+			t.Errorf("%+v, expected samples, and a positive value only for the targeted cells", criterion)
+		}
+	}
+}

@@ -158,3 +158,6 @@ func (u *User) Resume(_ machine.Time, dialer Dialer) { u.dialer = dialer }
 
 // SetLinkDown starts or ends an outage of the user's own link.
 func (u *User) SetLinkDown(now machine.Time, down bool) { u.monitor.SetLinkDown(now, down) }
+
+// SetTargeted records whether a gateway event hits one of the user's gateways.
+func (u *User) SetTargeted(isTargeted bool) { u.monitor.SetTargeted(isTargeted) }
