@@ -35,11 +35,13 @@ type client struct {
 	connection *tls.Conn
 	reader     bufio.Reader
 	buffer     bytes.Buffer
+	// usesNewConnections closes the connection after each lookup, as discovery.Client does.
+	usesNewConnections bool
 }
 
 // newClient gives each client its own loopback source address, so that TIME_WAIT cannot exhaust the ports.
-func newClient(index int, address netip.AddrPort, tlsConfig *tls.Config) *client {
-	return &client{address: address.String(), tlsConfig: tlsConfig, dialer: net.Dialer{
+func newClient(index int, address netip.AddrPort, tlsConfig *tls.Config, usesNewConnections bool) *client {
+	return &client{address: address.String(), tlsConfig: tlsConfig, usesNewConnections: usesNewConnections, dialer: net.Dialer{
 		LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 254, byte(index>>8), byte(index))}, KeepAlive: -1,
 		Control: func(_, _ string, socket syscall.RawConn) error {
 			var optionError error
@@ -70,9 +72,12 @@ func (c *client) exchangeMessages(next lookup, deadline time.Time) (response *ht
 	if err := c.connection.SetDeadline(deadline); err != nil {
 		return nil, err
 	}
-	body := next.request.Append(nil)
-	if _, err := fmt.Fprintf(c.connection, "POST %s HTTP/1.1\r\nHost: directory\r\nContent-Length: %d\r\nAuthorization: %s\r\n\r\n%s",
-		discovery.LookupPath, len(body), next.authorization, body); err != nil {
+	body, connectionHeader := next.request.Append(nil), ""
+	if c.usesNewConnections {
+		connectionHeader = "Connection: close\r\n"
+	}
+	if _, err := fmt.Fprintf(c.connection, "POST %s HTTP/1.1\r\nHost: directory\r\nContent-Length: %d\r\nAuthorization: %s\r\n%s\r\n%s",
+		discovery.LookupPath, len(body), next.authorization, connectionHeader, body); err != nil {
 		return nil, err
 	}
 	if response, err = http.ReadResponse(&c.reader, nil); err != nil {

@@ -57,7 +57,7 @@ func (g *generator) runCase(ctx context.Context, current loadCase, duration time
 	var group sync.WaitGroup
 	for index := range 1 + int(clientCount*g.options.scale) {
 		group.Go(func() {
-			client := newClient(index, g.server.address, g.tlsConfig)
+			client := newClient(index, g.server.address, g.tlsConfig, current.usesNewConnections)
 			defer client.closeConnection()
 			for next := range queue {
 				err := client.sendLookup(next)

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
+	"runtime/debug"
 	"slices"
 
 	"lirra.example/lirra/internal/dashboard"
@@ -31,9 +32,11 @@ func (c *DirectoryConfig) startService(ctx context.Context, node NodeConfig) (*s
 	if err != nil {
 		return nil, err
 	}
+	debug.SetGCPercent(directory.GCPercent)
 	server, err := directory.Listen(directory.Config{
 		Key: self.key, Store: self.store, MaxLookupRate: c.MaxLookupRate, Logger: node.Logger,
-		Address: selectListenAddress(node.ListenAddress, self.store.Get().Directories[self.entryIndex].Addresses),
+		MaxConnectionCount: min(directory.DefaultMaxConnectionCount, max(1, getDescriptorLimit()-reservedDescriptorCount)),
+		Address:            selectListenAddress(node.ListenAddress, self.store.Get().Directories[self.entryIndex].Addresses),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)

@@ -25,6 +25,8 @@ type cluster struct {
 	*identitytest.Network
 	t        testing.TB
 	replicas [2]runningReplica
+	// maxConnectionCount applies to the replicas that start later.
+	maxConnectionCount int
 }
 
 type runningReplica struct {
@@ -53,6 +55,7 @@ func (c *cluster) startReplica(index int, serial uint64, maxLookupRate int) {
 	store := c.NewStore(serial)
 	server := identitytest.RequireValue(directory.Listen(directory.Config{
 		Key: c.Directories[index], Store: store, Address: c.Manifest.Directories[index].Addresses[0], MaxLookupRate: maxLookupRate,
+		MaxConnectionCount: c.maxConnectionCount,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
@@ -94,8 +97,12 @@ func (c *cluster) connectUser(user wire.UserID) requestFunc {
 	return c.connectReplica(0, discovery.BuildUserAuthorization(c.IssueCredential(user)))
 }
 
+func (c *cluster) buildGatewayAuthorization(index int) string {
+	return discovery.BuildGatewayAuthorization(1, c.Gateways[0].Signing, c.Manifest.Directories[index].SigningKey)
+}
+
 func (c *cluster) connectGateway(index int) requestFunc {
-	return c.connectReplica(index, discovery.BuildGatewayAuthorization(1, c.Gateways[0].Signing, c.Manifest.Directories[index].SigningKey))
+	return c.connectReplica(index, c.buildGatewayAuthorization(index))
 }
 
 func (send requestFunc) sendLookup() discovery.StatusError {

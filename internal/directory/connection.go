@@ -1,13 +1,39 @@
 package directory
 
 import (
+	"bufio"
 	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"math"
 	"net"
 	"net/http"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"time"
 
+	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/wire"
 )
+
+const (
+	// handshakeTimeout applies to the TLS handshake, and again to the first request's header.
+	handshakeTimeout = 3 * time.Second
+	// transferTimeout applies to the wait for each later header, and to each body with its response.
+	transferTimeout = 3 * discovery.IntroductionPollDuration
+	// lingerTimeout lets a client read its response before unread input resets the connection.
+	lingerTimeout = 500 * time.Millisecond
+	maxHeaderSize = 8 << 10
+	// maxDiscardSize is the largest unread request body after which a connection stays open.
+	maxDiscardSize = 256 << 10
+)
+
+var errMalformedRequest = errors.New("the request header is malformed or too large")
+
+var readerPool = sync.Pool{New: func() any { return bufio.NewReader(nil) }}
 
 type verifiedGateway struct {
 	authorization string
@@ -15,19 +41,119 @@ type verifiedGateway struct {
 	id            wire.GatewayID
 }
 
-// connection is the state of one client connection. It needs no lock, because
-// HTTP/1.1 runs one handler at a time.
+// connection is the state of one client connection, which one goroutine serves. It
+// replaces http.Server, which needs a second goroutine and several writes for each
+// lookup (journal/directory.md). Package http still parses the requests.
 type connection struct {
-	requestCount int
-	gateway      verifiedGateway
+	socket *trackedSocket
+	stream *tls.Conn
+	// reader reads stream through headerLimiter.
+	reader        *bufio.Reader
+	headerLimiter io.LimitedReader
+	gateway       verifiedGateway
 }
 
-type connectionKey struct{}
-
-func addConnectionToContext(ctx context.Context, _ net.Conn) context.Context {
-	return context.WithValue(ctx, connectionKey{}, new(connection))
+// apiRequest is a request whose body may not have been read.
+type apiRequest struct {
+	*http.Request
+	connection *connection
+	// isAwaitingContinue is true while the client withholds the body until 100 Continue.
+	isAwaitingContinue bool
 }
 
-func getConnection(request *http.Request) *connection {
-	return request.Context().Value(connectionKey{}).(*connection)
+// growStack grows a new goroutine's stack to the size of a handshake while it has few frames to adjust.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [10 << 10]byte
+	return frame[index]
+}
+
+func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
+	growStack(0)
+	c := &connection{socket: socket, stream: tls.Server(socket.Conn, s.tlsConfig)}
+	defer func() {
+		if value := recover(); value != nil {
+			s.config.Logger.Error("panic while serving a connection", "panic", value, "stack", string(debug.Stack()))
+		}
+		_ = c.stream.Close() // It fails if the client has closed the connection.
+		s.sockets.removeSocket(socket)
+	}()
+	if c.setTimeout(handshakeTimeout); c.stream.Handshake() != nil {
+		return
+	}
+	c.reader, c.headerLimiter.R = readerPool.Get().(*bufio.Reader), c.stream
+	c.reader.Reset(&c.headerLimiter)
+	for c.setTimeout(handshakeTimeout); s.serveRequest(ctx, c); {
+		c.setTimeout(transferTimeout)
+	}
+	c.reader.Reset(nil)
+	readerPool.Put(c.reader)
+}
+
+// serveRequest answers the next request, and reports whether the connection can carry another.
+func (s *Server) serveRequest(ctx context.Context, c *connection) bool {
+	request, err := c.readRequest()
+	if err != nil && !errors.Is(err, errMalformedRequest) {
+		return false
+	}
+	buffer := bufferPool.Get().(*[bufferSize]byte)
+	defer bufferPool.Put(buffer)
+	var content []byte
+	isInputConsumed := false
+	if err == nil {
+		content, err = s.routeRequest(ctx, request, buffer[:0])
+		isInputConsumed = request.discardBody(maxDiscardSize)
+	}
+	isLast := !isInputConsumed || request.Close || !request.ProtoAtLeast(1, 1) || request.Method == http.MethodHead
+	if isLast && isInputConsumed {
+		corkSocket(c.socket.Conn)
+	}
+	if writeResponse(c.stream, s.config.Store.Get().Serial, content, err, isLast) != nil {
+		return false
+	}
+	if !isInputConsumed {
+		c.setTimeout(lingerTimeout)
+		_, _ = io.Copy(io.Discard, c.socket.Conn) // The connection closes after any result.
+	}
+	return !isLast
+}
+
+// readRequest returns errMalformedRequest if the client should get a response although there is no request.
+func (c *connection) readRequest() (*apiRequest, error) {
+	c.headerLimiter.N = maxHeaderSize
+	if _, err := c.reader.Peek(1); err != nil {
+		return nil, err
+	}
+	request, err := http.ReadRequest(c.reader)
+	if _, isNetworkError := errors.AsType[*net.OpError](err); isNetworkError {
+		return nil, err
+	} else if err != nil || request.ProtoMajor != 1 {
+		return nil, errMalformedRequest
+	}
+	c.headerLimiter.N = math.MaxInt64
+	c.setTimeout(transferTimeout)
+	return &apiRequest{request, c, strings.EqualFold(request.Header.Get("Expect"), "100-continue")}, nil
+}
+
+func (c *connection) setTimeout(timeout time.Duration) {
+	_ = c.stream.SetDeadline(time.Now().Add(timeout)) // It fails on a closed socket, as the next read or write does.
+}
+
+// watchDisconnection returns a context that also ends when the client disconnects.
+// Nothing else may read the connection until stop has returned.
+func (c *connection) watchDisconnection(ctx context.Context) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var group sync.WaitGroup
+	group.Go(func() {
+		if _, err := c.reader.Peek(1); err != nil {
+			cancel()
+		}
+	})
+	return ctx, func() {
+		c.setTimeout(0)
+		group.Wait()
+		cancel()
+		c.setTimeout(transferTimeout)
+	}
 }

@@ -1,61 +1,74 @@
 package directory
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"sync"
 
 	"lirra.example/lirra/internal/discovery"
 )
 
-// endpoint returns a response's body, which it may append to the empty buffer.
-// A *discovery.StatusError selects the status; other errors are bad requests.
-type endpoint func(request *http.Request, buffer []byte) ([]byte, error)
-
 // bufferSize holds the response to a lookup.
 const bufferSize = 8 << 10
 
-var bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+var (
+	bufferPool = sync.Pool{New: func() any { return new([bufferSize]byte) }}
+	writerPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, bufferSize) }}
+)
 
-var binaryContentType = []string{"application/octet-stream"}
-
-func (s *Server) wrapEndpoint(handle endpoint) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		buffer := bufferPool.Get().(*[bufferSize]byte)
-		defer bufferPool.Put(buffer)
-		getConnection(request).requestCount++
-		content, err := handle(request, buffer[:0])
-		header := writer.Header()
-		header[discovery.SerialHeader] = []string{strconv.FormatUint(s.config.Store.Get().Serial, 10)}
-		if err != nil {
-			writeError(writer, err)
-			return
+// writeResponse sends content or failure, in one write if it fits bufferSize.
+// A *discovery.StatusError selects the status; other failures are bad requests.
+func writeResponse(output io.Writer, serial uint64, content []byte, failure error, isLast bool) error {
+	status, contentType := discovery.StatusError{Code: http.StatusOK}, "application/octet-stream"
+	if failure != nil {
+		if refusal, isRefusal := errors.AsType[*discovery.StatusError](failure); isRefusal {
+			status = *refusal
+		} else {
+			status = discovery.StatusError{Code: http.StatusBadRequest, Message: failure.Error()}
 		}
-		header["Content-Type"], header["Content-Length"] = binaryContentType, []string{strconv.Itoa(len(content))}
-		_, _ = writer.Write(content) // A client that has left needs no answer.
+		content, contentType = []byte(status.Message+"\n"), "text/plain; charset=utf-8"
 	}
-}
-
-func writeError(writer http.ResponseWriter, err error) {
-	refusal, isRefusal := errors.AsType[*discovery.StatusError](err)
-	if !isRefusal {
-		refusal = &discovery.StatusError{Code: http.StatusBadRequest, Message: err.Error()}
+	writer := writerPool.Get().(*bufio.Writer)
+	defer writerPool.Put(writer)
+	writer.Reset(output)
+	defer writer.Reset(nil)
+	fmt.Fprintf(writer, "HTTP/1.1 %d %s\r\n"+discovery.SerialHeader+": %d\r\nContent-Type: %s\r\nContent-Length: %d\r\n",
+		status.Code, http.StatusText(status.Code), serial, contentType, len(content))
+	if status.RetryAfter > 0 {
+		fmt.Fprintf(writer, "Retry-After: %d\r\n", int(status.RetryAfter.Seconds()))
 	}
-	if refusal.RetryAfter > 0 {
-		writer.Header().Set("Retry-After", strconv.Itoa(int(refusal.RetryAfter.Seconds())))
+	if isLast {
+		fmt.Fprint(writer, "Connection: close\r\n")
 	}
-	http.Error(writer, refusal.Message, refusal.Code)
+	fmt.Fprint(writer, "\r\n")
+	_, _ = writer.Write(content) // Flush returns the error.
+	return writer.Flush()
 }
 
 // readBody allocates the announced size, so endpoints call it after authorization.
-func readBody(request *http.Request, maxSize int64) ([]byte, error) {
-	if request.ContentLength < 0 || request.ContentLength > maxSize {
+func (r *apiRequest) readBody(maxSize int64) ([]byte, error) {
+	if r.ContentLength < 0 || r.ContentLength > maxSize {
 		return nil, fmt.Errorf("the request needs a Content-Length of at most %d", maxSize)
 	}
-	body := make([]byte, request.ContentLength)
-	_, err := io.ReadFull(request.Body, body)
+	if r.isAwaitingContinue {
+		if _, err := io.WriteString(r.connection.stream, "HTTP/1.1 100 Continue\r\n\r\n"); err != nil {
+			return nil, err
+		}
+		r.isAwaitingContinue = false
+	}
+	body := make([]byte, r.ContentLength)
+	_, err := io.ReadFull(r.Body, body)
 	return body, err
+}
+
+// discardBody reads up to maxSize bytes of the body, and reports whether that was the rest of it.
+func (r *apiRequest) discardBody(maxSize int64) bool {
+	if r.ContentLength < 0 || r.isAwaitingContinue {
+		return false
+	}
+	_, err := io.CopyN(io.Discard, r.Body, maxSize+1)
+	return errors.Is(err, io.EOF)
 }

@@ -1,8 +1,8 @@
 package directory
 
 import (
+	"context"
 	"encoding/json"
-	"io"
 	"math/rand/v2"
 	"net/http"
 	"reflect"
@@ -18,18 +18,27 @@ const overloadRetryDelay = 5 * time.Second
 
 var errUnauthorized = &discovery.StatusError{Code: http.StatusForbidden, Message: "the credential is invalid or revoked"}
 
-func (s *Server) buildHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("POST "+discovery.LookupPath, s.wrapEndpoint(s.lookUpCandidates))
-	mux.Handle("POST "+discovery.IntroductionsPath, s.wrapEndpoint(s.queueIntroductions))
-	mux.Handle("GET "+discovery.IntroductionsPath, s.wrapEndpoint(s.takeIntroductions))
-	mux.Handle("POST "+discovery.TablePath, s.wrapEndpoint(s.storeTable))
-	mux.Handle("POST "+discovery.ManifestPath, s.wrapEndpoint(s.getNewerManifest))
-	mux.Handle("PUT "+discovery.ManifestPath, s.wrapEndpoint(s.storeManifest))
-	return mux
+// routeRequest returns the response's body, which it may append to the empty buffer.
+func (s *Server) routeRequest(ctx context.Context, request *apiRequest, buffer []byte) ([]byte, error) {
+	switch method, path := request.Method, request.URL.Path; {
+	case method == http.MethodPost && path == discovery.LookupPath:
+		return s.lookUpCandidates(request, buffer)
+	case method == http.MethodPost && path == discovery.IntroductionsPath:
+		return s.queueIntroductions(request)
+	case method == http.MethodGet && path == discovery.IntroductionsPath:
+		return s.takeIntroductions(ctx, request)
+	case method == http.MethodPost && path == discovery.TablePath:
+		return s.storeTable(request, buffer)
+	case method == http.MethodPost && path == discovery.ManifestPath:
+		return s.getNewerManifest(request)
+	case method == http.MethodPut && path == discovery.ManifestPath:
+		return s.storeManifest(request)
+	default:
+		return nil, &discovery.StatusError{Code: http.StatusNotFound, Message: "no endpoint has this method and path"}
+	}
 }
 
-func (s *Server) admitUser(request *http.Request) error {
+func (s *Server) admitUser(request *apiRequest) error {
 	isValid, isWithinLimit := s.users.admit(request.Header.Get("Authorization"), s.config.Store.Get())
 	switch {
 	case !isValid:
@@ -47,12 +56,12 @@ func (s *Server) admitUser(request *http.Request) error {
 
 var errNoTable = &discovery.StatusError{Code: http.StatusNotFound, Message: "the gateway has pushed no recent relay table"}
 
-func (s *Server) lookUpCandidates(request *http.Request, buffer []byte) ([]byte, error) {
+func (s *Server) lookUpCandidates(request *apiRequest, buffer []byte) ([]byte, error) {
 	s.metrics.lookupCount.Add(1)
 	if err := s.admitUser(request); err != nil {
 		return nil, err
 	}
-	body, err := readBody(request, discovery.MaxRequestSize)
+	body, err := request.readBody(discovery.MaxRequestSize)
 	if err != nil {
 		return nil, err
 	}
@@ -67,11 +76,11 @@ func (s *Server) lookUpCandidates(request *http.Request, buffer []byte) ([]byte,
 	return table.AppendSample(buffer, lookup, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))), nil
 }
 
-func (s *Server) queueIntroductions(request *http.Request, _ []byte) ([]byte, error) {
+func (s *Server) queueIntroductions(request *apiRequest) ([]byte, error) {
 	if err := s.admitUser(request); err != nil {
 		return nil, err
 	}
-	body, err := readBody(request, discovery.MaxRequestSize)
+	body, err := request.readBody(discovery.MaxRequestSize)
 	if err != nil {
 		return nil, err
 	}
@@ -99,19 +108,24 @@ func (s *Server) queueIntroductions(request *http.Request, _ []byte) ([]byte, er
 }
 
 // identifyGateway returns the authenticated gateway, or zero. It verifies one signature per connection and manifest.
-func (s *Server) identifyGateway(request *http.Request) wire.GatewayID {
-	cached, authorization, manifest := &getConnection(request).gateway, request.Header.Get("Authorization"), s.config.Store.Get()
+func (s *Server) identifyGateway(request *apiRequest) wire.GatewayID {
+	cached, authorization, manifest := &request.connection.gateway, request.Header.Get("Authorization"), s.config.Store.Get()
 	if cached.manifest != manifest || cached.authorization != authorization {
 		*cached = verifiedGateway{authorization, manifest, discovery.VerifyGatewayAuthorization(authorization, manifest, s.publicKey)}
+		if cached.id != 0 {
+			s.sockets.moveSocket(request.connection.socket, sourceKey{gateway: cached.id})
+		}
 	}
 	return cached.id
 }
 
-func (s *Server) takeIntroductions(request *http.Request, _ []byte) ([]byte, error) {
+func (s *Server) takeIntroductions(ctx context.Context, request *apiRequest) ([]byte, error) {
 	gateway := s.identifyGateway(request)
 	if gateway == 0 {
 		return nil, errUnauthorized
 	}
+	ctx, stopWatching := request.connection.watchDisconnection(ctx)
+	defer stopWatching()
 	queue := s.cells.findOrCreate(gateway).introductions
 	var introductions []discovery.Introduction
 	timer := time.NewTimer(discovery.IntroductionPollDuration)
@@ -124,20 +138,20 @@ func (s *Server) takeIntroductions(request *http.Request, _ []byte) ([]byte, err
 			}
 		case <-timer.C:
 			return json.Marshal(introductions)
-		case <-request.Context().Done():
-			return nil, request.Context().Err()
+		case <-ctx.Done():
+			return nil, ctx.Err()
 		}
 	}
 }
 
-func (s *Server) storeTable(request *http.Request, _ []byte) ([]byte, error) {
+func (s *Server) storeTable(request *apiRequest, buffer []byte) ([]byte, error) {
 	gateway := s.identifyGateway(request)
 	if gateway == 0 {
 		// A gateway that only a newer manifest lists needs the serial in the response, which a reset would discard.
-		_, _ = io.CopyN(io.Discard, request.Body, discovery.MaxTableSize)
+		request.discardBody(discovery.MaxTableSize)
 		return nil, errUnauthorized
 	}
-	body, err := readBody(request, discovery.MaxTableSize)
+	body, err := request.readBody(discovery.MaxTableSize)
 	if err != nil {
 		return nil, err
 	}
@@ -151,8 +165,8 @@ func (s *Server) storeTable(request *http.Request, _ []byte) ([]byte, error) {
 }
 
 // getNewerManifest returns the signed manifest, unless the body holds a serial that is at least as high.
-func (s *Server) getNewerManifest(request *http.Request, _ []byte) ([]byte, error) {
-	body, err := readBody(request, discovery.MaxRequestSize)
+func (s *Server) getNewerManifest(request *apiRequest) ([]byte, error) {
+	body, err := request.readBody(discovery.MaxRequestSize)
 	if err != nil {
 		return nil, err
 	}
@@ -162,7 +176,7 @@ func (s *Server) getNewerManifest(request *http.Request, _ []byte) ([]byte, erro
 	return s.config.Store.GetSigned(), nil
 }
 
-func (s *Server) storeManifest(request *http.Request, _ []byte) ([]byte, error) {
+func (s *Server) storeManifest(request *apiRequest) ([]byte, error) {
 	size := min(max(request.ContentLength, 0), identity.MaxManifestSize)
 	// Gateways are exempt, so that stalled anonymous uploads cannot keep a manifest from spreading.
 	if size > discovery.MaxRequestSize && s.identifyGateway(request) == 0 {
@@ -171,7 +185,7 @@ func (s *Server) storeManifest(request *http.Request, _ []byte) ([]byte, error) 
 		}
 		defer s.uploadBytes.Release(size)
 	}
-	body, err := readBody(request, identity.MaxManifestSize)
+	body, err := request.readBody(identity.MaxManifestSize)
 	if err != nil {
 		return nil, err
 	}

@@ -13,16 +13,13 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
 	"net/netip"
 	"runtime"
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/semaphore"
 
-	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
@@ -31,7 +28,12 @@ import (
 const (
 	// defaultLookupsPerCore is a little below what one core serves on reused connections.
 	defaultLookupsPerCore = 8000
-	maxConnectionCount    = 16000
+	// DefaultMaxConnectionCount bounds the memory of the open connections.
+	DefaultMaxConnectionCount = 16000
+	// GCPercent is for debug.SetGCPercent in a replica's process, whose handshakes
+	// would otherwise allocate the size of its live heap ten times per second.
+	GCPercent        = 400
+	acceptRetryDelay = 100 * time.Millisecond
 	// maxUploadBytes bounds the manifest uploads in progress, which anyone may start.
 	maxUploadBytes = 16 * identity.MaxManifestSize
 )
@@ -46,7 +48,9 @@ type Config struct {
 	// MaxLookupRate is the number of lookups per second beyond which the replica
 	// refuses. Zero selects a default in proportion to the cores.
 	MaxLookupRate int
-	Logger        *slog.Logger
+	// MaxConnectionCount bounds the open connections. Zero selects DefaultMaxConnectionCount.
+	MaxConnectionCount int
+	Logger             *slog.Logger
 }
 
 // Server is a directory replica.
@@ -54,7 +58,9 @@ type Server struct {
 	config      Config
 	publicKey   ed25519.PublicKey
 	listener    net.Listener
-	socket      *net.UDPConn
+	tlsConfig   *tls.Config
+	sockets     *socketTable
+	udpSocket   *net.UDPConn
 	admission   handshakeAdmission
 	limiter     requestLimiter
 	uploadBytes *semaphore.Weighted
@@ -72,6 +78,7 @@ func Listen(config Config) (*Server, error) {
 		config: config, publicKey: config.Key.Signing.Public().(ed25519.PublicKey),
 		limiter:     requestLimiter{limit: machine.RateLimit{PerSecond: float64(lookupRate), Burst: float64(1 + lookupRate/4)}},
 		admission:   handshakeAdmission{isSaturated: isRunQueueLong},
+		sockets:     newSocketTable(cmp.Or(config.MaxConnectionCount, DefaultMaxConnectionCount)),
 		uploadBytes: semaphore.NewWeighted(maxUploadBytes),
 	}
 	server.metrics = newMetrics(server)
@@ -80,14 +87,14 @@ func Listen(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
-	var listener net.Listener
-	if listener, server.socket, err = bindPorts(config.Address); err != nil {
+	if server.listener, server.udpSocket, err = bindPorts(config.Address); err != nil {
 		return nil, err
 	}
-	server.listener = tls.NewListener(netutil.LimitListener(listener, maxConnectionCount), &tls.Config{
+	deferAccept(server.listener)
+	server.tlsConfig = &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.Key.Signing}},
 		MinVersion:   tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, GetConfigForClient: server.admitHandshake,
-	})
+	}
 	config.Store.Subscribe(server.cells.removeUnlistedCells)
 	return server, nil
 }
@@ -117,40 +124,45 @@ func (s *Server) GetAddress() netip.AddrPort { return s.listener.Addr().(*net.TC
 func (s *Server) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	server := &http.Server{
-		Handler: s.buildHandler(), BaseContext: func(net.Listener) context.Context { return ctx }, MaxHeaderBytes: 4 << 10,
-		ConnContext:       addConnectionToContext,
-		ReadHeaderTimeout: 3 * time.Second, ReadTimeout: 3 * discovery.IntroductionPollDuration, WriteTimeout: 3 * discovery.IntroductionPollDuration,
-		// net/http's own messages name the client's address.
-		ErrorLog: slog.NewLogLogger(slog.DiscardHandler, slog.LevelError),
-	}
 	group.Go(s.answerAddressRequests)
-	group.Go(func() {
-		s.recordHistory(ctx)
-		if err := errors.Join(server.Close(), s.socket.Close()); err != nil {
-			s.config.Logger.Warn("cannot close the directory's sockets", "error", err)
+	group.Go(func() { s.acceptConnections(ctx, &group) })
+	s.recordHistory(ctx)
+	defer s.sockets.closeSockets()
+	return errors.Join(s.listener.Close(), s.udpSocket.Close())
+}
+
+// acceptConnections serves each connection on a goroutine of group, until the listener closes.
+func (s *Server) acceptConnections(ctx context.Context, group *sync.WaitGroup) {
+	for {
+		accepted, err := s.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		} else if err != nil {
+			s.config.Logger.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
 		}
-	})
-	if err := server.Serve(s.listener); !errors.Is(err, http.ErrServerClosed) {
-		return err
+		socket := &trackedSocket{Conn: accepted}
+		if evicted := s.sockets.addSocket(socket, getAddressKey(accepted.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())); evicted != nil {
+			s.metrics.evictions.Inc()
+			_ = evicted.Close() // Its goroutine may have closed it.
+		}
+		group.Go(func() { s.serveConnection(ctx, socket) })
 	}
-	return nil
 }
 
 // answerAddressRequests tells senders their public UDP address. An answer is never larger than its request.
 func (s *Server) answerAddressRequests() {
 	buffer := make([]byte, wire.MaxDatagramSize)
 	for {
-		size, source, err := s.socket.ReadFromUDPAddrPort(buffer)
+		size, source, err := s.udpSocket.ReadFromUDPAddrPort(buffer)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
 		if request, err := wire.ParseSignal(buffer[:size]); err == nil && request.Type == wire.TypeAddressRequest {
 			observed := netip.AddrPortFrom(source.Addr().Unmap(), source.Port())
 			response := wire.Signal{Type: wire.TypeAddressResponse, Token: request.Token, ObservedAddress: observed}
-			_, _ = s.socket.WriteToUDPAddrPort(response.Append(buffer[:0]), source) // The sender asks again.
+			_, _ = s.udpSocket.WriteToUDPAddrPort(response.Append(buffer[:0]), source) // The sender asks again.
 		}
 	}
 }

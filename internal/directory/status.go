@@ -46,9 +46,9 @@ func (s *Server) GetStatus() Status {
 }
 
 type metrics struct {
-	lookupCount             *atomic.Uint64
-	refusals, introductions prometheus.Counter
-	collectors              []prometheus.Collector
+	lookupCount                        *atomic.Uint64
+	refusals, introductions, evictions prometheus.Counter
+	collectors                         []prometheus.Collector
 }
 
 func newMetrics(server *Server) metrics {
@@ -56,9 +56,12 @@ func newMetrics(server *Server) metrics {
 		lookupCount:   new(atomic.Uint64),
 		refusals:      prometheus.NewCounter(prometheus.CounterOpts{Name: "lirra_directory_refusals_total", Help: "Senders' requests refused with a retry delay."}),
 		introductions: prometheus.NewCounter(prometheus.CounterOpts{Name: "lirra_directory_introductions_total", Help: "Introductions queued for gateways."}),
+		evictions:     prometheus.NewCounter(prometheus.CounterOpts{Name: "lirra_directory_evicted_connections_total", Help: "Connections closed at the connection limit."}),
 	}
 	m.collectors = []prometheus.Collector{
-		m.refusals, m.introductions,
+		m.refusals, m.introductions, m.evictions,
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "lirra_directory_connections", Help: "Open TCP connections."},
+			func() float64 { return float64(server.sockets.getSocketCount()) }),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "lirra_directory_lookups_total", Help: "Senders' candidate lookups."},
 			func() float64 { return float64(m.lookupCount.Load()) }),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "lirra_directory_cells", Help: "Gateways that are pushing relay tables."},

@@ -36,6 +36,7 @@ func (c *Client) post(path string, body []byte) (content []byte, err error) {
 	err = errNoDirectory
 	for _, index := range rand.Perm(len(directories))[:min(len(directories), maxReplicaAttempts)] {
 		replica := NewReplica(directories[index], c.authorization, c.store, c.dial)
+		replica.transport.DisableKeepAlives = true // The replica then closes the connection in the response's last segment.
 		content, err = replica.Call(c.ctx, requestTimeout, http.MethodPost, path, body)
 		replica.Close()
 		if errors.Is(err, ErrHandshakeRefused) {

@@ -77,7 +77,8 @@ func NewReplica(entry identity.DirectoryEntry, authorization string, store *iden
 // NewPinnedTLSConfig returns a client configuration that accepts only a server that holds key.
 func NewPinnedTLSConfig(key ed25519.PublicKey) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.X25519},
+		// P-256 has the security level of X25519 at two thirds of its cost in crypto/ecdh, which has a base point table only for P-256.
+		MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.CurveP256},
 		// VerifyConnection replaces the chain verification with the manifest's key.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
