@@ -1,6 +1,9 @@
 package discovery
 
-import "math/rand/v2"
+import (
+	"math/rand/v2"
+	"slices"
+)
 
 // EncodedTable is a pushed table from which lookups copy candidates without
 // encoding them again. It is safe for concurrent use.
@@ -28,8 +31,19 @@ func ParseEncodedTable(data []byte) (*EncodedTable, error) {
 
 // AppendSample appends the encoding of the candidates that Sampler.Sample would return.
 func (t *EncodedTable) AppendSample(buffer []byte, request LookupRequest, random *rand.Rand) []byte {
+	sample, size := make([]candidateBounds, 0, MaxCandidateCount), 0
 	for _, index := range t.indexes.sampleIndexes(make([]int32, 0, MaxCandidateCount), request, random) {
-		buffer = append(buffer, t.data[t.bounds[index].start:t.bounds[index].end]...)
+		sample = append(sample, t.bounds[index])
+		size += int(t.bounds[index].end - t.bounds[index].start)
+	}
+	buffer = slices.Grow(buffer, size)
+	// This loop is a prefetch: it is short enough for its cache misses to overlap. The next one overwrites its output.
+	scratch := buffer[len(buffer):][:len(sample)]
+	for position, bounds := range sample {
+		scratch[position] = t.data[bounds.start] ^ t.data[bounds.end-1]
+	}
+	for _, bounds := range sample {
+		buffer = append(buffer, t.data[bounds.start:bounds.end]...)
 	}
 	return buffer
 }

@@ -51,16 +51,29 @@ func (d *distribution) buildTables(entries []entryWeights, request LookupRequest
 	}
 }
 
-// findIndex returns the first index whose cumulative weight reaches fraction, in (0, 1], of the total.
-func (d *distribution) findIndex(fraction float64) int32 {
-	target, index := fraction*d.cumulative[len(d.cumulative)-1], d.guide[int(fraction*float64(len(d.cumulative)))]
-	for index > 0 && d.cumulative[index-1] >= target {
-		index-- // Only rounding puts the guide past the result.
+// drawBatch fills indexes, of at most SampleSize elements, with replacement. Each table
+// has its own loop without dependent branches, so that the cache misses overlap.
+func (d *distribution) drawBatch(indexes []int32, random *rand.Rand) {
+	var targets, values [SampleSize]float64
+	for position := range indexes {
+		fraction := 1 - random.Float64()
+		targets[position], indexes[position] = fraction*d.cumulative[len(d.cumulative)-1], int32(fraction*float64(len(d.cumulative)))
 	}
-	for d.cumulative[index] < target {
-		index++
+	for position, bucket := range indexes {
+		indexes[position] = d.guide[bucket]
 	}
-	return index
+	for position, index := range indexes {
+		values[position] = d.cumulative[max(index-1, 0)]
+	}
+	for position, index := range indexes {
+		for previous := values[position]; index > 0 && previous >= targets[position]; previous = d.cumulative[max(index-1, 0)] {
+			index-- // Only rounding puts the guide past the result.
+		}
+		for d.cumulative[index] < targets[position] {
+			index++
+		}
+		indexes[position] = index
+	}
 }
 
 // entryWeights is the part of a TableEntry that sampling reads.
@@ -136,11 +149,17 @@ func (s *indexSampler) drawIndexes(indexes []int32, count int, request LookupReq
 	if weights.cumulative[len(s.entries)-1] == 0 {
 		return indexes
 	}
-	for attemptCount := 4 * count; attemptCount > 0 && count > 0; attemptCount-- {
-		if index := weights.findIndex(1 - random.Float64()); !isDrawn[index] {
-			isDrawn[index] = true
-			indexes = append(indexes, index)
-			count--
+	var storage [SampleSize]int32
+	for attemptCount := 4 * count; attemptCount > 0 && count > 0; {
+		batch := storage[:min(count, attemptCount, len(storage))]
+		weights.drawBatch(batch, random)
+		attemptCount -= len(batch)
+		for _, index := range batch {
+			if !isDrawn[index] {
+				isDrawn[index] = true
+				indexes = append(indexes, index)
+				count--
+			}
 		}
 	}
 	if count == 0 {

@@ -101,3 +101,15 @@ func BenchmarkAppendSample(b *testing.B) {
 		buffer = table.AppendSample(buffer[:0], discovery.LookupRequest{}, random)
 	}
 }
+
+// BenchmarkAppendSampleUncached spreads the lookups over more tables than the processor's caches hold.
+func BenchmarkAppendSampleUncached(b *testing.B) {
+	random, buffer, tables := rand.New(rand.NewPCG(1, 2)), []byte(nil), make([]*discovery.EncodedTable, 2000)
+	for index := range tables {
+		tables[index] = identitytest.RequireValue(discovery.ParseEncodedTable(identitytest.RequireValue(buildTable(1000).Encode())))
+		tables[index].AppendSample(nil, discovery.LookupRequest{}, random)
+	}
+	for b.Loop() {
+		buffer = tables[random.IntN(len(tables))].AppendSample(buffer[:0], discovery.LookupRequest{}, random)
+	}
+}
