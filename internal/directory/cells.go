@@ -2,7 +2,6 @@ package directory
 
 import (
 	"cmp"
-	"encoding/json"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,6 +9,7 @@ import (
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -19,9 +19,9 @@ const (
 	// tableLifetime is longer, because a gateway that is only cut off from the
 	// directories keeps serving, and most of its relays stay for minutes.
 	tableLifetime = 3 * time.Minute
-	// summaryCacheDuration bounds the cost of answering hundreds of gateways.
-	summaryCacheDuration = 200 * time.Millisecond
-	introductionCapacity = 4096
+	// summaryPublishInterval bounds the cost of answering hundreds of gateways.
+	summaryPublishInterval = 200 * time.Millisecond
+	introductionCapacity   = 4096
 )
 
 type pushedTable struct {
@@ -38,9 +38,9 @@ type cellEntry struct {
 type cellCache struct {
 	entries sync.Map // wire.GatewayID to *cellEntry
 
-	encodedMutex     sync.Mutex
-	encodedSummaries []byte
-	encodedAt        time.Time
+	feedMutex   sync.Mutex
+	feed        *discovery.SummaryFeed
+	publishedAt time.Time
 }
 
 func (c *cellCache) find(id wire.GatewayID) *cellEntry {
@@ -92,18 +92,19 @@ func (c *cellCache) listSummaries() []discovery.CellSummary {
 func (c *cellCache) storeTable(table *discovery.EncodedTable) {
 	previous := c.findOrCreate(table.Summary.Gateway).table.Swap(&pushedTable{table, time.Now()})
 	if time.Since(previous.pushedAt) >= summaryLifetime {
-		c.encodedMutex.Lock()
-		defer c.encodedMutex.Unlock()
-		c.encodedAt = time.Time{}
+		c.feedMutex.Lock()
+		defer c.feedMutex.Unlock()
+		c.publishedAt = time.Time{}
 	}
 }
 
-func (c *cellCache) encodeSummaries() (encoded []byte, err error) {
-	c.encodedMutex.Lock()
-	defer c.encodedMutex.Unlock()
-	if time.Since(c.encodedAt) >= summaryCacheDuration {
-		c.encodedSummaries, err = json.Marshal(c.listSummaries())
-		c.encodedAt = time.Now()
+// appendSummaries encodes the response to a push of own, from a gateway that has read the feed up to cursor.
+func (c *cellCache) appendSummaries(buffer []byte, cursor uint64, own discovery.CellSummary) []byte {
+	c.feedMutex.Lock()
+	defer c.feedMutex.Unlock()
+	if time.Since(c.publishedAt) >= summaryPublishInterval {
+		c.publishedAt = time.Now()
+		c.feed.Publish(machine.Time(time.Since(processStart)), c.listSummaries())
 	}
-	return c.encodedSummaries, err
+	return c.feed.AppendUpdate(buffer, cursor, own)
 }

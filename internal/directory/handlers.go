@@ -3,6 +3,7 @@ package directory
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"reflect"
@@ -161,7 +162,15 @@ func (s *Server) storeTable(request *apiRequest, buffer []byte) ([]byte, error) 
 	}
 	table.Summary.Gateway = gateway
 	s.cells.storeTable(table)
-	return s.cells.encodeSummaries()
+	query := request.URL.Query()
+	if !query.Has(discovery.CursorParameter) {
+		return json.Marshal(s.cells.listSummaries()) // Gateways that predate the feed keep working during an upgrade.
+	}
+	cursor, err := strconv.ParseUint(query.Get(discovery.CursorParameter), 10, 64)
+	if err != nil {
+		return nil, fmt.Errorf("parameter %s: %w", discovery.CursorParameter, err)
+	}
+	return s.cells.appendSummaries(buffer, cursor, table.Summary), nil
 }
 
 // getNewerManifest returns the signed manifest, unless the body holds a serial that is at least as high.

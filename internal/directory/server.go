@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
@@ -79,6 +80,7 @@ func Listen(config Config) (*Server, error) {
 		limiter:     requestLimiter{limit: machine.RateLimit{PerSecond: float64(lookupRate), Burst: float64(1 + lookupRate/4)}},
 		admission:   handshakeAdmission{isSaturated: isRunQueueLong},
 		sockets:     newSocketTable(cmp.Or(config.MaxConnectionCount, DefaultMaxConnectionCount)),
+		cells:       cellCache{feed: discovery.NewSummaryFeed()},
 		uploadBytes: semaphore.NewWeighted(maxUploadBytes),
 	}
 	server.metrics = newMetrics(server)

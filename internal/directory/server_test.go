@@ -3,6 +3,8 @@ package directory_test
 import (
 	"bufio"
 	"crypto/tls"
+	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -57,6 +59,23 @@ func TestRevocationAppliesToOpenConnectionsAndCannotBeRolledBack(t *testing.T) {
 	expectStatus(t, "removed gateway", gateway.pushTable(), http.StatusForbidden)
 	expectStatus(t, "revoked user", user.sendLookup(), http.StatusForbidden)
 	expectStatus(t, "removed gateway's table", c.connectUser(8).sendLookup(), http.StatusNotFound)
+}
+
+func TestPushReturnsOnlySummariesAfterItsCursor(t *testing.T) {
+	c := startCluster(t, 0)
+	c.connectReplica(0, discovery.BuildGatewayAuthorization(2, c.Gateways[1].Signing, c.Manifest.Directories[0].SigningKey)).pushTable()
+	gateway, table := c.connectGateway(0), identitytest.RequireValue(buildTable(1).Encode())
+	_, snapshot := gateway(http.MethodPost, discovery.TablePath+"?cursor=0", table)
+	_, delta := gateway(http.MethodPost, fmt.Sprint(discovery.TablePath, "?cursor=", binary.BigEndian.Uint64(snapshot[1:])), table)
+	if len(delta) == 0 || len(delta) >= len(snapshot) {
+		t.Errorf("the update has %d bytes, expected fewer than the snapshot's %d", len(delta), len(snapshot))
+	}
+	var summaries []discovery.CellSummary
+	if _, content := gateway(http.MethodPost, discovery.TablePath, table); json.Unmarshal(content, &summaries) != nil || len(summaries) != 2 {
+		t.Errorf("a push without a cursor returned %q, expected two summaries in JSON", content)
+	}
+	status, _ := gateway(http.MethodPost, discovery.TablePath+"?cursor=x", table)
+	expectStatus(t, "malformed cursor", status, http.StatusBadRequest)
 }
 
 func TestUserRateLimitAffectsNoOtherUser(t *testing.T) {

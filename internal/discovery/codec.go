@@ -21,6 +21,8 @@ const (
 const (
 	// SerialHeader carries the serial of the directory's manifest in every response.
 	SerialHeader = "Lirra-Serial"
+	// CursorParameter is the query parameter of a table push that holds the gateway's cursor in the SummaryFeed.
+	CursorParameter = "cursor"
 	// MaxTableSize bounds an encoded table.
 	MaxTableSize = 4 << 20
 	// MaxRequestSize bounds any request of a sender.

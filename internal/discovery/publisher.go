@@ -7,6 +7,8 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -76,6 +78,7 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 
 func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string, tables <-chan []byte) {
 	defer replica.Close()
+	var view summaryView
 	for isFailing := false; ; {
 		var table []byte
 		select {
@@ -83,16 +86,16 @@ func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string
 			return
 		case table = <-tables:
 		}
-		var cells []CellSummary
-		content, err := replica.Call(ctx, requestTimeout, http.MethodPost, TablePath, table)
+		path := TablePath + "?" + CursorParameter + "=" + strconv.FormatUint(view.cursor, 10)
+		content, err := replica.Call(ctx, requestTimeout, http.MethodPost, path, table)
 		if err == nil {
-			err = json.Unmarshal(content, &cells)
+			err = view.applyUpdate(content)
 		}
 		if err == nil && replica.serial.Load() > p.Store.Get().Serial {
 			err = errors.New("cannot fetch or store the directory's newer manifest")
 		}
 		if err == nil {
-			p.HandleCells(cells)
+			p.HandleCells(slices.Clone(view.cells))
 		} else if !isFailing && ctx.Err() == nil {
 			p.Logger.Warn("cannot push the relay table", "directory", name, "error", err)
 		}

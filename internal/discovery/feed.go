@@ -1,0 +1,168 @@
+package discovery
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// summaryUpdateLimit bounds the changed summaries that each gateway receives from a replica,
+// whatever the number of cells. Up to 128 cells it covers every push.
+var summaryUpdateLimit = machine.RateLimit{PerSecond: 256, Burst: 256}
+
+// minSummaryDistance gives a small change a priority that grows with time.
+const minSummaryDistance = 0.02
+
+// The flags of a summary record. A record without liveFlag removes its cell.
+const (
+	liveFlag = 1 << iota
+	drainingFlag
+	saturatedFlag
+)
+
+type feedRecord struct {
+	summary     CellSummary
+	isLive      bool
+	version     uint64
+	publishTime machine.Time
+}
+
+// SummaryFeed holds the summaries that a replica has published, and encodes the
+// changes since a gateway's cursor. It is not safe for concurrent use.
+type SummaryFeed struct {
+	// firstVersion is random, so that a cursor of an earlier process is out of range.
+	firstVersion, version uint64
+	records               []feedRecord
+	recordIndexes         map[wire.GatewayID]int
+	budget                machine.TokenBucket
+}
+
+// NewSummaryFeed returns an empty feed.
+func NewSummaryFeed() *SummaryFeed {
+	version := 1 + rand.Uint64()>>1
+	return &SummaryFeed{firstVersion: version, version: version, recordIndexes: map[wire.GatewayID]int{}}
+}
+
+// Publish takes the summaries of all live cells. It publishes every change of liveness
+// or Draining, and other changes within summaryUpdateLimit, by size times age.
+func (f *SummaryFeed) Publish(now machine.Time, summaries []CellSummary) {
+	type change struct {
+		summary  *CellSummary
+		priority float64
+	}
+	var changes []change
+	f.version++
+	isListed := make([]bool, len(f.records)+len(summaries))
+	for summaryIndex, summary := range summaries {
+		index, found := f.recordIndexes[summary.Gateway]
+		if !found {
+			index = len(f.records)
+			f.records, f.recordIndexes[summary.Gateway] = append(f.records, feedRecord{}), index
+		}
+		isListed[index] = true
+		if record := &f.records[index]; !record.isLive || record.summary.Draining != summary.Draining {
+			*record = feedRecord{summary, true, f.version, now}
+		} else if record.summary != summary {
+			changes = append(changes, change{&summaries[summaryIndex], computeSummaryDistance(record.summary, summary) * now.Sub(record.publishTime).Seconds()})
+		}
+	}
+	for index := range f.records {
+		if record := &f.records[index]; record.isLive && !isListed[index] {
+			record.isLive, record.version = false, f.version
+		}
+	}
+	slices.SortFunc(changes, func(a, b change) int { return cmp.Compare(b.priority, a.priority) })
+	for ; len(changes) > 0 && f.budget.Take(now, summaryUpdateLimit, 1); changes = changes[1:] {
+		f.records[f.recordIndexes[changes[0].summary.Gateway]] = feedRecord{*changes[0].summary, true, f.version, now}
+	}
+}
+
+// computeSummaryDistance returns the largest relative change among the values that balancing reads.
+func computeSummaryDistance(a, b CellSummary) float64 {
+	computeRatio := func(difference, scale int64) float64 { return math.Abs(float64(difference)) / float64(max(scale, 1)) }
+	capacity := int64(max(a.Capacity, b.Capacity))
+	return min(1, max(minSummaryDistance, math.Abs(a.Pressure-b.Pressure),
+		computeRatio(int64(a.RelayCount-b.RelayCount), int64(max(a.RelayCount, b.RelayCount))),
+		computeRatio(int64(a.UserCount-b.UserCount), int64(max(a.UserCount, b.UserCount))),
+		computeRatio(int64(a.Capacity-b.Capacity), capacity), computeRatio(int64(a.Load-b.Load), capacity)))
+}
+
+// AppendUpdate encodes the records that are newer than cursor, or all live ones for an unknown cursor.
+// The recipient's own summary follows, because a draining gateway waits for its echo.
+func (f *SummaryFeed) AppendUpdate(buffer []byte, cursor uint64, own CellSummary) []byte {
+	isDelta := cursor >= f.firstVersion && cursor <= f.version
+	buffer = binary.BigEndian.AppendUint64(append(buffer, selectFlag(isDelta, 1)), f.version)
+	for index := range f.records {
+		if record := &f.records[index]; isDelta && record.version > cursor || !isDelta && record.isLive {
+			buffer = appendSummaryRecord(buffer, &record.summary, record.isLive)
+		}
+	}
+	return appendSummaryRecord(buffer, &own, true)
+}
+
+func selectFlag(isSet bool, flag byte) byte {
+	if isSet {
+		return flag
+	}
+	return 0
+}
+
+func appendSummaryRecord(buffer []byte, s *CellSummary, isLive bool) []byte {
+	buffer = append(buffer, selectFlag(isLive, liveFlag)|selectFlag(s.Draining, drainingFlag)|selectFlag(s.Saturated, saturatedFlag))
+	for _, value := range [...]uint64{
+		uint64(s.Gateway), uint64(s.RelayCount), uint64(s.UserCount), uint64(s.FlowCount), uint64(s.ExcludedRelayCount),
+		uint64(s.Capacity), uint64(s.Load), s.RefusedFlowCount, s.BlackholeCount,
+	} {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(s.Pressure)))
+}
+
+func readSummaryRecord(reader *wire.Reader) (s CellSummary, isLive bool) {
+	flags := reader.ReadUint(1)
+	s.Gateway, s.Draining, s.Saturated = wire.GatewayID(reader.ReadVarint()), flags&drainingFlag != 0, flags&saturatedFlag != 0
+	s.RelayCount, s.UserCount, s.FlowCount, s.ExcludedRelayCount = int(reader.ReadVarint()), int(reader.ReadVarint()), int(reader.ReadVarint()), int(reader.ReadVarint())
+	s.Capacity, s.Load, s.RefusedFlowCount, s.BlackholeCount = wire.Rate(reader.ReadVarint()), wire.Rate(reader.ReadVarint()), reader.ReadVarint(), reader.ReadVarint()
+	s.Pressure = float64(math.Float32frombits(uint32(reader.ReadUint(4))))
+	return s, flags&liveFlag != 0
+}
+
+// summaryView is a gateway's copy of one replica's feed.
+type summaryView struct {
+	cursor uint64
+	// cells is sorted by gateway ID.
+	cells []CellSummary
+}
+
+// applyUpdate decodes the result of SummaryFeed.AppendUpdate. An error resets the view.
+func (v *summaryView) applyUpdate(data []byte) error {
+	reader := wire.NewReader(data)
+	if deltaFlag := reader.ReadUint(1); deltaFlag == 0 {
+		v.cells = v.cells[:0]
+	} else if deltaFlag != 1 {
+		reader.Fail()
+	}
+	for v.cursor = reader.ReadUint(8); reader.Len() > 0; {
+		summary, isLive := readSummaryRecord(&reader)
+		index, found := slices.BinarySearchFunc(v.cells, summary.Gateway, func(cell CellSummary, id wire.GatewayID) int { return cmp.Compare(cell.Gateway, id) })
+		switch {
+		case isLive && found:
+			v.cells[index] = summary
+		case isLive:
+			v.cells = slices.Insert(v.cells, index, summary)
+		case found:
+			v.cells = slices.Delete(v.cells, index, index+1)
+		}
+	}
+	if err := reader.Err(); err != nil {
+		*v = summaryView{}
+		return fmt.Errorf("decode the cells' summaries: %w", err)
+	}
+	return nil
+}
