@@ -59,9 +59,9 @@ func (c *cluster) addWrappedRelays(loop *netio.Loop) (map[string]*wrappedRelay, 
 		wrapper, err := hostile.NewWrapper(endpoint, hostile.Config{
 			Behavior: "drop", AffectedFraction: 1,
 			IsActive: func(machine.Time) bool { return control.isDropping.Load() },
-			OnDrop: func(now machine.Time, _ hostile.User, wireSize int) {
+			OnDrop: func(now machine.Time, drop hostile.Drop) {
 				control.lastDropTime.Store(int64(now))
-				control.droppedBytes.Add(int64(wireSize))
+				control.droppedBytes.Add(int64(drop.WireSize))
 			},
 		})
 		if err != nil {

@@ -166,6 +166,16 @@ func (s *tcpSocket) Read(buffers [][]byte) (int, error) {
 	return count, err
 }
 
+// ReadResidualBytes reads bytes that the kernel acknowledged before a reset, which the
+// sticky error hides from Read. It returns 0 if none is left, and never reports EOF.
+func (s *tcpSocket) ReadResidualBytes(buffer []byte) int {
+	if s.closed {
+		return 0
+	}
+	count, _, _ := unix.Recvfrom(s.fd, buffer, unix.MSG_DONTWAIT)
+	return max(count, 0)
+}
+
 // Write implements machine.Socket.
 func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
 	return s.transfer(unix.SYS_SENDMSG, "sendmsg", buffers, machine.Writable)

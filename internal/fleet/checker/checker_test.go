@@ -49,7 +49,7 @@ func TestEvictionTime(t *testing.T) {
 		for second := 0; second <= testCase.lastSecond; second += testCase.intervalS {
 			pair := testCase.getPair(second)
 			if _, active := s.GetRelay(pair.Relay).Group.GetCycle(float64(second)); active {
-				recorder.RecordHostileDrop(getTime(float64(second)), pair, 1200)
+				recorder.RecordHostileDrop(getTime(float64(second)), pair, Drop{WireBytes: 1200})
 			}
 		}
 		if actual := recorder.Finish().GetHistogram(NewRunQuery(s, EvictionSeconds)).GetQuantile(1); actual != float64(testCase.maximum) {
@@ -124,7 +124,7 @@ func TestOutputOfLongRunIsSmallAndDecodes(t *testing.T) {
 		recorder.RecordRelayInput(now, random.IntN(1000), 0, size)
 		recorder.RecordRelayUplink(now, relay, size)
 		recorder.RecordRelayInterval(now.Add(-time.Second), now, relay, random.Float64()*1e6, false)
-		recorder.RecordHostileDrop(now, Pair{User: random.IntN(3750), Relay: blackholeRelay, RelayGeneration: step / 1000}, random.IntN(10_000))
+		recorder.RecordHostileDrop(now, Pair{User: random.IntN(3750), Relay: blackholeRelay, RelayGeneration: step / 1000}, Drop{WireBytes: random.IntN(10_000)})
 		recorder.RecordLinkLag(now, drawDuration())
 		recorder.RecordGeneratorLag(now, drawDuration())
 		recorder.addAmount(GoodputBytes, fleetScopes, 0, recorder.getSeconds(now), random.Float64()*1e6)
@@ -159,7 +159,7 @@ func TestDatagramObservationsDoNotAllocate(t *testing.T) {
 		recorder.RecordRelayInput(now, blackholeRelay, 7, 1200)
 		recorder.RecordRelayUplink(now, 3, 1200)
 		recorder.RecordAccessBytes(now, 7, 1200)
-		recorder.RecordHostileDrop(now, Pair{User: 7, Relay: blackholeRelay}, 1200)
+		recorder.RecordHostileDrop(now, Pair{User: 7, Relay: blackholeRelay}, Drop{WireBytes: 1200})
 		recorder.RecordLinkLag(now, time.Millisecond)
 		flow.Download.RecordReceive(now, flow.Download.Payload.GetBytes(flow.Download.GetReceivedBytes(), 1200))
 	}); count > 0 {

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"cmp"
+	"fmt"
 	"net/netip"
 	"time"
 
@@ -29,6 +31,8 @@ type FlowMonitor struct {
 	scopes     []scopeID
 	openTime   machine.Time
 	acceptTime machine.Time
+	// source is the gateway's address as the origin sees it.
+	source netip.Addr
 	// stalls holds the longest stall so far for each query of StallSeconds.
 	stalls      []longestStall
 	isOpen      bool
@@ -55,8 +59,8 @@ func (f *FlowMonitor) addCount(quantity Quantity, seconds float64) {
 
 func (f *FlowMonitor) recordIncident(now machine.Time, kind, detail string) {
 	r := f.user.recorder
-	r.recordIncident(r.getSeconds(now), kind, "%s; user %d, class %s, opened at %.3f s, upload %d of %d bytes, download %d of %d bytes",
-		detail, f.user.Index, r.scenario.TrafficClasses[f.classIndex].Name, r.getSeconds(f.openTime),
+	r.recordIncident(r.getSeconds(now), kind, "%s; user %d, gateway address %v, class %s, opened at %.3f s, upload %d of %d bytes, download %d of %d bytes",
+		detail, f.user.Index, f.source, r.scenario.TrafficClasses[f.classIndex].Name, r.getSeconds(f.openTime),
 		f.Upload.receivedBytes, f.Upload.sentBytes, f.Download.receivedBytes, f.Download.sentBytes)
 }
 
@@ -81,8 +85,9 @@ func (f *FlowMonitor) RecordEnd(now machine.Time, brokenReason string) {
 	if !f.isOpen {
 		return
 	}
-	f.Upload.restartWait(now)
-	f.Download.restartWait(now)
+	event := cmp.Or(brokenReason, "close by the application")
+	f.Upload.restartWait(now, event)
+	f.Download.restartWait(now, event)
 	f.isOpen = false
 	r := f.user.recorder
 	r.progress.OpenFlowCount--
@@ -116,6 +121,7 @@ func (f *FlowMonitor) CheckDelivered(endTime machine.Time, deliveredBytes int64,
 // RecordSource records the address from which the flow reached the origin.
 func (f *FlowMonitor) RecordSource(session *SessionMonitor, source netip.Addr) {
 	f.user.recorder.countSource(f.scopes, f.user.recorder.getSeconds(f.openTime), source)
+	f.source = source
 	if !session.firstSource.IsValid() {
 		session.firstSource, session.firstSeconds = source, f.user.recorder.getSeconds(f.openTime)
 		return
@@ -167,8 +173,10 @@ type StreamMonitor struct {
 	// waitDownDuration is the user's total link outage at that time.
 	waitTime         machine.Time
 	waitDownDuration time.Duration
-	isReaderBlocked  bool
-	hasEOF           bool
+	// unacknowledgedTime is the last time at which the writer's TCP peer lacked the reader's next byte.
+	unacknowledgedTime machine.Time
+	isReaderBlocked    bool
+	hasEOF             bool
 }
 
 // GetSentBytes returns the total of RecordSend.
@@ -191,7 +199,29 @@ func (s *StreamMonitor) GetStall(now machine.Time) time.Duration {
 	return now.Sub(s.waitTime) - (s.flow.user.getDownDuration(now) - s.waitDownDuration)
 }
 
-func (s *StreamMonitor) restartWait(now machine.Time) {
+// RecordAcknowledged records how many bytes the writer's TCP peer has acknowledged. It does not
+// change stall_s; an incident reports the part of a stall in which the system lacked the next byte.
+func (s *StreamMonitor) RecordAcknowledged(now machine.Time, byteCount int64) {
+	if byteCount <= s.receivedBytes {
+		s.unacknowledgedTime = now
+	}
+}
+
+func (s *StreamMonitor) recordStallIncident(now machine.Time, stall time.Duration, event string) {
+	kind, direction := "stall", "upload"
+	if s == &s.flow.Download {
+		direction = "download"
+	}
+	detail := fmt.Sprintf("no %s progress for %v until %q", direction, stall.Round(time.Millisecond), event)
+	if hopDuration := s.unacknowledgedTime.Sub(s.waitTime); hopDuration > 0 {
+		kind = "stall in the origin's TCP hop"
+		detail += fmt.Sprintf("; the gateway's kernel had not acknowledged the next byte after %v", hopDuration.Round(time.Millisecond))
+	}
+	s.flow.recordIncident(now, kind, detail)
+}
+
+// restartWait ends the current wait for progress because of event.
+func (s *StreamMonitor) restartWait(now machine.Time, event string) {
 	f := s.flow
 	if stall := s.GetStall(now); stall > 0 {
 		interval := scenario.Window{f.user.recorder.getSeconds(s.waitTime), f.user.recorder.getSeconds(now)}
@@ -201,7 +231,7 @@ func (s *StreamMonitor) restartWait(now machine.Time) {
 			}
 		}
 		if stall > PromisedStall {
-			f.recordIncident(now, "stall", "no progress for "+stall.Round(time.Millisecond).String())
+			s.recordStallIncident(now, stall, event)
 		}
 	}
 	s.waitTime, s.waitDownDuration = now, f.user.getDownDuration(now)
@@ -211,7 +241,7 @@ func (s *StreamMonitor) restartWait(now machine.Time) {
 // pending from now on, even while its socket accepts none of them.
 func (s *StreamMonitor) RecordSend(now machine.Time, byteCount int64) {
 	if !s.HasPendingBytes() {
-		s.restartWait(now)
+		s.restartWait(now, "write")
 	}
 	s.sentBytes += byteCount
 	if s.hasEOF {
@@ -225,7 +255,7 @@ func (s *StreamMonitor) RecordReceive(now machine.Time, data []byte) {
 		return
 	}
 	f, byteCount := s.flow, int64(len(data))
-	s.restartWait(now)
+	s.restartWait(now, "progress")
 	if s.receivedBytes+byteCount > s.sentBytes || !s.Payload.matchesAt(s.receivedBytes, data) {
 		f.RecordIntegrityError(now, "the received bytes are not a prefix of the sent bytes")
 	}
@@ -250,7 +280,7 @@ func (s *StreamMonitor) RecordEOF(now machine.Time) {
 // SetReaderBlocked records that the reader stops or resumes accepting bytes.
 func (s *StreamMonitor) SetReaderBlocked(now machine.Time, blocked bool) {
 	if blocked != s.isReaderBlocked {
-		s.restartWait(now)
+		s.restartWait(now, "blocked reader")
 		s.isReaderBlocked = blocked
 	}
 }

@@ -10,15 +10,8 @@ import (
 	"lirra.example/lirra/internal/machine"
 )
 
-const (
-	// The probing allowance of eviction_s.
-	probingBurstBytes = 4096
-	probingBytesPerS  = 150
-	// promisedEvictionS is the eviction time above which an incident is listed.
-	promisedEvictionS = 15
-	// maxPlottedRelayCount bounds Output.RelayLoads.
-	maxPlottedRelayCount = 1000
-)
+// maxPlottedRelayCount bounds Output.RelayLoads.
+const maxPlottedRelayCount = 1000
 
 type relayRecord struct {
 	group *scenario.HostileGroup
@@ -124,56 +117,6 @@ func (r *Recorder) RecordDirectoryRequest(now machine.Time, user int) {
 // RecordDirectoryBytes records bytes between a user and a directory, in either direction.
 func (r *Recorder) RecordDirectoryBytes(now machine.Time, user, byteCount int) {
 	r.addAmount(DirectoryBytes, r.getLinkScopes(user), user, r.getSeconds(now), float64(byteCount))
-}
-
-// Pair identifies one incarnation of a user and one identity in a relay slot.
-type Pair struct {
-	User, UserGeneration, Relay, RelayGeneration int
-}
-
-// dropInterval tracks the datagrams of one Pair within one interval of dropping.
-type dropInterval struct {
-	pair                               Pair
-	cycleIndex                         int
-	firstDropS, lastDropS, lastExcessS float64
-	allowanceBytes                     float64
-}
-
-// RecordHostileDrop records a datagram that hostile behavior discarded.
-func (r *Recorder) RecordHostileDrop(now machine.Time, pair Pair, wireBytes int) {
-	relay, seconds := r.getRelay(pair.Relay), r.getSeconds(now)
-	r.addDatagram(SwallowedBytes, relay, pair.User, seconds, wireBytes)
-	group := relay.group
-	if group == nil || group.Behavior != scenario.BehaviorDrop || group.AffectedFraction < 1 || pair.User < 0 {
-		return
-	}
-	cycleIndex, _ := group.GetCycle(seconds)
-	interval := r.dropIntervals[pair]
-	if interval == nil || interval.cycleIndex != cycleIndex {
-		if interval != nil {
-			r.recordEviction(interval)
-		}
-		interval = &dropInterval{pair, cycleIndex, seconds, seconds, seconds, probingBurstBytes}
-		r.dropIntervals[pair] = interval
-	}
-	interval.allowanceBytes = min(interval.allowanceBytes+(seconds-interval.lastDropS)*probingBytesPerS, probingBurstBytes)
-	interval.lastDropS = seconds
-	if float64(wireBytes) <= interval.allowanceBytes {
-		interval.allowanceBytes -= float64(wireBytes)
-	} else {
-		interval.lastExcessS = seconds
-	}
-}
-
-func (r *Recorder) recordEviction(interval *dropInterval) {
-	seconds, evictionS := max(interval.firstDropS, 0), interval.lastExcessS-interval.firstDropS
-	relay := r.getRelay(interval.pair.Relay)
-	r.addSample(EvictionSeconds, r.getLinkScopes(interval.pair.User), seconds, evictionS)
-	r.addSample(EvictionSeconds, relay.linkScopes, seconds, evictionS)
-	if evictionS > promisedEvictionS {
-		r.recordIncident(seconds, "late eviction", "user %d sent to relay %d of group %s for %.1f s after the first drop",
-			interval.pair.User, interval.pair.Relay, relay.group.Name, evictionS)
-	}
 }
 
 func (r *Recorder) finishLinks() {

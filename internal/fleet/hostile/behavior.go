@@ -38,7 +38,10 @@ var behaviors = map[string]behavior{
 
 func dropDatagram(w *Wrapper, intercepted interception) {
 	if w.config.OnDrop != nil {
-		w.config.OnDrop(w.now, intercepted.pair.user, len(intercepted.datagram)+wire.IPOverhead)
+		w.config.OnDrop(w.now, Drop{
+			User: intercepted.pair.user, Gateway: intercepted.gateway,
+			WireSize: len(intercepted.datagram) + wire.IPOverhead, IsToUser: intercepted.destination == intercepted.address,
+		})
 	}
 }
 

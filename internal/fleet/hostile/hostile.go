@@ -37,8 +37,17 @@ type Config struct {
 	// HeartbeatGap is the part of every heartbeatGapPeriod in which the relay sends no heartbeat.
 	HeartbeatGap time.Duration
 	Seed         uint64
-	// OnDrop, unless nil, observes every discarded datagram. wireSize includes wire.IPOverhead.
-	OnDrop func(now machine.Time, user User, wireSize int)
+	// OnDrop, unless nil, observes every discarded datagram.
+	OnDrop func(now machine.Time, drop Drop)
+}
+
+// Drop describes a discarded datagram.
+type Drop struct {
+	User    User
+	Gateway wire.GatewayID
+	// WireSize includes wire.IPOverhead.
+	WireSize int
+	IsToUser bool
 }
 
 // pair is the state that a relay keeps per user, across attachments.
@@ -54,6 +63,7 @@ type attachment struct {
 	pair    *pair
 	token   wire.AttachToken
 	address netip.AddrPort
+	gateway wire.GatewayID
 }
 
 // Wrapper sits between a relay and its host. It is the relay's machine.Host and the host's machine.Machine.
@@ -68,7 +78,8 @@ type Wrapper struct {
 	pairs       map[User]*pair
 	attachments map[wire.AttachmentID]attachment
 	// attachingUser labels the latest Attach, which the relay answers before the next one.
-	attachingUser User
+	attachingUser    User
+	attachingGateway wire.GatewayID
 
 	delayed     machine.TimerQueue[*delayedDatagram]
 	freeDelayed []*delayedDatagram
@@ -89,6 +100,10 @@ func NewWrapper(host machine.Host, config Config) (*Wrapper, error) {
 // SetRelay binds the wrapped relay.
 func (w *Wrapper) SetRelay(relay machine.Machine) { w.relay = relay }
 
+// InheritPairs continues the byte counts of the wrapper that ran the same identity before a
+// restart. Without them the relay would forward again within one interval of dropping.
+func (w *Wrapper) InheritPairs(previous *Wrapper) { w.pairs = previous.pairs }
+
 // FindUserIndex returns the user of a forwarded datagram, or -1 for any other datagram.
 func (w *Wrapper) FindUserIndex(datagram []byte) int {
 	if route, err := wire.ParseRoute(datagram); err == nil {
@@ -103,7 +118,9 @@ func (w *Wrapper) FindUserIndex(datagram []byte) int {
 func (w *Wrapper) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
 	w.now = now
 	if hasType(datagram, wire.TypeAttach) {
-		w.attachingUser = readLabel(datagram)
+		if signal, err := wire.ParseSignal(datagram); err == nil {
+			w.attachingUser, w.attachingGateway = readLabel(datagram), signal.Gateway
+		}
 	}
 	w.relay.HandleDatagram(now, source, datagram)
 }
@@ -147,7 +164,7 @@ func (w *Wrapper) recordAttachment(address netip.AddrPort, attached []byte) {
 	if w.pairs[user] == nil {
 		w.pairs[user] = &pair{user: user, isVictim: w.config.IsVictim == nil || w.config.IsVictim(int(user.Index))}
 	}
-	w.attachments[signal.Attachment] = attachment{w.pairs[user], signal.Token, address}
+	w.attachments[signal.Attachment] = attachment{w.pairs[user], signal.Token, address, w.attachingGateway}
 }
 
 func (w *Wrapper) isAffected(current attachment, destination netip.AddrPort, size int) bool {

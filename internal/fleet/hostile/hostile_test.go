@@ -54,7 +54,7 @@ func newFixture(t *testing.T, config Config) *fixture {
 	if config.AffectedFraction == 0 {
 		config.AffectedFraction = 1
 	}
-	config.OnDrop = func(_ machine.Time, user User, _ int) { f.drops = append(f.drops, user) }
+	config.OnDrop = func(_ machine.Time, drop Drop) { f.drops = append(f.drops, drop.User) }
 	var err error
 	if f.wrapper, err = NewWrapper(f, config); err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/netip"
+	"time"
 
 	"lirra.example/lirra/internal/fleet/checker"
 	"lirra.example/lirra/internal/machine"
@@ -146,7 +147,7 @@ func (c *connection) sendResponses(now machine.Time) {
 	for len(exchange.requests) > 0 && exchange.requests[0].responseTime != 0 {
 		request := exchange.requests[0]
 		if request.responseTime > now {
-			c.server.timers.Schedule(&c.timer, request.responseTime)
+			c.server.timers.ScheduleEarlier(&c.timer, request.responseTime)
 			break
 		}
 		exchange.Monitor.Download.RecordSend(now, request.ResponseBytes)
@@ -155,6 +156,24 @@ func (c *connection) sendResponses(now machine.Time) {
 	if err := c.writePendingBytes(); err != nil {
 		c.handleFailure(now)
 	}
+	c.sampleAcknowledged(now)
+}
+
+// stallSampleInterval is the period at which a stalled download's socket is inspected.
+const stallSampleInterval = 500 * time.Millisecond
+
+// sampleAcknowledged tells the checker whether the bytes of a stalled download have reached the gateway.
+func (c *connection) sampleAcknowledged(now machine.Time) {
+	download := &c.exchange.Monitor.Download
+	if c.isReleased || !download.HasPendingBytes() {
+		return
+	}
+	if download.GetStall(now) >= stallSampleInterval {
+		if byteCount, err := c.socket.GetUnacknowledgedBytes(); err == nil {
+			download.RecordAcknowledged(now, c.writtenBytes-int64(byteCount))
+		}
+	}
+	c.server.timers.ScheduleEarlier(&c.timer, now.Add(stallSampleInterval))
 }
 
 func (c *connection) writePendingBytes() error {

@@ -33,6 +33,9 @@ type relaySlot struct {
 	host    *link.Host
 	relay   *relay.Relay
 	sampler linkSampler
+	// wrapper is that of the last relay started, whose identity was wrapperGeneration.
+	wrapper           *hostile.Wrapper
+	wrapperGeneration int
 
 	randomRateFactor float64
 	eventRateFactors []float64
@@ -131,6 +134,10 @@ func (r *relaySlot) startRelay(now machine.Time) {
 	if wrapper, err = hostile.NewWrapper(host, r.makeHostileConfig()); p.recordFailure(err) {
 		return
 	}
+	if r.wrapper != nil && r.wrapperGeneration == r.generation {
+		wrapper.InheritPairs(r.wrapper)
+	}
+	r.wrapper, r.wrapperGeneration = wrapper, r.generation
 	config := relay.Config{Key: key, Manifest: p.config.Manifest, Seed: DeriveSeed(s, "relay seed", parameters.Index, r.generation)}
 	if parameters.Class.RateConfigured {
 		config.Rate = wire.Rate(parameters.Link.UplinkBytesPerS)
@@ -180,9 +187,9 @@ func (r *relaySlot) makeHostileConfig() hostile.Config {
 		HeartbeatGap:          time.Duration(group.HeartbeatGapMS * float64(time.Millisecond)),
 		ThrottleQueueDuration: parameters.Link.Queue,
 		Seed:                  r.newRandom("hostile").Uint64(),
-		OnDrop: func(now machine.Time, user hostile.User, wireSize int) {
-			pair := checker.Pair{User: int(user.Index), UserGeneration: int(user.Generation), Relay: parameters.Index, RelayGeneration: generation}
-			config.Recorder.RecordHostileDrop(now, pair, wireSize)
+		OnDrop: func(now machine.Time, drop hostile.Drop) {
+			pair := checker.Pair{User: int(drop.User.Index), UserGeneration: int(drop.User.Generation), Relay: parameters.Index, RelayGeneration: generation}
+			config.Recorder.RecordHostileDrop(now, pair, checker.Drop{WireBytes: drop.WireSize, Gateway: uint32(drop.Gateway), IsToUser: drop.IsToUser})
 		},
 	}
 }

@@ -64,7 +64,7 @@ func recordLinksAndProcesses(recorder *checker.Recorder) {
 			recorder.RecordRelayUplink(start, relay, uplinkBytes)
 			recorder.RecordRelayInterval(start, end, relay, []float64{250, 1000, 1000}[relay], relay == 1 && second < 2)
 		}
-		recorder.RecordHostileDrop(start, checker.Pair{Relay: 2}, 100)
+		recorder.RecordHostileDrop(start, checker.Pair{Relay: 2}, checker.Drop{WireBytes: 100})
 		recorder.RecordOperatorBytes(start, 440)
 		recorder.RecordAccessBytes(start, 0, 500)
 		recorder.RecordProcessUsage(start, end, checker.ProcessUsage{Operator: true, CPUTime: time.Microsecond, RSSBytes: int64(100 + 10*second)})
@@ -156,8 +156,10 @@ func TestExitStatus(t *testing.T) {
 		record    func(*checker.Recorder)
 		expected  int
 	}{
-		"criterion holds":    {eviction, func(r *checker.Recorder) { r.RecordHostCPU("a", 0.85) }, ExitPassed},
-		"late eviction":      {eviction, func(r *checker.Recorder) { r.RecordHostileDrop(getTime(16), checker.Pair{Relay: 2}, 5000) }, ExitFailed},
+		"criterion holds": {eviction, func(r *checker.Recorder) { r.RecordHostCPU("a", 0.85) }, ExitPassed},
+		"late eviction": {eviction, func(r *checker.Recorder) {
+			r.RecordHostileDrop(getTime(16), checker.Pair{Relay: 2}, checker.Drop{WireBytes: 5000})
+		}, ExitFailed},
 		"advisory is missed": {`metric = "stall_s", basis = "advisory"`, nil, ExitPassed},
 		"lower limit":        {`metric = "goodput_to_offered_ratio", operator = ">=", limit = 0.9, basis = "derived"`, nil, ExitFailed},
 		"link lag":           {eviction, func(r *checker.Recorder) { r.RecordLinkLag(getTime(1), 60*time.Millisecond) }, ExitInvalid},

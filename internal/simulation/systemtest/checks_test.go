@@ -99,7 +99,8 @@ type dropRecord struct {
 	allowance        machine.TokenBucket
 }
 
-func (r *relayNode) recordDrop(now machine.Time, user hostile.User, wireSize int) {
+func (r *relayNode) recordDrop(now machine.Time, drop hostile.Drop) {
+	user, wireSize := drop.User, drop.WireSize
 	if r.behavior.Behavior != dropEverything.Behavior || r.behavior.AffectedFraction < 1 {
 		return
 	}
