@@ -44,12 +44,12 @@ type destination struct {
 	refusal wire.Reason
 
 	// localLinkAt is the first sign of a working local link in the current outage, or zero.
-	localLinkAt    machine.Time
-	usedAt         machine.Time
-	redirectTarget wire.GatewayID
-	isRedirected   bool
-	isSuspended    bool
-	hasConnected   bool
+	localLinkAt machine.Time
+	usedAt      machine.Time
+	// isDraining is set while the gateway takes no new users, or after the manifest has dropped it.
+	isDraining   bool
+	isSuspended  bool
+	hasConnected bool
 	// isAdvancing suppresses wake requests, because advance computes the next deadline anyway.
 	isAdvancing bool
 }
@@ -65,7 +65,7 @@ func (d *destination) getFlowCount() int {
 	return d.session.GetFlowCount()
 }
 
-func (d *destination) isPreferable() bool { return !d.isRedirected && d.window.IsDelivering() }
+func (d *destination) isPreferable() bool { return !d.isDraining && d.window.IsDelivering() }
 
 func (d *destination) hasFailed(now machine.Time) bool {
 	if d.hasConnected || d.refusal != wire.ReasonNone {
@@ -104,7 +104,7 @@ func (d *destination) advance(now machine.Time) machine.Time {
 		deadline = min(d.checkTimeouts(now), d.session.Advance(now))
 		if reason := d.session.GetCloseReason(); reason != wire.ReasonNone {
 			d.sender.config.Logger.Warn("session ended", "gateway", d.gateway.Name, "reason", reason.String())
-			d.session, d.isRedirected = nil, false
+			d.session, d.isDraining = nil, false
 			d.window.SetSession(now, nil)
 		}
 	}
@@ -232,10 +232,14 @@ func (d *destination) Wake() {
 func (d *destination) HandleMessage(now machine.Time, message wire.Message) {
 	if message.Kind == wire.MessageRedirect {
 		manifest, target := d.sender.config.Manifest, wire.GatewayID(message.Subject)
-		if !d.isRedirected && (len(manifest.Gateways) == 1 || target != 0 && manifest.FindGateway(target) == nil) {
+		if !d.isDraining && (len(manifest.Gateways) == 1 || target != 0 && manifest.FindGateway(target) == nil) {
 			d.window.RefreshManifest(now)
 		}
-		d.isRedirected, d.redirectTarget = true, target
+		if target == 0 {
+			d.isDraining = true
+		} else {
+			d.sender.startMove(now, d, target, time.Duration(min(message.Value, maxHoldDownSeconds))*time.Second)
+		}
 	}
 	d.window.HandleMessage(now, message)
 }

@@ -23,6 +23,7 @@ const (
 	maxRelayArrivalDelay = 12 * time.Second
 	// failoverCheckInterval is the period of those checks.
 	failoverCheckInterval = 250 * time.Millisecond
+	maxHoldDownSeconds    = 3600
 )
 
 // Route sends the flows for a domain and its subdomains to the gateways of a region.
@@ -38,6 +39,10 @@ type region struct {
 	name string
 	// active gets the new flows. standby is being connected to replace it.
 	active, standby *destination
+	// isMoving is set while standby is the target of a redirect, although active works.
+	isMoving bool
+	// holdDownUntil is the time before which redirects are ignored, except for a drain.
+	holdDownUntil machine.Time
 	// rotationCount counts the standbys that failed in a row. Each gives the next more time.
 	rotationCount int
 	// pending holds the opens that have not been transmitted. Only those may change gateways.
@@ -68,7 +73,7 @@ func (s *Sender) advanceRegion(now machine.Time, r *region) machine.Time {
 	deadline, refusal := machine.Never, wire.ReasonShutdown
 	if !s.isClosed {
 		refusal = s.selectGateway(now, r)
-		if r.active != nil && !r.active.isSuspended && !r.active.isPreferable() {
+		if r.standby != nil || r.active != nil && !r.active.isSuspended && !r.active.isPreferable() {
 			deadline = now.Add(failoverCheckInterval)
 		}
 	}
@@ -106,19 +111,20 @@ func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
 		r.active.markUsed(now)
 	}
 	switch {
+	case r.isMoving && r.standby.isPreferable():
+		r.promoteStandby()
+	case r.isMoving && r.active.isPreferable() && !r.standby.hasFailed(now) && !r.standby.isDraining:
+	case r.isMoving:
+		r.isMoving = false
 	case r.active.isPreferable() || r.active.isSuspended:
 		r.standby, r.rotationCount = nil, 0
-	case r.standby == nil && r.active.isRedirected:
-		if r.standby = s.connect(now, r, r.active.redirectTarget); r.standby == nil && r.active.redirectTarget == 0 {
-			r.standby = s.connectAfter(now, r, r.active.gateway.ID)
-		}
 	case r.standby == nil:
-		if r.active.hasFailed(now) || r.active.refusal != wire.ReasonNone {
+		if r.active.isDraining || r.active.hasFailed(now) || r.active.refusal != wire.ReasonNone {
 			r.standby = s.connectAfter(now, r, r.active.gateway.ID)
 		}
-	case r.standby.window.IsDelivering() && (!r.standby.isRedirected || !r.active.window.IsDelivering()):
-		r.active, r.standby = r.standby, nil
-	case r.standby.hasFailed(now.Add(-connectDelay*time.Duration(min(r.rotationCount, 6)))) || r.standby.isRedirected:
+	case r.standby.window.IsDelivering() && (!r.standby.isDraining || !r.active.window.IsDelivering()):
+		r.promoteStandby()
+	case r.standby.hasFailed(now.Add(-connectDelay*time.Duration(min(r.rotationCount, 6)))) || r.standby.isDraining:
 		r.rotationCount++
 		r.standby = s.connectAfter(now, r, r.standby.gateway.ID)
 	}
@@ -129,6 +135,22 @@ func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
 		return r.active.refusal
 	}
 	return wire.ReasonNone
+}
+
+func (r *region) promoteStandby() { r.active, r.standby, r.isMoving = r.standby, nil, false }
+
+// startMove connects to target in the regions whose new flows use source. The old
+// gateway of a moved user may keep sending redirects, which therefore have no effect.
+func (s *Sender) startMove(now machine.Time, source *destination, target wire.GatewayID, holdDown time.Duration) {
+	for _, r := range s.regions {
+		if r.active != source || r.standby != nil || now < r.holdDownUntil {
+			continue
+		}
+		if r.standby = s.connect(now, r, target); r.standby != nil {
+			r.isMoving, r.holdDownUntil = true, now.Add(holdDown)
+			s.host.Wake()
+		}
+	}
 }
 
 // connectAfter returns the destination of the next gateway of r, other than the

@@ -99,7 +99,7 @@ func (s *Sender) SetManifest(manifest *identity.Manifest) {
 		if entry := manifest.FindGateway(destination.gateway.ID); entry != nil {
 			destination.gateway = entry
 		} else {
-			destination.isRedirected = true
+			destination.isDraining = true
 		}
 	}
 	s.host.Wake()

@@ -15,7 +15,8 @@ const (
 	// MessageDecline reports that the relay Subject cannot be introduced.
 	MessageDecline
 	// MessageRedirect asks the sender to open new flows at the gateway Subject,
-	// or at any other gateway if Subject is zero.
+	// or at any other gateway if Subject is zero. After following it, the sender
+	// ignores redirects with a Subject for Value seconds.
 	MessageRedirect
 	// MessageSaturated asks the sender not to grow its window for a while.
 	MessageSaturated
