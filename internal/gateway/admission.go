@@ -32,6 +32,7 @@ func (s *session) checkAdmission(now machine.Time) wire.Reason {
 
 // HandleOpen implements transport.Acceptor.
 func (s *session) HandleOpen(now machine.Time, flow *transport.Flow, target wire.Target) {
+	s.openedAt = now
 	if reason := s.checkAdmission(now); reason != wire.ReasonNone {
 		flow.Fail(now, reason)
 		return

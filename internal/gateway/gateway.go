@@ -95,7 +95,7 @@ type Status struct {
 	BlackholeCount uint64             `json:"blackhole_count"`
 	Transport      transport.Counters `json:"transport"`
 
-	// activeSessionCount omits silent sessions, and backloggedCount counts those that wait for relays.
+	// activeSessionCount omits silent sessions and those of moved users, and backloggedCount counts those that wait for relays.
 	activeSessionCount, backloggedCount int
 }
 

@@ -116,7 +116,9 @@ func (c *overloadController) isBusier(cell wire.GatewayID) bool {
 func (c *overloadController) pickSpareCell(random *rand.Rand) wire.GatewayID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.pressure < sheddingPressure || len(c.spareCells) == 0 || random.Float64() >= sheddingShare {
+	// Many busy cells must not flood a few spare ones.
+	share := sheddingShare * min(float64(len(c.spareCells))/float64(1+len(c.busierCells)), 1)
+	if c.pressure < sheddingPressure || share == 0 || random.Float64() >= share {
 		return 0
 	}
 	return c.spareCells[random.IntN(len(c.spareCells))]

@@ -41,8 +41,10 @@ type session struct {
 
 	introductions, lookups, opens machine.TokenBucket
 	adviceAt                      machine.Time
-	isWoken, isRemoved            bool
-	knowsOfDrain                  bool
+	// openedAt is the time of the last open, and redirectedAt that of the last redirect to a named cell.
+	openedAt, redirectedAt machine.Time
+	isWoken, isRemoved     bool
+	knowsOfDrain           bool
 }
 
 func (s *shard) addSession(now machine.Time, id wire.SessionID, acceptance handshake.Acceptance) {
@@ -101,7 +103,9 @@ func (s *session) runHousekeeping(now machine.Time) {
 	case silence > flowTimeout:
 		s.RemoveAllPaths(now)
 	case s.user != nil && silence < activeTimeout:
-		s.shard.totals.activeSessionCount++
+		if !s.hasMoved() {
+			s.shard.totals.activeSessionCount++
+		}
 		if s.isBacklogged(now) {
 			s.shard.totals.backloggedCount++
 		}
@@ -122,16 +126,7 @@ func (s *session) adviseSender(now machine.Time, silence time.Duration) {
 	case s.knowsOfDrain:
 		s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect})
 	default:
-		target := gateway.registry.PickUserRedirect(now, s.userID)
-		if gateway.overload.isBusier(target) {
-			target = 0
-		}
-		if target == 0 && s.IsBusy() {
-			target = gateway.overload.pickSpareCell(s.Random)
-		}
-		if target != 0 {
-			s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect, Subject: uint64(target)})
-		}
+		s.redirectUser(now)
 		if s.IsBusy() && gateway.overload.isSaturated() {
 			s.SendMessage(now, wire.Message{Kind: wire.MessageSaturated})
 		}
