@@ -23,6 +23,11 @@ const (
 	maxRescueInterval = 4 * time.Second
 	// rescueLookupDelay is the time that cached candidates get before the directory is asked.
 	rescueLookupDelay = 1200 * time.Millisecond
+	// If many relays answer and none delivers, the gateway is the likely fault, and no directory can help.
+	// The lookup then waits for gatewayFaultLookupDelay. In a large cell, whose users would
+	// stampede, lookups and introductions wait for one to two gatewayFaultBackoffs.
+	gatewayFaultLookupDelay = 6 * time.Second
+	gatewayFaultBackoff     = 12 * time.Second
 )
 
 // challengeLimit bounds the answers that a hostile relay can draw from a sender.
@@ -38,6 +43,9 @@ type member struct {
 	cookie     wire.Cookie
 	attachment wire.AttachmentID
 	isAttached bool
+	// skippedCount is the number of candidates that still precede a public relay that a rescue
+	// took out of order. While it is positive the member is provisional, and is retired first.
+	skippedCount int
 	// path is set while the member is attached and the window has a session.
 	path *transport.Path
 
@@ -53,17 +61,29 @@ type member struct {
 	receiptRate  wire.Rate
 }
 
-// fill draws candidates until the window has its target size.
+// fill draws candidates until the window has its target size without the provisional
+// members. Public relays are scarce, and senders behind a symmetric NAT have no others.
 func (w *Window) fill(now machine.Time) {
-	for len(w.members) < w.targetSize {
+	for len(w.members) < min(w.targetSize+w.countProvisionalMembers(), maxMemberCount) {
 		if !w.admitCandidate(now, false) {
 			// An idle sender tolerates a small window: idleness alone never causes a lookup.
-			if len(w.members) < w.Policy.GetSize().Min || w.hasSustainedDemand(now) {
+			if len(w.members) < w.Policy.GetSize().Min || len(w.members) < w.targetSize && w.hasSustainedDemand(now) {
 				w.requestLookup(now, false)
 			}
 			return
 		}
 	}
+}
+
+func (w *Window) isProvisional(m *member) bool { return m.skippedCount > 0 && !w.NAT.isSymmetric }
+
+func (w *Window) countProvisionalMembers() (count int) {
+	for _, member := range w.members {
+		if w.isProvisional(member) {
+			count++
+		}
+	}
+	return count
 }
 
 // rescue runs while no relay delivers. The sender's address may have changed,
@@ -72,6 +92,9 @@ func (w *Window) fill(now machine.Time) {
 func (w *Window) rescue(now machine.Time) {
 	duration := now.Sub(w.rescueSince)
 	w.rescueAt = now.Add(min(max(duration/4, minRescueInterval), maxRescueInterval))
+	if duration == 0 {
+		w.cache.suspendedUntil = 0
+	}
 	if duration == 0 && len(w.members) > 0 {
 		w.NAT.Invalidate()
 	}
@@ -90,12 +113,15 @@ func (w *Window) rescue(now machine.Time) {
 			w.rescueAttaches.Take(now, rescueAttachLimit, 1)
 		}
 	}
-	// If many relays answer and none delivers, the gateway is the likely fault, and its users must not stampede.
 	lookupDelay := rescueLookupDelay
 	if answeringCount >= rescueBatchSize {
-		lookupDelay = 6 * time.Second
+		lookupDelay = gatewayFaultLookupDelay
+		if w.cache.isSample && w.cache.suspendedUntil == 0 {
+			w.cache.lookupAt, w.cache.suspendedUntil = machine.Never, now.Add(gatewayFaultBackoff+w.drawJitter(gatewayFaultBackoff))
+		}
 	}
-	if len(w.members) == 0 || duration >= lookupDelay {
+	isSampleFresh := w.cache.isSample && w.cache.lastError == nil && now.Sub(w.cache.answeredAt) < maxRescueInterval
+	if now >= w.cache.suspendedUntil && (len(w.members) == 0 || duration >= lookupDelay && !isSampleFresh) {
 		w.requestLookup(now, true)
 	}
 }
@@ -131,6 +157,7 @@ func (w *Window) HandleLinkReturn(now machine.Time) {
 	}
 	w.rescueSince, w.rescueAt, w.deadline = now.Add(-minRescueInterval), now, now
 	w.rescueAttaches, w.cache.introductions = machine.TokenBucket{}, machine.TokenBucket{}
+	w.cache.suspendedUntil = 0
 	for _, member := range w.members {
 		if member.path != nil {
 			w.session.ProbePath(now, member.path)
@@ -150,10 +177,22 @@ func (w *Window) admitCandidate(now machine.Time, isPublicOnly bool) bool {
 	if index < 0 {
 		return false
 	}
-	candidate := w.cache.candidates[index]
+	candidate, skippedCount := w.cache.candidates[index], 0
+	if isPublicOnly {
+		for _, skipped := range w.cache.candidates[:index] {
+			if skipped.Reachability != wire.ReachabilityPublic && w.isAdmissible(now, skipped) {
+				skippedCount++
+			}
+		}
+	} else {
+		for _, member := range w.members {
+			member.skippedCount = max(member.skippedCount-1, 0)
+		}
+	}
 	w.cache.candidates = slices.Delete(w.cache.candidates, index, index+1)
 	w.members = append(w.members, &member{
 		candidate: candidate, address: candidate.Address, token: wire.AttachToken(w.Random.Uint64()), joinedAt: now, attachAt: now,
+		skippedCount: skippedCount,
 	})
 	w.Counters.Attaches++
 	return true
@@ -179,7 +218,8 @@ func (w *Window) sendAttaches(now machine.Time) machine.Time {
 	deadline := machine.Never
 	var introductions []discovery.Introduction
 	// The directory introduces only when no public relay is in prospect, or none has helped.
-	usesDirectory := w.rescueSince != 0 && (now.Sub(w.rescueSince) >= rescueLookupDelay ||
+	searchStart := max(w.rescueSince, w.cache.firstAnsweredAt)
+	usesDirectory := w.rescueSince != 0 && now >= w.cache.suspendedUntil && (now.Sub(searchStart) >= rescueLookupDelay ||
 		!slices.ContainsFunc(w.members, func(m *member) bool { return m.candidate.Reachability == wire.ReachabilityPublic }))
 	requiredTokens := 1.0
 	if len(w.NAT.observations) == 0 {

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	redrawsPerRefresh = 4
 	// largeBatchSize distinguishes a sample of a cell from a list of all its relays.
 	largeBatchSize = 48
+	// largePublicBatchSize does the same behind a symmetric NAT, where a batch has only the public quarter of the relays.
+	largePublicBatchSize = largeBatchSize / 4
 	// largeBatchCost is the number of tokens of lookupLimit that a large batch uses. Other lookups use one.
 	largeBatchCost = 5
 )
@@ -48,8 +51,11 @@ type candidateCache struct {
 	// busyReviewCount counts the busy seconds since the last lookup.
 	busyReviewCount int
 
-	lookupAt, answeredAt, retryAt machine.Time
-	lookups, introductions        machine.TokenBucket
+	// suspendedUntil is the time before which the current rescue does not use the directory, or zero.
+	suspendedUntil machine.Time
+
+	lookupAt, firstAnsweredAt, answeredAt, retryAt machine.Time
+	lookups, introductions                         machine.TokenBucket
 }
 
 func (c *candidateCache) getEarliestLookupTime() machine.Time {
@@ -157,13 +163,15 @@ func (w *Window) addCandidates(now machine.Time, encoded []byte) {
 func (w *Window) handleLookup(now machine.Time, response discovery.LookupResponse, err error) {
 	cache := &w.cache
 	wasPoll := cache.isPolling
+	isSample := len(response.Candidates) >= largeBatchSize || w.NAT.isSymmetric && len(response.Candidates) >= largePublicBatchSize
 	if cache.isPolling = false; wasPoll {
 		// The caller bounds the polls, so they leave the budget for the lookups that follow.
 		cache.polledAt = now
-	} else if len(response.Candidates) < largeBatchSize || !cache.lookups.Take(now, lookupLimit, largeBatchCost) {
+	} else if !isSample || !cache.lookups.Take(now, lookupLimit, largeBatchCost) {
 		cache.lookups.Take(now, lookupLimit, 1)
 	}
 	cache.isLookingUp, cache.lastError, cache.answeredAt = false, err, now
+	cache.firstAnsweredAt = cmp.Or(cache.firstAnsweredAt, now)
 	cache.retryAt = now.Add(response.RetryAfter + w.drawJitter(response.RetryAfter))
 	w.deadline = now
 	if len(response.Candidates) == 0 {
@@ -173,7 +181,7 @@ func (w *Window) handleLookup(now machine.Time, response discovery.LookupRespons
 		}
 		return
 	}
-	cache.isSample = len(response.Candidates) >= largeBatchSize
+	cache.isSample = isSample
 	cache.candidates = slices.DeleteFunc(response.Candidates, func(candidate discovery.Candidate) bool { return w.findMember(candidate.ID) != nil })
 	if w.rescueSince != 0 {
 		w.rescueAt = now

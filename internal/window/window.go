@@ -225,13 +225,16 @@ func (w *Window) applyPolicy(now machine.Time, member *member, hasFailed bool) b
 	return true
 }
 
-// findWorstMember returns the healthy member with the lowest delivery, preferring those old enough to judge.
+// findWorstMember returns a healthy member that is provisional or has the lowest delivery, preferring those old enough to judge.
 func (w *Window) findWorstMember(now machine.Time) *member {
 	var worst *member
 	var worstRate wire.Rate
 	for _, member := range w.members {
 		if member.path == nil || !member.path.IsHealthy() {
 			continue
+		}
+		if w.isProvisional(member) {
+			return member
 		}
 		status, age := member.path.GetStatus(now), now.Sub(member.joinedAt)
 		rate := wire.ComputeRate(int64(status.SentBytes+status.ReceivedBytes), age)
