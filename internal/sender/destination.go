@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -36,9 +37,11 @@ type destination struct {
 	window  *window.Window
 	session *transport.Session
 
-	initiator         *handshake.Initiator
-	handshakeTag      wire.SessionID
-	handshakeAt       machine.Time
+	initiator    *handshake.Initiator
+	handshakeTag wire.SessionID
+	handshakeAt  machine.Time
+	// handshakeSince is the first transmission of the unanswered handshake, or zero.
+	handshakeSince    machine.Time
 	handshakeInterval time.Duration
 	// refusal is the gateway's answer to the last handshake.
 	refusal wire.Reason
@@ -72,6 +75,10 @@ func (d *destination) hasFailed(now machine.Time) bool {
 		return d.window.GetRescueDuration(now) > failoverDelay && (d.session == nil || d.localLinkAt != 0)
 	}
 	return d.window.GetRescueDuration(now) > connectDelay
+}
+
+func (d *destination) getHandshakeDuration(now machine.Time) time.Duration {
+	return now.Sub(cmp.Or(d.handshakeSince, now))
 }
 
 func (d *destination) markUsed(now machine.Time) {
@@ -164,7 +171,7 @@ func (d *destination) advanceHandshake(now machine.Time) machine.Time {
 	if d.window.SendHandshake(d.handshakeTag, d.initiator.GetRequest(), handshakeCopyCount) == 0 {
 		return machine.Never
 	}
-	d.handshakeAt = now.Add(d.handshakeInterval)
+	d.handshakeAt, d.handshakeSince = now.Add(d.handshakeInterval), cmp.Or(d.handshakeSince, now)
 	d.handshakeInterval = min(d.handshakeInterval*3/2, maxHandshakeInterval)
 	return d.handshakeAt
 }
@@ -197,7 +204,7 @@ func (d *destination) finishHandshake(now machine.Time, response []byte) bool {
 		sender.config.Logger.Error("gateway refused the session", "gateway", d.gateway.Name, "reason", outcome.Reason.String(),
 			"local_protocol_version", wire.ProtocolVersion, "gateway_protocol_version", outcome.PeerVersion)
 	}
-	d.initiator, d.refusal, d.handshakeAt = nil, outcome.Reason, 0
+	d.initiator, d.refusal, d.handshakeAt, d.handshakeSince = nil, outcome.Reason, 0, 0
 	if outcome.Reason != wire.ReasonNone {
 		d.handshakeAt = now.Add(refusalRetryInterval)
 		return true

@@ -18,6 +18,11 @@ const (
 	// gateway is tried in parallel, and connectDelay the same for a first connection.
 	failoverDelay = 2 * time.Second
 	connectDelay  = 4 * time.Second
+	// Without a pending open, a sender waits up to failoverSpread longer. That spreads the
+	// lookups of a cell's users over the time before gatewayTimeout makes them reopen their flows.
+	failoverSpread = 5 * time.Second
+	// handshakeTimeout gives up on a standby whose relays answer while the gateway does not.
+	handshakeTimeout = 1500 * time.Millisecond
 	// The relays of a failed gateway register with others between these times after its sessions notice the failure.
 	minRelayArrivalDelay = 4 * time.Second
 	maxRelayArrivalDelay = 12 * time.Second
@@ -119,12 +124,20 @@ func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
 	case r.active.isPreferable() || r.active.isSuspended:
 		r.standby, r.rotationCount = nil, 0
 	case r.standby == nil:
-		if r.active.isDraining || r.active.hasFailed(now) || r.active.refusal != wire.ReasonNone {
+		checkTime := now
+		if len(r.pending) == 0 && r.active.session != nil {
+			checkTime = now.Add(-s.failoverJitter)
+		}
+		if r.active.isDraining || r.active.hasFailed(checkTime) || r.active.refusal != wire.ReasonNone {
 			r.standby = s.connectAfter(now, r, r.active.gateway.ID)
 		}
 	case r.standby.window.IsDelivering() && (!r.standby.isDraining || !r.active.window.IsDelivering()):
-		r.promoteStandby()
-	case r.standby.hasFailed(now.Add(-connectDelay*time.Duration(min(r.rotationCount, 6)))) || r.standby.isDraining:
+		// A gateway that only paused keeps the users who had nothing to open.
+		if len(r.pending) > 0 || r.active.session == nil || r.active.isDraining {
+			r.promoteStandby()
+		}
+	case r.standby.hasFailed(now.Add(-connectDelay * time.Duration(min(r.rotationCount, 6)))),
+		r.standby.getHandshakeDuration(now) > handshakeTimeout<<min(r.rotationCount, 6), r.standby.isDraining:
 		r.rotationCount++
 		r.standby = s.connectAfter(now, r, r.standby.gateway.ID)
 	}

@@ -52,6 +52,9 @@ type Sender struct {
 	destinations []*destination
 	brokenFlows  []BrokenFlow
 
+	// failoverJitter is this sender's share of failoverSpread.
+	failoverJitter time.Duration
+
 	addressToken     wire.AttachToken
 	addressRequestAt machine.Time
 	lastSignalAt     machine.Time
@@ -80,6 +83,7 @@ func New(host machine.Host, config Config) *Sender {
 		IntroductionKey: identity.NewIntroductionKey(introductionSecret),
 	}
 	sender.addressToken = wire.AttachToken(entropy.Uint64())
+	sender.failoverJitter = time.Duration(sender.windowConfig.Random.Int64N(int64(failoverSpread)))
 	return sender
 }
 
