@@ -61,7 +61,7 @@ func (c *cluster) addWrappedRelays(loop *netio.Loop) (map[string]*wrappedRelay, 
 			IsActive: func(machine.Time) bool { return control.isDropping.Load() },
 			OnDrop: func(now machine.Time, drop hostile.Drop) {
 				control.lastDropTime.Store(int64(now))
-				control.droppedBytes.Add(int64(drop.WireSize))
+				control.droppedBytes.Add(int64(drop.GetWireSize()))
 			},
 		})
 		if err != nil {

@@ -22,8 +22,6 @@ const (
 	// gatewayTimeout ends a session that confirms nothing while the local link works.
 	// A response may already have waited 1.2 s in the gateway's scheduler, and the sum must stay below 10 s.
 	gatewayTimeout = 8500 * time.Millisecond
-	// recoveryDelay is the time that a session gets after the local link returns.
-	recoveryDelay = 4 * time.Second
 	// sessionTimeout ends a session whatever the cause of its silence.
 	sessionTimeout = time.Minute
 	// suspendDelay is the time without flows after which a sender sends nothing.
@@ -140,7 +138,7 @@ func (d *destination) checkTimeouts(now machine.Time) machine.Time {
 	d.session.FailIncompleteFlows(now, wire.ReasonStalled)
 	deadline = confirmedAt.Add(sessionTimeout)
 	if d.localLinkAt != 0 {
-		deadline = d.localLinkAt.Add(recoveryDelay)
+		deadline = d.localLinkAt.Add(transport.RecoveryDelay)
 	}
 	if now >= deadline || d.window.HasRunOut() {
 		d.session.Close(now, wire.ReasonGatewayUnreachable, false)
@@ -149,7 +147,11 @@ func (d *destination) checkTimeouts(now machine.Time) machine.Time {
 }
 
 func (d *destination) recordLocalLink(now machine.Time) {
-	if d.localLinkAt == 0 && d.session != nil && d.session.GetOutageStart() != 0 {
+	if d.session == nil {
+		return
+	}
+	d.session.RecordLocalLink(now)
+	if d.localLinkAt == 0 && d.session.GetOutageStart() != 0 {
 		d.localLinkAt = now
 	}
 }
@@ -168,7 +170,7 @@ func (d *destination) advanceHandshake(now machine.Time) machine.Time {
 		}
 		d.initiator, d.handshakeTag, d.handshakeInterval = initiator, wire.SessionID(config.Random.Uint32()), minHandshakeInterval
 	}
-	if d.window.SendHandshake(d.handshakeTag, d.initiator.GetRequest(), handshakeCopyCount) == 0 {
+	if d.window.SendHandshake(now, d.handshakeTag, d.initiator.GetRequest(), handshakeCopyCount) == 0 {
 		return machine.Never
 	}
 	d.handshakeAt, d.handshakeSince = now.Add(d.handshakeInterval), cmp.Or(d.handshakeSince, now)

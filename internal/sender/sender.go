@@ -22,6 +22,7 @@ const (
 	trimInterval       = 10 * time.Second
 	// addressRequestInterval is the period at which a sender without a delivering relay tests its own link.
 	addressRequestInterval = time.Second
+	maxObservedIPCount     = 16
 )
 
 // Config describes a sender.
@@ -60,6 +61,8 @@ type Sender struct {
 	lastSignalAt     machine.Time
 	trimAt           machine.Time
 	isClosed         bool
+	// observedIPs maps a directory's address to the sender's IP address in its last answer.
+	observedIPs map[netip.AddrPort]netip.Addr
 }
 
 // New returns a sender that starts connecting to its home gateway at its first Advance.
@@ -70,7 +73,7 @@ func New(host machine.Host, config Config) *Sender {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	sender := &Sender{host: host, config: config, regions: []*region{{}}, trimAt: machine.Never}
+	sender := &Sender{host: host, config: config, regions: []*region{{}}, trimAt: machine.Never, observedIPs: map[netip.AddrPort]netip.Addr{}}
 	if config.Resources == nil {
 		sender.config.Resources, sender.trimAt = transport.NewResources(defaultMemoryLimit), 0
 	}
@@ -138,10 +141,24 @@ func (s *Sender) HandleDatagram(now machine.Time, source netip.AddrPort, datagra
 
 func (s *Sender) handleSignal(now machine.Time, source netip.AddrPort, signal wire.Signal) bool {
 	if signal.Type == wire.TypeAddressResponse && signal.Token == s.addressToken {
-		s.nat.Observe(source, signal.ObservedAddress)
+		s.handleAddressResponse(source, signal.ObservedAddress)
 		return true
 	}
 	return slices.ContainsFunc(s.destinations, func(d *destination) bool { return d.window.HandleSignal(now, source, signal) })
+}
+
+// handleAddressResponse treats a new IP address as a return of the link, because the
+// relays that answered earlier in the same outage know only the previous address.
+func (s *Sender) handleAddressResponse(directory, observed netip.AddrPort) {
+	if previous, found := s.observedIPs[directory]; found && previous != observed.Addr() {
+		s.nat.Invalidate()
+		s.lastSignalAt = 0
+		clear(s.observedIPs)
+	}
+	if len(s.observedIPs) < maxObservedIPCount {
+		s.observedIPs[directory] = observed.Addr()
+	}
+	s.nat.Observe(directory, observed)
 }
 
 // Advance implements machine.Machine.

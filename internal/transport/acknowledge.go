@@ -18,6 +18,8 @@ const (
 	ackRepeatCount = 2
 	// maxAckBlockSize bounds an encoded block together with a rate hint.
 	maxAckBlockSize  = 80
+	ackHeaderSize    = 6
+	rateHintSize     = 7
 	rateHintInterval = 150 * time.Millisecond
 	// ackVerifyDelay is the age at which acknowledgment-only packets ask for a confirmation.
 	ackVerifyDelay = 700 * time.Millisecond
@@ -110,31 +112,50 @@ func (s *Session) recordArrival(now machine.Time, path *Path, number wire.Packet
 	}
 }
 
+// ackMode says why a packet carries an acknowledgment.
+type ackMode uint8
+
+const (
+	// ackPiggybacked omits an acknowledgment without blocks.
+	ackPiggybacked ackMode = iota
+	ackStandalone
+	// ackWithProbe travels on a doubtful path, so a due acknowledgment remains due.
+	// It has no blocks only if that is needed to renew the peer's dataLease.
+	ackWithProbe
+)
+
 // appendAck appends an acknowledgment of all paths with unreported packets, and
-// due rate hints, while packet stays within sizeLimit. Unless isReliable is set
-// the packet travels on a doubtful path, and a due acknowledgment remains due.
-func (s *Session) appendAck(now machine.Time, packet []byte, sizeLimit int, isReliable bool) []byte {
-	isCounted := isReliable || s.ackAt == machine.Never
+// due rate hints, while packet stays within sizeLimit. It appends nothing unless all notices fit.
+func (s *Session) appendAck(now machine.Time, packet []byte, sizeLimit int, mode ackMode) []byte {
+	notices := s.encodeNotices(now)
+	start := len(packet)
+	if sizeLimit -= len(notices); start+ackHeaderSize+maxAckBlockSize > sizeLimit {
+		return packet
+	}
+	packet = append(binary.BigEndian.AppendUint32(append(packet, byte(wire.FrameAck)), uint32(convertToTicks(now))), 0)
+	isCounted := mode != ackWithProbe || s.ackAt == machine.Never
 	var hints [MaxPathCount]wire.RateHint
-	start, hintCount, blockCount, isComplete := len(packet), 0, 0, true
+	countIndex, hintCount, isComplete := len(packet)-1, 0, true
 	for _, path := range s.paths {
 		if path.received.reportCount == 0 {
 			continue
 		}
-		if len(packet)+6*hintCount+maxAckBlockSize > sizeLimit {
+		if len(packet)+rateHintSize*hintCount+maxAckBlockSize > sizeLimit {
 			isComplete = false
 			break
 		}
-		if blockCount == 0 {
-			packet = append(binary.BigEndian.AppendUint32(append(packet, byte(wire.FrameAck)), uint32(convertToTicks(now))), 0)
-		}
-		blockCount++
 		packet = path.appendAckBlock(now, packet, isCounted)
-		packet[start+5] = byte(blockCount)
+		packet[countIndex]++
 		if path.updateRateHint(now) {
 			hints[hintCount] = wire.RateHint{Path: path.getShortID(), Rate: path.hintedRate, QueueLimit: path.getQueueLimit()}
 			hintCount++
 		}
+	}
+	if packet[countIndex] == 0 && (mode == ackPiggybacked || mode == ackWithProbe && now.Sub(s.lastAckAt) < maxKeepaliveInterval/2) {
+		packet = packet[:start]
+	} else if s.lastAckAt = now; len(notices) > 0 {
+		packet[countIndex] |= wire.AckHasNotices
+		packet = append(packet, notices...)
 	}
 	for _, hint := range hints[:hintCount] {
 		packet = hint.Append(packet)
@@ -190,8 +211,13 @@ func (s *Session) transmitAck(now machine.Time) {
 		s.ackAt = machine.Never
 		return
 	}
+	if allowedAt := path.getSmallPacketTime(now); now < allowedAt {
+		s.ackAt = allowedAt
+		return
+	}
 	s.lastAckPath = path
-	packet := s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, true)
+	packet := s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, ackStandalone)
+	path.chargeSmallPacket(now, packet)
 	if path.state == pathHealthy && path.oldest == nil && path.getUntrackedAge(now) > ackVerifyDelay {
 		s.sendTracked(now, path, append(packet, byte(wire.FramePing)))
 	} else {
@@ -200,16 +226,21 @@ func (s *Session) transmitAck(now machine.Time) {
 }
 
 // sendEcho answers a probe on its own path. A small probe that is due there shares the packet.
-// So do control frames that found no usable path: a peer that gets echoes must also get resets.
+// So do control frames that found no usable path.
 func (s *Session) sendEcho(now machine.Time, path *Path) {
-	packet := s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, false)
+	packet := s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, ackWithProbe)
 	var controls *controlList
 	if s.controlAt == machine.Never {
 		packet, controls = s.appendControls(packet, min(len(packet)+maxControlSize/2, maxUnsealedSize-1))
 	}
+	isProbe := path.doubt.probeAt <= now && !s.needsLargeProbe(path)
+	if isProbe {
+		packet = path.appendProbe(packet, s.getSmallProbeSize(path))
+	}
+	path.chargeSmallPacket(now, packet)
 	switch {
-	case path.doubt.probeAt <= now && !s.needsLargeProbe(path):
-		s.sendTracked(now, path, append(packet, byte(wire.FrameProbe))).attachControls(controls)
+	case isProbe:
+		s.sendTracked(now, path, packet).attachControls(controls)
 		s.countProbe(now, path)
 	case controls != nil:
 		s.sendTracked(now, path, packet).attachControls(controls)

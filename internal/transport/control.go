@@ -82,7 +82,7 @@ func (s *Session) transmitControl(now machine.Time) {
 		if len(options) == 0 {
 			break
 		}
-		frames := s.appendAck(now, s.Resources.frames[:0], wire.MaxPayloadSize-maxControlSize, true)
+		frames := s.appendAck(now, s.Resources.frames[:0], wire.MaxPayloadSize-maxControlSize, ackPiggybacked)
 		frames, list := s.appendControls(frames, wire.MaxPayloadSize)
 		for index, option := range options {
 			if index > 0 && (!list.isUrgent || !s.takeRedundancy(now, len(frames))) {
@@ -124,6 +124,9 @@ func (s *Session) resolveControl(now machine.Time, item controlItem, isConfirmed
 	switch {
 	case item.message != nil && isConfirmed:
 		s.unconfirmedMessageCount--
+		if item.message.Kind == wire.MessageClosePath {
+			s.removeClosingPath(wire.PathID(item.message.Subject))
+		}
 	case item.message != nil:
 		s.messages, s.controlAt = append(s.messages, item.message), now
 	case isConfirmed:

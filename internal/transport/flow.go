@@ -1,20 +1,8 @@
 package transport
 
 import (
-	"time"
-
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
-)
-
-const (
-	// stallTimeout leaves time for the reset to reach the other end within the promised 10 s.
-	stallTimeout = 8500 * time.Millisecond
-	// receiveStallTimeout keeps that promise even if the reset never arrives.
-	receiveStallTimeout = 9200 * time.Millisecond
-	// connectTimeout applies once the gateway has confirmed an open. It exceeds the gateway's own timeout.
-	connectTimeout     = 15 * time.Second
-	stallCheckInterval = 100 * time.Millisecond
 )
 
 // FlowResult describes how a flow ended.
@@ -48,6 +36,8 @@ type Flow struct {
 	receive receiveSide
 	// progressAt is the time of the last progress, or at which bytes became pending.
 	progressAt machine.Time
+	// endedAt is set from a FIN or a reset until the peer confirms endVersion of the state.
+	endedAt machine.Time
 
 	next     [queueKindCount]*Flow
 	isQueued [queueKindCount]bool
@@ -55,6 +45,7 @@ type Flow struct {
 	id wire.FlowID
 	// stateVersion grows with every change that the peer must learn.
 	stateVersion, confirmedVersion uint32
+	endVersion                     uint32
 	reason                         wire.Reason
 	isAccepted, isOpenReported     bool
 	isResetByPeer, isClosed        bool
@@ -96,7 +87,7 @@ func (f *Flow) Attach(now machine.Time, socket machine.Socket) {
 		socket.Reset()
 		return
 	}
-	f.socket, f.receive.isWritable, f.receive.attachedAt = socket, true, now
+	f.socket, f.receive.isWritable, f.receive.attachedAt, f.receive.progressAt = socket, true, now, now
 	socket.SetHandler(f)
 	f.requestService()
 }
@@ -163,6 +154,7 @@ func (f *Flow) service(now machine.Time) {
 
 // finalize frees the flow's buffers and socket. The session keeps the flow until the peer knows its end.
 func (f *Flow) finalize(now machine.Time) {
+	overdueSince := f.getOverdueSince(now)
 	f.releaseSendSide()
 	f.releaseReceiveSide()
 	switch {
@@ -170,7 +162,7 @@ func (f *Flow) finalize(now machine.Time) {
 		f.confirmedVersion = f.stateVersion
 	case f.reason != wire.ReasonNone:
 		f.target = nil
-		f.queueState(now)
+		f.queueEnd(now, overdueSince)
 	}
 	if f.confirmedVersion == f.stateVersion {
 		f.session.removeFlow(f)
@@ -209,8 +201,17 @@ func (f *Flow) queueState(deadline machine.Time) {
 	f.session.controlAt = min(f.session.controlAt, deadline)
 }
 
+// queueEnd is queueState for a FIN or a reset, which the peer should have known of at since.
+func (f *Flow) queueEnd(now, since machine.Time) {
+	f.queueState(now)
+	f.endedAt, f.endVersion = since, f.stateVersion
+}
+
 func (f *Flow) confirmState(version uint32) {
 	f.target, f.confirmedVersion = nil, max(f.confirmedVersion, version)
+	if f.confirmedVersion >= f.endVersion {
+		f.endedAt = 0
+	}
 	if f.isClosed && f.confirmedVersion == f.stateVersion {
 		f.session.removeFlow(f)
 	}
@@ -258,44 +259,5 @@ func (f *Flow) markAccepted() {
 		f.isAccepted = true
 		f.confirmState(1)
 		f.requestService()
-	}
-}
-
-// recordProgress restarts the flow's stall timer.
-func (f *Flow) recordProgress(now machine.Time) {
-	f.progressAt = now
-	f.session.stallAt = min(f.session.stallAt, now.Add(stallTimeout))
-}
-
-// getStallDeadline returns when the flow breaks unless it progresses. Bytes
-// beyond the peer's credit wait for a slow reader and are not pending.
-func (f *Flow) getStallDeadline() machine.Time {
-	deadline := machine.Never
-	if f.receive.waitingSince != 0 {
-		deadline = f.receive.waitingSince.Add(receiveStallTimeout)
-	}
-	switch {
-	case !f.isLive():
-		return machine.Never
-	case f.target != nil || f.send.hasPendingBytes():
-		return min(deadline, f.progressAt.Add(stallTimeout))
-	case !f.isAccepted && !f.session.isGateway():
-		return f.progressAt.Add(connectTimeout)
-	default:
-		return deadline
-	}
-}
-
-func (s *Session) breakStalledFlows(now machine.Time) {
-	s.stallAt = machine.Never
-	for _, flow := range s.flows {
-		switch deadline := flow.getStallDeadline(); {
-		case now < deadline:
-			s.stallAt = min(s.stallAt, max(deadline, now.Add(stallCheckInterval)))
-		case flow.isAccepted:
-			flow.Fail(now, wire.ReasonStalled)
-		default:
-			flow.Fail(now, wire.ReasonGatewayUnreachable)
-		}
 	}
 }

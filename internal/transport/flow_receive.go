@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -37,8 +38,12 @@ type receiveSide struct {
 	// tailOffset is the end of the last data after which the peer had nothing to send.
 	tailOffset  wire.Offset
 	finalOffset wire.Offset
-	lastDataAt  machine.Time
-	attachedAt  machine.Time
+	// announcedOffset is the highest offset that a notice has reported as pending.
+	announcedOffset wire.Offset
+	// progressAt is the last write to the socket, and duplicateAt the last arrival of bytes written long before.
+	progressAt, duplicateAt machine.Time
+	lastDataAt              machine.Time
+	attachedAt              machine.Time
 	// waitingSince is when the reader began to wait for announced data, or zero.
 	waitingSince machine.Time
 	creditAt     machine.Time
@@ -53,7 +58,7 @@ type receiveSide struct {
 }
 
 func (r *receiveSide) expectsData() bool {
-	return r.buffer.GetContiguousEnd() != r.tailOffset || r.buffer.GetHighestEnd() != r.tailOffset
+	return r.buffer.GetContiguousEnd() != r.tailOffset || r.buffer.GetHighestEnd() != r.tailOffset || r.announcedOffset > r.tailOffset
 }
 
 // setFinalOffset reports whether offset agrees with everything received so far.
@@ -106,6 +111,9 @@ func (s *Session) handleSegment(now machine.Time, path *Path, segment wire.Segme
 	if needsMemory && s.isReceiveMemoryFull() || !receive.buffer.Insert(s.Resources.pool, segment.Offset, segment.Data) {
 		return responseDiscard
 	}
+	if end <= contiguousEnd {
+		s.recordDuplicate(now, flow)
+	}
 	if isTail {
 		receive.tailOffset = max(receive.tailOffset, end)
 	} else if path.isPooled() {
@@ -146,7 +154,7 @@ func (f *Flow) writeSocket(now machine.Time) {
 			return
 		}
 		receive.isWritable = receive.buffer.GetDrainedOffset() == receive.buffer.GetContiguousEnd()
-		receive.waitingSince = 0
+		receive.waitingSince, receive.progressAt = 0, now
 		f.grantCredit(now)
 		if f.session.isGateway() {
 			// Only users see delivered offsets, so a sender measures its own just once, at the end.
@@ -156,7 +164,8 @@ func (f *Flow) writeSocket(now machine.Time) {
 	if !receive.isWritable || !receive.expectsData() {
 		receive.waitingSince = 0
 	} else if receive.waitingSince == 0 {
-		receive.waitingSince, f.session.stallAt = now, min(f.session.stallAt, now.Add(receiveStallTimeout))
+		// The missing bytes may be as old as the gateway's last attestation. A gateway gets none.
+		f.startWaiting(cmp.Or(f.session.attestedAt, now))
 	}
 	drainedOffset := receive.buffer.GetDrainedOffset()
 	if receive.expectsData() && drainedOffset < repairLimit {

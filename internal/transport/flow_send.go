@@ -30,6 +30,9 @@ type sendSide struct {
 	// messageStart is the offset at which the flow last resumed after having nothing to send.
 	messageStart wire.Offset
 	queuedAt     machine.Time
+	// pendingSince is when the flow last got pending bytes after having none.
+	pendingSince machine.Time
+	marks        pendingMarks
 
 	isReadable, isPeerClosed      bool
 	isFinished, isFinishDelivered bool
@@ -71,6 +74,12 @@ func (f *Flow) getReadLimit() int {
 
 func (f *Flow) readSocket(now machine.Time) {
 	send := &f.send
+	if send.isReadable && send.nextOffset == send.buffer.GetEnd() {
+		// The mark precedes the read, which a lack of memory may postpone.
+		since := f.session.Resources.getEventTime(now)
+		send.marks.add(send.nextOffset+1, since)
+		f.session.overdue.unlistedSince = min(f.session.overdue.unlistedSince, since)
+	}
 	for limit := f.getReadLimit(); limit > 0; limit = f.getReadLimit() {
 		hadPendingBytes, end := send.hasPendingBytes(), send.buffer.GetEnd()
 		count, err := send.buffer.Fill(f.session.Resources.pool, limit, f.socket)
@@ -82,20 +91,23 @@ func (f *Flow) readSocket(now machine.Time) {
 				f.checkDelivery(now)
 			}
 			if !hadPendingBytes {
-				f.recordProgress(now)
+				f.startStallTimer(now)
 			}
 			f.session.queueData(now, f)
 		case errors.Is(err, io.EOF):
 			send.isFinished, send.isPeerClosed = true, true
-			f.queueState(now)
+			f.queueEnd(now, now)
 		case !errors.Is(err, machine.ErrWouldBlock):
 			f.Fail(now, wire.ReasonConnectionReset)
+		}
+		if !send.isReadable {
+			send.marks.clip(send.buffer.GetStart(), send.buffer.GetEnd())
 		}
 	}
 }
 
 // confirm frees the bytes that the far end has received.
-func (f *Flow) confirm(now machine.Time, data stream.Range) {
+func (f *Flow) confirm(now, sendTime machine.Time, data stream.Range) {
 	send := &f.send
 	if f.isClosed || data.End <= send.buffer.GetStart() {
 		return
@@ -111,7 +123,8 @@ func (f *Flow) confirm(now machine.Time, data stream.Range) {
 	}
 	send.resend.Remove(stream.Range{End: data.End})
 	send.buffer.Release(f.session.Resources.pool, data.End)
-	f.progressAt = now
+	send.marks.clip(data.End, send.buffer.GetEnd()+1)
+	f.recordProgress(now, sendTime)
 	if f.getReadLimit() > 0 {
 		f.requestService()
 	}
@@ -153,7 +166,7 @@ func (f *Flow) applyPeerProgress(now machine.Time, state wire.FlowState) bool {
 	send.isFinishDelivered = send.isFinishDelivered || isFinishDelivered
 	if state.CreditOffset > send.grantedOffset {
 		if !send.hasPendingBytes() {
-			f.recordProgress(now)
+			f.startStallTimer(now)
 		}
 		send.creditOffset, send.grantedOffset = state.CreditOffset, state.CreditOffset
 		f.session.queueData(now, f)

@@ -31,7 +31,7 @@ func (s *Session) handleFrames(now machine.Time, path *Path, number wire.PacketN
 	if path.state == pathRemoved || required == responseDiscard {
 		return
 	}
-	if required == responseEcho && s.isLagging(now) {
+	if required == responseEcho && (s.isLagging(now) || now < path.getSmallPacketTime(now)) {
 		required = responseAck // One packet answers a whole round of probes.
 	}
 	s.recordArrival(now, path, number, required)

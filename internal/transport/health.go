@@ -15,9 +15,10 @@ const (
 	recentConfirmation = 90 * time.Millisecond
 	// outageTimeout runs from the moment at which a confirmation is late.
 	outageTimeout = 600 * time.Millisecond
-	// maxUntrackedAge is how long acknowledgment-only packets may stay
-	// unconfirmed before their path must pass a probe to get data.
-	maxUntrackedAge = 6 * time.Second
+	// A lagging event loop checks its paths every lagCheckInterval, and extends their
+	// timeouts, unless nothing has been confirmed for maxLagSilence beyond the lag.
+	lagCheckInterval = time.Second
+	maxLagSilence    = 3 * time.Second
 	// evictionLoss is the loss, beyond that of the session's other paths, that fails a path.
 	evictionLoss = 0.17
 
@@ -35,23 +36,39 @@ type doubt struct {
 	size       int32
 	probeCount int32
 	number     wire.PacketNumber
-	// since is the send time of the packet with that size and number.
-	since      machine.Time
-	probeAt    machine.Time
-	lateProbes machine.TokenBucket
+	// since is the send time of the oldest affected packet, and peerSince the same at the peer.
+	since, peerSince machine.Time
+	probeAt          machine.Time
 	// lastProbeAt orders the paths for keepalives.
 	lastProbeAt machine.Time
+	// restrictedProbeCount counts the large probes sent while the path was restricted.
+	restrictedProbeCount uint8
+	// isSmallConfirmed is set if a later, but smaller, packet has been confirmed since the last outage.
+	isSmallConfirmed bool
 }
 
 func (d *doubt) add(packet *sentPacket) {
+	if d.size == 0 || packet.sendTime < d.since {
+		d.since = packet.sendTime
+	}
 	if packet.size > d.size {
-		d.size, d.number, d.since = max(packet.size, smallPacketSize), packet.number, packet.sendTime
+		d.size, d.number = packet.size, max(d.number, packet.number)
 	}
 }
 
-func (d *doubt) resolve(packet *sentPacket) {
-	if packet.number >= d.number && max(packet.size, smallPacketSize) >= d.size {
-		d.size, d.number = 0, 0
+func (s *Session) resolveDoubt(now machine.Time, path *Path, confirmed *sentPacket) {
+	switch d := &path.doubt; {
+	case d.size == 0 || confirmed.number < d.number:
+	case confirmed.size >= d.size:
+		if now.Sub(d.since) >= unprovenNoticeAge {
+			// The peer avoids the path until an acknowledgment lacks the notice.
+			s.ackAt = min(s.ackAt, now.Add(gapAckDelay))
+		}
+		d.size, d.number, d.restrictedProbeCount, d.isSmallConfirmed = 0, 0, 0, false
+	case !d.isSmallConfirmed:
+		if d.isSmallConfirmed = true; d.size <= smallPacketSize || path.isRestricted(now) {
+			s.restartProbes(now, path)
+		}
 	}
 }
 
@@ -66,8 +83,11 @@ func (p *Path) getSuspectTime(packet *sentPacket) machine.Time {
 }
 
 func (s *Session) checkHealth(now machine.Time) {
-	if now >= min(s.pathTimerAt, s.outageAt) && s.isLagging(now) && now.Sub(s.lastConfirmAt) < maxUntrackedAge/2+s.Resources.inputLag.lag {
-		s.pathTimerAt, s.outageAt = max(s.pathTimerAt, now.Add(lagThreshold)), max(s.outageAt, now.Add(outageTimeout))
+	var extension time.Duration
+	if now >= min(s.pathTimerAt, s.outageAt) && s.isLagging(now) && now.Sub(s.lastConfirmAt) < maxLagSilence+s.Resources.inputLag.lag {
+		extension = lagCheckInterval + s.Resources.inputLag.lag
+		s.pathTimerAt = max(s.pathTimerAt, min(now.Add(lagThreshold), s.pathsCheckedAt.Add(lagCheckInterval)))
+		s.outageAt = max(s.outageAt, now.Add(outageTimeout))
 	}
 	if now >= s.outageAt {
 		s.startOutage(now)
@@ -78,13 +98,13 @@ func (s *Session) checkHealth(now machine.Time) {
 	if now < s.pathTimerAt {
 		return
 	}
-	s.pathTimerAt = machine.Never
+	s.pathTimerAt, s.pathsCheckedAt = machine.Never, now
 	s.prefetchPaths()
 	// The owner may remove a failed path, so iterate from the end.
 	for index := len(s.paths) - 1; index >= 0; index = min(index, len(s.paths)) - 1 {
 		path := s.paths[index]
 		if path.inFlightBytes > 0 && (path.state == pathHealthy || path.preference.IsTrusted()) {
-			s.checkOutstanding(now, path)
+			s.checkOutstanding(now, path, extension)
 		}
 		if path.state == pathHealthy {
 			continue
@@ -97,8 +117,12 @@ func (s *Session) checkHealth(now machine.Time) {
 }
 
 // checkOutstanding resends the content of late packets and suspects a path whose oldest packet is overdue.
-func (s *Session) checkOutstanding(now machine.Time, path *Path) {
-	deadline := path.getSuspectTime(path.oldest)
+// Neither extension nor a long round trip postpones that beyond maxUnprovenAge.
+func (s *Session) checkOutstanding(now machine.Time, path *Path, extension time.Duration) {
+	deadline := min(path.getSuspectTime(path.oldest).Add(extension), path.oldest.sendTime.Add(maxUnprovenAge))
+	if path.doubt.size > 0 && !path.preference.IsTrusted() {
+		deadline = min(deadline, path.doubt.since.Add(maxUnprovenAge))
+	}
 	if now >= deadline {
 		s.suspectPath(now, path)
 		return
@@ -107,7 +131,7 @@ func (s *Session) checkOutstanding(now machine.Time, path *Path) {
 		if packet.isLate {
 			continue
 		}
-		if lateAt := path.getLateTime(packet); now < lateAt {
+		if lateAt := path.getLateTime(packet).Add(extension); now < lateAt {
 			deadline = min(deadline, lateAt)
 			break
 		}
@@ -134,7 +158,9 @@ func (s *Session) suspectPath(now machine.Time, path *Path) {
 		s.discardOutstanding(now, path)
 		return
 	}
-	path.doubt.size = max(path.doubt.size, smallPacketSize)
+	if path.getUntrackedAge(now) >= unprovenNoticeAge {
+		path.doubt.add(&sentPacket{transmission: transmission{sendTime: path.untrackedSince}, size: path.untracked.maxSize})
+	}
 	path.state = pathSuspect
 	s.restartProbes(now, path)
 	if path.inFlightBytes > congestion.PacketSize {
@@ -159,16 +185,27 @@ func (s *Session) judgeAfterAck(now machine.Time, path *Path, hasConfirmation bo
 		s.suspectPath(now, path)
 		path.doubt.probeCount = probeRoundCount
 	case path.doubt.size > 0:
-		if path.state == pathHealthy && path.oldest == nil {
-			s.suspectPath(now, path)
+		if path.state == pathHealthy {
+			s.verifyDoubt(now, path)
 		}
 	case hasConfirmation && path.state != pathHealthy:
 		path.streak.recordRecovery()
 		path.state, path.isOnProbation, path.doubt.probeAt = pathHealthy, false, machine.Never
-		s.transmitAt, s.pathTimerAt = now, now
-		if s.hasPendingControl() {
-			s.controlAt = now
-		}
+		path.refundLargeProbe()
+		s.pathTimerAt = now
+		s.resumeTransmission(now)
+	}
+}
+
+// verifyDoubt ensures that a healthy path's doubt, if any, is resolved soon or makes the path suspect.
+func (s *Session) verifyDoubt(now machine.Time, path *Path) {
+	isOld := now.Sub(path.doubt.since) >= unprovenNoticeAge && !path.preference.IsTrusted()
+	switch {
+	case path.doubt.size == 0:
+	case isOld || path.oldest == nil && path.doubt.size > smallPacketSize:
+		s.suspectPath(now, path)
+	case path.oldest == nil && !s.sendSmallProbe(now, path):
+		s.suspectPath(now, path)
 	}
 }
 
@@ -195,7 +232,7 @@ func (s *Session) startOutage(now machine.Time) {
 	}
 	s.outageSince = now
 	for _, path := range s.paths {
-		path.streak = lossStreak{}
+		path.streak, path.doubt.isSmallConfirmed = lossStreak{}, false
 		for packet := path.oldest; packet != nil; packet = packet.next {
 			packet.isCounted = true
 		}
@@ -246,7 +283,7 @@ func (s *Session) sendKeepalive(now machine.Time) {
 		}
 	}
 	if oldest != nil {
-		s.sendProbe(now, oldest, 0)
+		s.sendSmallProbe(now, oldest)
 	}
 }
 

@@ -49,7 +49,7 @@ func (l *inputLag) get(now machine.Time) time.Duration {
 // recordInputLag adds the delay of an acknowledgment that the peer sent at ackTime.
 func (s *Session) recordInputLag(now machine.Time, ackTime wire.Ticks) {
 	if s.isGateway() && s.hasClockOffset {
-		delay := time.Duration(int32(convertToTicks(now)-ackTime+s.clockOffset)) * wire.TickDuration
+		delay := convertToDuration(convertToTicks(now) - ackTime + s.clockOffset)
 		s.Resources.inputLag.add(now, s.returnDelay.Update(now, delay))
 	}
 }
@@ -58,4 +58,25 @@ func (s *Session) recordInputLag(now machine.Time, ackTime wire.Ticks) {
 // probes would then add to the backlog that delays the confirmations.
 func (s *Session) isLagging(now machine.Time) bool {
 	return s.Resources.inputLag.get(now) > lagThreshold
+}
+
+// maxTickInterval is the time between two calls of RecordTick beyond which the event loop was paused or starved.
+const maxTickInterval = 400 * time.Millisecond
+
+// loopTicks holds the times of the last two calls of RecordTick.
+type loopTicks struct{ previous, last machine.Time }
+
+// RecordTick shows that the event loop is running. A gateway calls it several times per second.
+func (r *Resources) RecordTick(now machine.Time) { r.ticks = loopTicks{r.ticks.last, now} }
+
+// getEventTime returns the earliest time at which a socket event that is handled now may have occurred.
+func (r *Resources) getEventTime(now machine.Time) machine.Time {
+	switch ticks := r.ticks; {
+	case ticks.last != 0 && now.Sub(ticks.last) > maxTickInterval:
+		return ticks.last
+	case ticks.previous != 0 && ticks.last.Sub(ticks.previous) > maxTickInterval:
+		return ticks.previous
+	default:
+		return now
+	}
 }

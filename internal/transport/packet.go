@@ -135,7 +135,7 @@ func (s *Session) acceptPath(now machine.Time, id wire.PathID, source netip.Addr
 			return cmp.Compare(a.received.highestAt, b.received.highestAt)
 		}), wire.VerdictRetired)
 	}
-	path := &Path{ID: id, Relay: relay, Address: source, Attachment: route.Attachment}
+	path := &Path{ID: id, Relay: relay, Address: source, Attachment: route.Attachment, budget: &ProbeBudget{}}
 	if user := s.Acceptor.ConfirmUser(); state != nil {
 		path.shared = state.Attach(user)
 	}

@@ -33,9 +33,10 @@ const (
 type Path struct {
 	// Scheduling reads the first 128 bytes of every path, so its fields come first.
 	state pathState
-	// isOnProbation is set until a relay that was quarantined confirms a full-size probe.
-	isOnProbation       bool
-	probationProbeCount uint8
+	// isOnProbation is set until a relay that was used before confirms a full-size probe.
+	isOnProbation bool
+	// isUnprovenAtPeer is set while the peer's acknowledgments carry a notice on the path.
+	isUnprovenAtPeer bool
 	// hasLatePacket is set from a late confirmation to the next confirmation.
 	hasLatePacket bool
 	preference    wire.Preference
@@ -69,6 +70,7 @@ type Path struct {
 	untracked           untrackedPackets
 	doubt               doubt
 	streak              lossStreak
+	budget              *ProbeBudget
 
 	received   receivedPackets
 	hintedRate wire.Rate
@@ -185,20 +187,24 @@ func (s *Session) findPathByShortID(id wire.ShortPathID) *Path {
 func (s *Session) HasHealthyPath() bool { return slices.ContainsFunc(s.paths, (*Path).IsHealthy) }
 
 // AddPath starts verifying a sender's new attachment. The session must have
-// fewer than MaxPathCount paths. A path on probation gets data only after
-// full-size probes have passed in both directions.
-func (s *Session) AddPath(now machine.Time, relay wire.RelayID, address netip.AddrPort, attachment wire.AttachmentID, isOnProbation bool) *Path {
+// fewer than MaxPathCount paths. If budget has served a path before, this one is on
+// probation: it gets data only after full-size probes have passed in both directions.
+func (s *Session) AddPath(now machine.Time, relay wire.RelayID, address netip.AddrPort, attachment wire.AttachmentID, budget *ProbeBudget) *Path {
 	id := s.pathIDs.highest + 1
 	for s.findPathByShortID(wire.ShortPathID(id)) != nil {
 		id++
 	}
-	path := &Path{ID: id, Relay: relay, Address: address, Attachment: attachment}
+	path := &Path{ID: id, Relay: relay, Address: address, Attachment: attachment, budget: budget}
 	s.insertPath(path)
-	if isOnProbation {
+	if budget.handshakeSentAt != 0 {
+		path.doubt.size, path.doubt.since, budget.handshakeSentAt = budget.handshakeSize, budget.handshakeSentAt, 0
+	}
+	if budget.isUsed {
 		s.startProbation(now, path)
 	} else {
 		s.restartProbes(now, path)
 	}
+	budget.isUsed = true
 	s.Owner.Wake()
 	return path
 }
@@ -233,6 +239,7 @@ func (s *Session) RemovePath(now machine.Time, path *Path) {
 // ClosePath retires path and tells the peer why.
 func (s *Session) ClosePath(now machine.Time, path *Path, verdict wire.Verdict) {
 	s.RemovePath(now, path)
+	s.addClosingPath(path)
 	message := wire.Message{Kind: wire.MessageClosePath, Subject: uint64(path.ID), Value: uint64(verdict)}
 	if s.IsRelayAtFault(now, path, verdict) {
 		message.Payload = wire.AppendUint(nil, uint64(path.Relay), 8)

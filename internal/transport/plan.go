@@ -61,10 +61,10 @@ func (s *Session) verifyUsable(now machine.Time, path *Path) bool {
 	if path.preference.IsTrusted() {
 		return true
 	}
-	if path.state == pathHealthy && path.getUntrackedAge(now) > maxUntrackedAge {
+	if path.state == pathHealthy && path.getUntrackedAge(now) >= maxUnprovenAge {
 		s.suspectPath(now, path)
 	}
-	return path.state == pathHealthy
+	return path.state == pathHealthy && s.isClearedByPeer(now, path)
 }
 
 // prefetchPaths reads both scheduling cache lines of every path in a loop without
@@ -84,7 +84,7 @@ func (s *Session) rankPaths(now machine.Time, count int) []pathOption {
 	for _, path := range s.paths {
 		isUsable := s.verifyUsable(now, path)
 		// As a last resort, a path that is being probed serves if the peer's packets arrive on it.
-		if !isUsable && (s.outageSince != 0 || path.isOnProbation || now.Sub(path.received.highestAt) > time.Second) {
+		if !isUsable && (s.outageSince != 0 || path.isRestricted(now) || now.Sub(path.received.highestAt) > time.Second) {
 			continue
 		}
 		option := pathOption{path: path, start: path.estimateArrival(now)}

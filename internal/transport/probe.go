@@ -9,24 +9,21 @@ import (
 )
 
 const (
-	// smallPacketSize is the size up to which all packets count as equally likely to pass.
+	// smallPacketSize separates probes and acknowledgments from the packets that count as data.
 	smallPacketSize = 160
 	// probeRoundCount rounds, probeInterval apart, precede a path's failure.
 	probeRoundCount     = 4
 	probeInterval       = 450 * time.Millisecond
 	minVerdictDelay     = 800 * time.Millisecond
 	outageProbeInterval = 700 * time.Millisecond
-	maxProbationProbes  = 2
+	// maxRestrictedProbeCount large probes precede the failure of a restricted path that confirms small ones.
+	maxRestrictedProbeCount = 2
 	// In an outage the probes of all paths together are about this far apart.
 	minOutageProbeSpacing = 150 * time.Millisecond
 	maxOutageProbeSpacing = time.Second
-	// maxDoubtAge is the age beyond which a doubt, which an outage prolonged, gets large probes only within lateProbeLimit.
-	maxDoubtAge = 12 * time.Second
 	// probeRetention bounds how long an unconfirmed packet of a probed path is remembered.
 	probeRetention = 8 * time.Second
 )
-
-var lateProbeLimit = machine.RateLimit{PerSecond: 0.05, Burst: 1}
 
 func (s *Session) scheduleProbe(path *Path, deadline machine.Time) {
 	if path.state == pathHealthy {
@@ -44,8 +41,9 @@ func (s *Session) restartProbes(now machine.Time, path *Path) {
 // ProbePath probes a doubtful path now, because the cause of its failure has passed.
 func (s *Session) ProbePath(now machine.Time, path *Path) { s.restartProbes(now, path) }
 
+// startProbation restricts a new path, because an earlier one through its relay may have ended with an unproven packet.
 func (s *Session) startProbation(now machine.Time, path *Path) {
-	path.isOnProbation, path.doubt.size = true, congestion.PacketSize
+	path.isOnProbation, path.doubt.size, path.doubt.since = true, congestion.PacketSize, now.Add(-maxUnprovenAge)
 	s.restartProbes(now, path)
 }
 
@@ -78,31 +76,42 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 		path.doubt.probeAt = machine.Never
 		return
 	}
-	// Three large probes stay within 4 KiB, which is all that a blackhole gets to swallow.
-	isLarge := s.needsLargeProbe(path) && round != 2
-	if path.isOnProbation {
-		isLarge = s.needsLargeProbe(path) && s.takeProbationProbe(path)
-	} else if isLarge && now.Sub(path.doubt.since) >= maxDoubtAge {
-		isLarge = path.doubt.lateProbes.Take(now, lateProbeLimit, 1)
+	isRestricted := path.isRestricted(now)
+	if isRestricted && s.needsLargeProbe(path) && path.doubt.isSmallConfirmed {
+		s.probeRestrictedPath(now, path)
+		return
 	}
-	if !isLarge || round > 0 {
-		s.sendProbe(now, path, 0)
+	// Three large probes stay within 4 KiB, which is all that a blackhole gets to swallow.
+	isLarge := !isRestricted && s.needsLargeProbe(path) && round != 2
+	if (!isLarge || round > 0) && !s.sendSmallProbe(now, path) {
+		s.scheduleProbe(path, path.getSmallPacketTime(now))
+		return
 	}
 	if isLarge {
-		s.sendProbe(now, path, int(path.doubt.size))
+		s.sendProbe(now, path, s.buildProbe(now, path, path.doubt.size))
 	}
 	s.countProbe(now, path)
 }
 
-// takeProbationProbe bounds the large probes that a probation sends into a
-// blackhole from both ends together: the sender's follow an answered small probe,
-// and the gateway's a large packet from the sender.
-func (s *Session) takeProbationProbe(path *Path) bool {
-	if path.probationProbeCount == maxProbationProbes || path.receivedBytes == 0 || s.isGateway() && path.receivedBytes < wire.MaxDatagramSize {
-		return false
+// probeRestrictedPath sends a large probe if the relay's budget allows it. Only one
+// end spends the budget at a time: the gateway waits until the sender's direction is proven.
+func (s *Session) probeRestrictedPath(now machine.Time, path *Path) {
+	switch {
+	case now < path.budget.largeProbeAt:
+		s.restartProbes(path.budget.largeProbeAt, path)
+	case s.isGateway() && !s.isClearedByPeer(now, path):
+		s.restartProbes(now.Add(maxKeepaliveInterval), path)
+	default:
+		path.budget.largeProbeAt = now.Add(largeProbeInterval)
+		s.sendProbe(now, path, s.buildProbe(now, path, path.doubt.size))
+		path.doubt.restrictedProbeCount = min(path.doubt.restrictedProbeCount+1, maxRestrictedProbeCount)
+		if path.doubt.restrictedProbeCount < maxRestrictedProbeCount {
+			s.restartProbes(path.budget.largeProbeAt, path)
+		} else {
+			path.doubt.probeCount = probeRoundCount - 1
+			s.countProbe(now, path)
+		}
 	}
-	path.probationProbeCount++
-	return true
 }
 
 func (s *Session) countProbe(now machine.Time, path *Path) {
@@ -121,17 +130,46 @@ func (s *Session) countProbe(now machine.Time, path *Path) {
 	s.scheduleProbe(path, now.Add(delay))
 }
 
-// sendProbe sends a probe, padded to size bytes on the link.
-func (s *Session) sendProbe(now machine.Time, path *Path, size int) {
+// getSmallProbeSize returns the size that resolves a small doubt, or zero if that padding is unlikely to help.
+func (s *Session) getSmallProbeSize(path *Path) int32 {
+	if d := &path.doubt; d.size <= smallPacketSize && (path.state == pathHealthy || d.probeCount == 0 || d.isSmallConfirmed || s.outageSince != 0) {
+		return d.size
+	}
+	return 0
+}
+
+// sendSmallProbe sends a small probe, and reports false if the relay's budget forbids that.
+func (s *Session) sendSmallProbe(now machine.Time, path *Path) bool {
+	if now < path.getSmallPacketTime(now) {
+		return false
+	}
+	packet := s.buildProbe(now, path, s.getSmallProbeSize(path))
+	path.chargeSmallPacket(now, packet)
+	s.sendProbe(now, path, packet)
+	return true
+}
+
+// buildProbe returns a probe of at least size bytes on the link. On a failing
+// restricted path it carries no acknowledgment, so that the budget lasts for more probes.
+func (s *Session) buildProbe(now machine.Time, path *Path, size int32) []byte {
+	packet := s.beginPacket(path)
+	if path.state == pathHealthy || !path.isRestricted(now) {
+		packet = s.appendAck(now, packet, maxUnsealedSize-1, ackWithProbe)
+	}
+	return path.appendProbe(packet, size)
+}
+
+// appendProbe ends packet with a probe frame and pads it to size bytes on the link.
+func (p *Path) appendProbe(packet []byte, size int32) []byte {
 	frameType := wire.FrameProbe
-	if path.isOnProbation {
+	if p.isOnProbation {
 		frameType = wire.FrameProbation
 	}
-	packet := append(s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, false), byte(frameType))
-	if paddedSize := size - wire.IPOverhead - wire.TagSize; paddedSize > len(packet) {
-		clear(packet[len(packet):paddedSize])
-		packet = packet[:paddedSize]
-	}
+	packet = append(packet, byte(frameType))
+	return append(packet, make([]byte, max(size-getLinkSize(packet), 0))...)
+}
+
+func (s *Session) sendProbe(now machine.Time, path *Path, packet []byte) {
 	s.sendTracked(now, path, packet).isCounted = true
 	path.doubt.lastProbeAt = now
 }

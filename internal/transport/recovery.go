@@ -37,6 +37,8 @@ type untrackedPackets struct {
 	// oldestNumber is the number of the packet sent at the path's untrackedSince.
 	oldestNumber wire.PacketNumber
 	newest       transmission
+	// maxSize is the largest size since untrackedSince.
+	newestSize, maxSize int32
 }
 
 func (p *Path) getUntrackedAge(now machine.Time) time.Duration {
@@ -50,15 +52,20 @@ func (s *Session) sendUntracked(now machine.Time, path *Path, packet []byte) {
 	untracked := &path.untracked
 	untracked.newest, _ = s.sealPacket(now, path, packet)
 	if path.untrackedSince == 0 {
-		path.untrackedSince, untracked.oldestNumber = now, untracked.newest.number
+		path.untrackedSince, untracked.oldestNumber, untracked.maxSize = now, untracked.newest.number, 0
 	}
+	untracked.newestSize = getLinkSize(packet)
+	untracked.maxSize = max(untracked.maxSize, untracked.newestSize)
 }
+
+// getLinkSize returns the size on the link of a packet that is not sealed yet.
+func getLinkSize(packet []byte) int32 { return int32(len(packet) + wire.TagSize + wire.IPOverhead) }
 
 // sendTracked sends a packet that the peer must confirm, and returns its record.
 func (s *Session) sendTracked(now machine.Time, path *Path, packet []byte) *sentPacket {
 	record := s.Resources.packets.get()
 	record.transmission, record.tag = s.sealPacket(now, path, packet)
-	record.size = int32(len(packet) + wire.TagSize + wire.IPOverhead)
+	record.size = getLinkSize(packet)
 	path.inFlightBytes += int(record.size)
 	record.isWindowLimited = 2*path.inFlightBytes >= path.window.GetLimit()
 	if path.newest == nil {
@@ -81,7 +88,8 @@ func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
 	var rtt time.Duration
 	s.prefetchOutstanding()
 	s.recordInputLag(now, ackTime)
-	for range reader.ReadUint(1) {
+	countAndFlag := reader.ReadUint(1)
+	for range countAndFlag &^ wire.AckHasNotices {
 		reader.ReadAckBlock(&block)
 		if reader.Err() != nil {
 			return
@@ -98,8 +106,15 @@ func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
 		if path.oldest != nil && path.oldest.number <= block.Ranges[0].Last {
 			s.confirmTracked(now, path, &block, ackTime)
 			rtt = path.rtt.Smoothed
+		} else if path.state == pathHealthy {
+			s.verifyDoubt(now, path)
 		}
 	}
+	var noticeCount uint64
+	if countAndFlag&wire.AckHasNotices != 0 {
+		noticeCount = reader.ReadUint(1)
+	}
+	s.handleNotices(now, reader, noticeCount, ackTime)
 	if rtt > 0 {
 		s.access.FinishAck(now, ackTime, rtt)
 	}
@@ -127,9 +142,14 @@ func (s *Session) confirmUntracked(now machine.Time, path *Path, block *wire.Ack
 	if path.untrackedSince == 0 || highest < untracked.oldestNumber {
 		return
 	}
+	since, reported := path.untrackedSince, wire.PacketRange{First: untracked.oldestNumber, Last: min(highest, untracked.newest.number)}
+	if !block.ContainsRange(reported) && (untracked.newestSize < untracked.maxSize || !block.Contains(untracked.newest.number)) {
+		path.doubt.add(&sentPacket{transmission: transmission{number: reported.Last, sendTime: since}, size: untracked.maxSize})
+	}
 	path.untrackedSince = 0
 	if highest < untracked.newest.number {
-		path.untrackedSince, untracked.oldestNumber = untracked.newest.sendTime, untracked.newest.number
+		// The send time of the next packet is not recorded. It lies between these two.
+		path.untrackedSince, untracked.oldestNumber = min(untracked.newest.sendTime, since.Add(unprovenNoticeAge)), highest+1
 	} else if highest == untracked.newest.number {
 		s.sampleDelay(now, path, untracked.newest, block, ackTime)
 	}
@@ -190,9 +210,9 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 }
 
 func (s *Session) confirmPacket(now machine.Time, path *Path, packet *sentPacket) {
-	path.doubt.resolve(packet)
+	s.resolveDoubt(now, path, packet)
 	if packet.flow != nil {
-		packet.flow.confirm(now, packet.data)
+		packet.flow.confirm(now, packet.sendTime, packet.data)
 	}
 	if packet.controls != nil {
 		s.releaseControls(now, packet, true)
@@ -203,10 +223,11 @@ func (s *Session) confirmPacket(now machine.Time, path *Path, packet *sentPacket
 // returns the queueing delay that the pacers did not predict.
 func (s *Session) sampleDelay(now machine.Time, path *Path, sent transmission, block *wire.AckBlock, ackTime wire.Ticks) time.Duration {
 	clockDifference := ackTime - block.Delay - convertToTicks(sent.sendTime)
+	s.peer.addClockSample(now, clockDifference)
 	if !s.hasClockOffset {
 		s.clockOffset, s.hasClockOffset = clockDifference, true
 	}
-	delay := time.Duration(int32(clockDifference-s.clockOffset)) * wire.TickDuration
+	delay := convertToDuration(clockDifference - s.clockOffset)
 	queueDelay := path.baseDelay.Update(now, delay)
 	explained := min(queueDelay, sent.queueDelay)
 	switch change := delay - explained - path.forwardDelay; {
@@ -250,6 +271,7 @@ func (s *Session) discardOutstanding(now machine.Time, path *Path) {
 
 func (s *Session) discardOlderThan(now machine.Time, path *Path, sendTime machine.Time) {
 	for path.oldest != nil && path.oldest.sendTime < sendTime {
+		path.doubt.add(path.oldest)
 		s.resendContent(now, path.oldest)
 		s.releaseOldest(path)
 	}

@@ -52,12 +52,15 @@ type Resources struct {
 	packets     freeList[sentPacket]
 	controls    freeList[controlList]
 
-	inputLag     inputLag
-	prefetchSink int
-	nonce        [12]byte
-	frames       [wire.MaxPayloadSize]byte
-	options      [MaxPathCount]pathOption
-	ranking      [maxCopyCount + 1]pathOption
+	inputLag       inputLag
+	ticks          loopTicks
+	prefetchSink   int
+	notices        []wire.Notice
+	encodedNotices [maxNoticesSize]byte
+	nonce          [12]byte
+	frames         [wire.MaxPayloadSize]byte
+	options        [MaxPathCount]pathOption
+	ranking        [maxCopyCount + 1]pathOption
 }
 
 // NewResources returns resources whose flow buffers are limited to about memoryLimitBytes.

@@ -259,10 +259,10 @@ func (s *Session) sendSegment(now machine.Time, path *Path, flow *Flow, data str
 	var controls *controlList
 	if sizeLimit := maxUnsealedSize - wire.SegmentHeaderSize - data.Len(); sizeLimit-len(packet) >= piggybackSize {
 		packet, controls = s.appendControls(packet, sizeLimit)
-		packet = s.appendAck(now, packet, sizeLimit, true)
+		packet = s.appendAck(now, packet, sizeLimit, ackPiggybacked)
 	}
 	frameType := wire.FrameStream
-	if data.End == flow.send.creditOffset || data.End == flow.send.buffer.GetEnd() {
+	if data.End == flow.send.buffer.GetEnd() {
 		frameType = wire.FrameStreamTail
 	}
 	packet = wire.AppendSegmentHeader(packet, frameType, flow.id, data.Start)

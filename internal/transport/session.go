@@ -61,6 +61,12 @@ type Session struct {
 	// shortPathIDs parallels paths, so that a lookup touches only the path that it finds.
 	shortPathIDs [MaxPathCount]wire.ShortPathID
 	pathIDs      pathIDHistory
+	closingPaths []closingPath
+	peer         peerState
+	overdue      overdueFlows
+	// attestedAt is the time before which a sender knows of every wait that started at its gateway.
+	attestedAt, attestationCheckAt machine.Time
+	localLinkAt, lastAckAt         machine.Time
 	// flows is sorted by ID.
 	flows       []*Flow
 	nextFlowID  wire.FlowID
@@ -95,6 +101,8 @@ type Session struct {
 
 	ackAt, controlAt, transmitAt, pathTimerAt machine.Time
 	outageAt, keepaliveAt, pollAt, stallAt    machine.Time
+	// pathsCheckedAt is the last expiry of pathTimerAt that lag did not postpone.
+	pathsCheckedAt machine.Time
 
 	createdAt   machine.Time
 	closeReason wire.Reason
@@ -130,6 +138,9 @@ func (s *Session) Advance(now machine.Time) machine.Time {
 	if now >= s.stallAt {
 		s.breakStalledFlows(now)
 	}
+	if now >= s.getAttestationDeadline() {
+		s.checkAttestation(now)
+	}
 	if now >= s.pollAt {
 		s.pollDelivery(now)
 	}
@@ -150,7 +161,7 @@ func (s *Session) Advance(now machine.Time) machine.Time {
 	if s.serviceQueue.head != nil {
 		return now
 	}
-	return min(s.ackAt, s.controlAt, s.transmitAt, s.pathTimerAt, s.outageAt, s.getKeepaliveDeadline(), s.pollAt, s.stallAt)
+	return min(s.ackAt, s.controlAt, s.transmitAt, s.pathTimerAt, s.outageAt, s.getKeepaliveDeadline(), s.pollAt, s.stallAt, s.getAttestationDeadline())
 }
 
 func (s *Session) serviceFlows(now machine.Time) {
@@ -242,7 +253,10 @@ func (s *Session) AddFlow(now machine.Time, flow *Flow) {
 	default:
 		s.insertFlow(flow, s.nextFlowID)
 		s.nextFlowID++
-		flow.recordProgress(now)
+		if len(s.flows) == 1 {
+			s.attestationCheckAt = now.Add(attestationRefreshAge)
+		}
+		flow.startStallTimer(now)
 		flow.queueState(now)
 		s.Owner.Wake()
 	}
@@ -251,7 +265,7 @@ func (s *Session) AddFlow(now machine.Time, flow *Flow) {
 // FailIncompleteFlows breaks with reason every flow that is waiting for announced data.
 func (s *Session) FailIncompleteFlows(now machine.Time, reason wire.Reason) {
 	for _, flow := range s.flows {
-		if flow.receive.expectsData() {
+		if flow.receive.waitingSince != 0 {
 			flow.Fail(now, reason)
 		}
 	}

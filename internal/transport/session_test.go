@@ -116,7 +116,7 @@ func newTestPair(t testing.TB) *testPair {
 		}
 		end.session = NewSession(pair.now, config)
 	}
-	pair.sender.session.AddPath(pair.now, 1, relayAddress, 0, false)
+	pair.sender.session.AddPath(pair.now, 1, relayAddress, 0, &ProbeBudget{})
 	pair.sender.session.AddFlow(pair.now, NewFlow(wire.Target{Host: "origin.test", Port: 1}, &pair.sender, &Counters{}))
 	return pair
 }

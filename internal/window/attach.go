@@ -337,18 +337,18 @@ func (w *Window) handleAttached(now machine.Time, member *member, signal wire.Si
 
 func (w *Window) addPath(now machine.Time, member *member) {
 	if w.session != nil && member.isAttached {
-		isOnProbation := w.History.add(member.candidate.ID) || w.quarantine.find(member.candidate.ID).offenseCount > 0
-		member.path = w.session.AddPath(now, member.candidate.ID, member.address, member.attachment, isOnProbation)
+		member.path = w.session.AddPath(now, member.candidate.ID, member.address, member.attachment, w.History.add(member.candidate.ID))
 	}
 }
 
 // SendHandshake sends request through up to count attached relays drawn at random, and returns how many it used.
-func (w *Window) SendHandshake(tag wire.SessionID, request []byte, count int) int {
+func (w *Window) SendHandshake(now machine.Time, tag wire.SessionID, request []byte, count int) int {
 	sentCount := 0
 	for _, index := range w.Random.Perm(len(w.members)) {
 		if member := w.members[index]; member.isAttached && sentCount < count {
 			route := wire.Route{Type: wire.TypeHandshakeRequest, Attachment: member.attachment, Session: tag}
 			w.Host.Send(member.address, append(route.Append(w.Host.GetSendBuffer()), request...))
+			w.History.add(member.candidate.ID).RecordHandshake(now, wire.RouteSize+len(request))
 			sentCount++
 		}
 	}

@@ -18,7 +18,7 @@ const TickDuration = 1 << 17 * time.Nanosecond
 type PacketRange struct{ First, Last PacketNumber }
 
 // AckBlock reports the packets received on one path. An acknowledgment frame is
-// its type, the send time as 4 bytes of Ticks, a block count and the blocks.
+// its type, the send time as 4 bytes of Ticks, a block count, the blocks and any notices.
 type AckBlock struct {
 	Path ShortPathID
 	// Delay is the time from the arrival of the highest packet to the frame's send time.
@@ -30,9 +30,14 @@ type AckBlock struct {
 
 // Contains reports whether the block acknowledges number.
 func (b *AckBlock) Contains(number PacketNumber) bool {
+	return b.ContainsRange(PacketRange{number, number})
+}
+
+// ContainsRange reports whether the block acknowledges every one of numbers.
+func (b *AckBlock) ContainsRange(numbers PacketRange) bool {
 	for _, packets := range b.Ranges[:b.RangeCount] {
-		if number >= packets.First {
-			return number <= packets.Last
+		if numbers.First >= packets.First {
+			return numbers.Last <= packets.Last
 		}
 	}
 	return false

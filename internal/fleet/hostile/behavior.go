@@ -40,7 +40,7 @@ func dropDatagram(w *Wrapper, intercepted interception) {
 	if w.config.OnDrop != nil {
 		w.config.OnDrop(w.now, Drop{
 			User: intercepted.pair.user, Gateway: intercepted.gateway,
-			WireSize: len(intercepted.datagram) + wire.IPOverhead, IsToUser: intercepted.destination == intercepted.address,
+			Datagram: intercepted.datagram, IsToUser: intercepted.destination == intercepted.address,
 		})
 	}
 }

@@ -45,10 +45,13 @@ type Config struct {
 type Drop struct {
 	User    User
 	Gateway wire.GatewayID
-	// WireSize includes wire.IPOverhead.
-	WireSize int
+	// Datagram is borrowed.
+	Datagram []byte
 	IsToUser bool
 }
+
+// GetWireSize returns the datagram's size with wire.IPOverhead.
+func (d Drop) GetWireSize() int { return len(d.Datagram) + wire.IPOverhead }
 
 // pair is the state that a relay keeps per user, across attachments.
 type pair struct {

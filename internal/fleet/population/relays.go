@@ -189,7 +189,7 @@ func (r *relaySlot) makeHostileConfig() hostile.Config {
 		Seed:                  r.newRandom("hostile").Uint64(),
 		OnDrop: func(now machine.Time, drop hostile.Drop) {
 			pair := checker.Pair{User: int(drop.User.Index), UserGeneration: int(drop.User.Generation), Relay: parameters.Index, RelayGeneration: generation}
-			config.Recorder.RecordHostileDrop(now, pair, checker.Drop{WireBytes: drop.WireSize, Gateway: uint32(drop.Gateway), IsToUser: drop.IsToUser})
+			config.Recorder.RecordHostileDrop(now, pair, checker.Drop{WireBytes: drop.GetWireSize(), Gateway: uint32(drop.Gateway), IsToUser: drop.IsToUser})
 		},
 	}
 }

@@ -30,7 +30,7 @@ func (n *network) checkPeriodically(now machine.Time) {
 		case f.isResolved() || now < f.user.unavailableUntil:
 		case f.client.socket == nil:
 			f.openDuration += checkInterval
-			n.require(f.openDuration <= maxOpenDuration+f.plan.connectDelay, "unanswered open: %v", f)
+			n.require(f.openDuration <= n.maxOpenDuration+f.plan.connectDelay, "unanswered open: %v", f)
 		default:
 			f.checkDeliveredOffset(f.handle.GetDeliveredOffset())
 			f.client.checkStall()
@@ -100,8 +100,12 @@ type dropRecord struct {
 }
 
 func (r *relayNode) recordDrop(now machine.Time, drop hostile.Drop) {
-	user, wireSize := drop.User, drop.WireSize
+	user, wireSize := drop.User, drop.GetWireSize()
 	if r.behavior.Behavior != dropEverything.Behavior || r.behavior.AffectedFraction < 1 {
+		return
+	}
+	if counts, checksum := r.network.monitor.extraCounts, crc32.ChecksumIEEE(drop.Datagram); counts[checksum] > 0 {
+		counts[checksum]--
 		return
 	}
 	if r.drops[user] == nil {
@@ -127,12 +131,14 @@ type datagramMonitor struct {
 	// digest covers the time, addresses and content of every datagram.
 	digest  uint64
 	packets map[packetIdentity]bool
+	// extraCounts counts, by checksum, the datagrams that the impaired network added. They are not a user's traffic.
+	extraCounts map[uint32]int
 	// bystanderCredit is, per forged source, the bytes sent in its name minus the bytes sent to it.
 	bystanderCredit map[netip.AddrPort]int
 }
 
 func newDatagramMonitor() datagramMonitor {
-	return datagramMonitor{packets: map[packetIdentity]bool{}, bystanderCredit: map[netip.AddrPort]int{}}
+	return datagramMonitor{packets: map[packetIdentity]bool{}, extraCounts: map[uint32]int{}, bystanderCredit: map[netip.AddrPort]int{}}
 }
 
 func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []byte) {

@@ -45,7 +45,7 @@ func (n *network) addForger(config link.Config) *forger {
 	f.initiator = f.newInitiator()
 	f.host.Start(f)
 	n.world.RunFor(time.Second)
-	f.host.Post(func(machine.Time) { f.window.SendHandshake(0, f.initiator.GetRequest(), 1) })
+	f.host.Post(func(now machine.Time) { f.window.SendHandshake(now, 0, f.initiator.GetRequest(), 1) })
 	n.waitUntil(2*time.Second, "the forger's session", f.window.IsDelivering)
 	return f
 }

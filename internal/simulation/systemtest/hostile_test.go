@@ -84,8 +84,8 @@ func (f *forger) floodPadding() {
 
 func (f *forger) floodHandshakes() {
 	f.expectEffect("5,000 rejected handshakes", func() bool { return f.network.getGatewayStatus().Transport.RejectedPackets > 5000 })
-	f.repeatAction(10*time.Millisecond, func(machine.Time) {
-		f.window.SendHandshake(wire.SessionID(f.network.random.Uint32()), f.newInitiator().GetRequest(), transport.MaxPathCount)
+	f.repeatAction(10*time.Millisecond, func(now machine.Time) {
+		f.window.SendHandshake(now, wire.SessionID(f.network.random.Uint32()), f.newInitiator().GetRequest(), transport.MaxPathCount)
 	})
 }
 

@@ -2,6 +2,7 @@ package systemtest
 
 import (
 	"bytes"
+	"hash/crc32"
 	"net/netip"
 	"time"
 
@@ -19,6 +20,12 @@ func (n *network) injectLater(delay time.Duration, source, destination netip.Add
 	n.world.Schedule(delay, func(machine.Time) { n.world.Inject(source, destination, datagram) })
 }
 
+// injectExtra injects a datagram beyond those that the nodes sent.
+func (n *network) injectExtra(source, destination netip.AddrPort, datagram []byte) {
+	n.monitor.extraCounts[crc32.ChecksumIEEE(datagram)]++
+	n.world.Inject(source, destination, datagram)
+}
+
 func (n *network) filterDatagram(source, destination netip.AddrPort, datagram []byte) bool {
 	n.checkDatagram(source, destination, datagram)
 	switch faults := &n.impairment; {
@@ -31,15 +38,16 @@ func (n *network) filterDatagram(source, destination netip.AddrPort, datagram []
 		n.world.Inject(source, destination, corrupted)
 		return false
 	case n.drawChance(faults.duplication):
-		n.world.Inject(source, destination, datagram)
+		n.injectExtra(source, destination, datagram)
 	case n.drawChance(faults.replay):
-		n.injectLater(drawBetween(n, 0, 20*time.Second), source, destination, datagram)
+		replayed := bytes.Clone(datagram)
+		n.world.Schedule(drawBetween(n, 0, 20*time.Second), func(machine.Time) { n.injectExtra(source, destination, replayed) })
 	case n.drawChance(faults.garbage):
 		// A valid prefix takes the random bytes past the first parser.
 		garbage := make([]byte, drawBetween(n, 0, drawOne(n, 40, wire.MaxDatagramSize)))
 		_, _ = n.entropy.Read(garbage)
 		copy(garbage, datagram[:n.random.IntN(min(len(datagram), 20))])
-		n.world.Inject(source, destination, garbage)
+		n.injectExtra(source, destination, garbage)
 	case n.drawChance(faults.forgery):
 		bystander := netip.AddrPortFrom(n.allocateAddress(roleBystander), 1)
 		n.monitor.bystanderCredit[bystander] += len(datagram)

@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// This file bounds the traffic into a relay that drops packets, whether or not a verdict on it
+// is reached or delivered. A packet is unproven until a later one of at least its size is
+// confirmed on the same path. docs/guarantees.md derives the bound from these constants.
+const (
+	// unprovenNoticeAge is the age of an unproven packet from which acknowledgments tell the peer to avoid its path.
+	unprovenNoticeAge = 3 * time.Second
+	// maxUnprovenAge is the age from which both ends restrict the path to its ProbeBudget.
+	maxUnprovenAge = 6 * time.Second
+	// dataLease is the age of the peer's newest acknowledgment up to which data may be sent.
+	dataLease = 5 * time.Second
+
+	// A restricted path gets large probes only while it confirms small ones,
+	// so a relay drops one kind or the other. Each kind stays below 150 bytes/s.
+	largeProbeInterval           = 8500 * time.Millisecond
+	smallPacketRate    wire.Rate = 100
+	smallPacketBurst             = 2 * time.Second
+)
+
+// ProbeBudget limits the traffic of restricted paths through one relay. The zero value is that of an unused relay.
+type ProbeBudget struct {
+	largeProbeAt machine.Time
+	// smallPaidAt is when smallPacketRate has paid for all small packets so far.
+	smallPaidAt machine.Time
+	// handshakeSentAt is the send time of the oldest handshake that no path has taken over, or zero.
+	handshakeSentAt machine.Time
+	handshakeSize   int32
+	isUsed          bool
+}
+
+// RecordHandshake makes a handshake request, which no acknowledgment covers, an unproven packet of the relay's next path.
+func (b *ProbeBudget) RecordHandshake(now machine.Time, datagramSize int) {
+	b.handshakeSentAt, b.handshakeSize = cmp.Or(b.handshakeSentAt, now), int32(datagramSize+wire.IPOverhead)
+}
+
+// closingPath is a path that ended with an unproven packet, and whose end the peer has not confirmed.
+type closingPath struct {
+	id            wire.PathID
+	unprovenSince machine.Time
+}
+
+// getUnprovenSince returns the send time of the oldest unproven packet, or machine.Never.
+func (p *Path) getUnprovenSince() machine.Time {
+	since := machine.Never
+	if p.preference.IsTrusted() {
+		return since
+	}
+	if p.untrackedSince != 0 {
+		since = p.untrackedSince
+	}
+	if p.state == pathHealthy {
+		// An outstanding packet or a doubt makes the path suspect before it is old enough to matter.
+		return since
+	}
+	if p.oldest != nil {
+		since = min(since, p.oldest.sendTime)
+	}
+	if p.doubt.size > 0 {
+		since = min(since, p.doubt.since)
+	}
+	return since
+}
+
+func (p *Path) isRestricted(now machine.Time) bool {
+	limit := now.Add(-maxUnprovenAge)
+	return p.getUnprovenSince() <= limit || p.isUnprovenAtPeer && p.doubt.peerSince <= limit
+}
+
+// getSmallPacketTime returns when a small probe or an acknowledgment may next use the path.
+func (p *Path) getSmallPacketTime(now machine.Time) machine.Time {
+	if !p.isRestricted(now) {
+		return now
+	}
+	return p.budget.smallPaidAt.Add(-smallPacketBurst)
+}
+
+func (p *Path) chargeSmallPacket(now machine.Time, packet []byte) {
+	if p.isRestricted(now) {
+		p.budget.smallPaidAt = max(p.budget.smallPaidAt, now).Add(smallPacketRate.GetDuration(int(getLinkSize(packet))))
+	}
+}
+
+// refundLargeProbe applies once both directions have confirmed their probes, which the relay therefore did not drop.
+func (p *Path) refundLargeProbe() {
+	if p.state == pathHealthy && !p.isUnprovenAtPeer {
+		p.budget.largeProbeAt = 0
+	}
+}
+
+// isClearedByPeer reports whether the peer has recently sent an acknowledgment without a notice on path.
+func (s *Session) isClearedByPeer(now machine.Time, path *Path) bool {
+	return !path.isUnprovenAtPeer && now.Sub(s.peer.ackSentAt) < dataLease
+}
+
+func (s *Session) appendPathNotices(now machine.Time, notices []wire.Notice) []wire.Notice {
+	limit := now.Add(-unprovenNoticeAge)
+	for _, path := range s.paths {
+		if since := path.getUnprovenSince(); since <= limit {
+			notice := wire.Notice{Kind: wire.NoticePathUnproven, Age: now.Sub(since), Subject: uint64(path.ID)}
+			if path.doubt.size > smallPacketSize {
+				notice.Value = 1
+			}
+			notices = append(notices, notice)
+		}
+	}
+	for _, path := range s.closingPaths {
+		if path.unprovenSince <= limit {
+			notices = append(notices, wire.Notice{Kind: wire.NoticePathUnproven, Age: now.Sub(path.unprovenSince), Subject: uint64(path.id)})
+		}
+	}
+	return notices
+}
+
+// applyPathNotices replaces the set of paths that are unproven at the peer by those in its newest acknowledgment.
+func (s *Session) applyPathNotices(now machine.Time, notices []wire.Notice) {
+	if len(notices) == 0 && !s.peer.hasUnprovenPath {
+		return
+	}
+	s.peer.hasUnprovenPath = false
+	for _, path := range s.paths {
+		index := slices.IndexFunc(notices, func(notice wire.Notice) bool {
+			return notice.Kind == wire.NoticePathUnproven && notice.Subject == uint64(path.ID)
+		})
+		switch {
+		case index >= 0:
+			s.markUnprovenAtPeer(now, path, notices[index])
+		case path.isUnprovenAtPeer:
+			path.isUnprovenAtPeer = false
+			path.refundLargeProbe()
+			s.resumeTransmission(now)
+			if path.doubt.isSmallConfirmed && path.doubt.probeCount == 0 {
+				s.scheduleProbe(path, now)
+			}
+		}
+	}
+}
+
+func (s *Session) markUnprovenAtPeer(now machine.Time, path *Path, notice wire.Notice) {
+	if received := &path.received; received.rangeCount > 0 && (!path.isUnprovenAtPeer || notice.Value != 0) {
+		// The packet may have arrived, and only its report was lost.
+		received.reportCount = max(received.reportCount, 1)
+	}
+	s.peer.hasUnprovenPath, path.isUnprovenAtPeer, path.doubt.peerSince = true, true, s.peer.ackSentAt.Add(-notice.Age)
+	if !s.isGateway() && notice.Value != 0 && notice.Age >= maxUnprovenAge && path.getUnprovenSince() > now.Add(-unprovenNoticeAge) {
+		// The gateway may be sending a large probe now, and only the sender's budget outlives the path.
+		path.budget.largeProbeAt = now.Add(largeProbeInterval)
+	}
+}
+
+// addClosingPath keeps the notice on path until the peer confirms the path's end.
+func (s *Session) addClosingPath(path *Path) {
+	if since := path.getUnprovenSince(); since != machine.Never && s.unconfirmedMessageCount < maxMessageCount && len(s.closingPaths) < MaxPathCount {
+		s.closingPaths = append(s.closingPaths, closingPath{path.ID, since})
+	}
+}
+
+func (s *Session) removeClosingPath(id wire.PathID) {
+	s.closingPaths = slices.DeleteFunc(s.closingPaths, func(path closingPath) bool { return path.id == id })
+}
