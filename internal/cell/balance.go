@@ -90,6 +90,11 @@ func (r *Registry) balanceCells(now machine.Time) {
 	}
 }
 
+// hasShare reports whether the cell's share of relays or of capacity reaches ratio times its share of demand.
+func (c *cellView) hasShare(ratio float64) bool {
+	return max(c.relayShare, c.capacityShare) >= ratio*c.demandShare
+}
+
 func (c *cellView) isStarved(now machine.Time) bool {
 	return c.starvedTime != 0 && now.Sub(c.starvedTime) >= starvedDuration
 }
@@ -101,7 +106,7 @@ func (c *cellView) updateStarvation(now machine.Time, hasUsers bool) {
 		threshold = recoveredRatio
 	}
 	switch {
-	case max(c.relayShare, c.capacityShare) >= threshold*c.demandShare:
+	case c.hasShare(threshold):
 		c.starvedTime = 0
 	case c.starvedTime == 0 && (hasUsers || c.summary.RelayCount == 0):
 		c.starvedTime = now

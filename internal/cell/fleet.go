@@ -23,6 +23,10 @@ const (
 	// maxCapacityRatio bounds a cell's mean relay capacity relative to the fleet's.
 	// Capacity is measured only under load, so an unused cell underreports it.
 	maxCapacityRatio = 1.5
+	// loadAveragingDuration is the time constant of a cell's mean load.
+	loadAveragingDuration = 20 * time.Second
+	// minUtilization is the fleet's load per capacity from which load affects placement.
+	minUtilization = 0.25
 )
 
 // cellView is what this gateway knows about one cell, its own included.
@@ -31,13 +35,14 @@ type cellView struct {
 	hasIPv4, hasIPv6 bool
 	summary          discovery.CellSummary
 	summaryTime      machine.Time
+	meanLoad         float64
 	// expectedRelayCount includes this gateway's placements up to placementTime.
 	expectedRelayCount int
 	placementTime      machine.Time
 
-	// The cell's fractions of the fleet's demand, relays and capacity. They are
+	// The cell's fractions of the fleet's demand, load, relays and capacity. They are
 	// zero unless the cell is active.
-	demandShare, relayShare, capacityShare float64
+	demandShare, loadShare, relayShare, capacityShare float64
 	// starvedTime is the start of the current large deficit, or zero.
 	starvedTime machine.Time
 	// restartTime is the end of the cell's last drain.
@@ -118,6 +123,7 @@ func (r *Registry) SetCells(now machine.Time, cells []discovery.CellSummary) {
 			if view.summary.Draining && !summary.Draining {
 				view.restartTime = now
 			}
+			view.meanLoad += (float64(summary.Load) - view.meanLoad) * min(now.Sub(view.summaryTime).Seconds()/loadAveragingDuration.Seconds(), 1)
 			view.summary, view.summaryTime = summary, now
 		}
 	}
@@ -126,13 +132,14 @@ func (r *Registry) SetCells(now machine.Time, cells []discovery.CellSummary) {
 
 func (f *fleetView) computeShares(now machine.Time) {
 	var active []*cellView
-	var totalCapacity, demandSum, capacitySum float64
+	var totalCapacity, totalLoad, demandSum, capacitySum float64
 	f.userCount, f.relayCount = 0, 0
 	for _, c := range f.cells {
 		if c.demandShare, c.relayShare, c.capacityShare = 0, 0, 0; c.isActive(now) {
 			active = append(active, c)
 			f.userCount += c.summary.UserCount
 			f.relayCount += c.summary.RelayCount
+			totalLoad += c.meanLoad
 			totalCapacity += float64(c.summary.Capacity)
 		}
 	}
@@ -152,5 +159,8 @@ func (f *fleetView) computeShares(now machine.Time) {
 	for _, c := range active {
 		c.demandShare /= demandSum
 		c.capacityShare /= capacitySum
+		if c.loadShare = c.demandShare; totalLoad > minUtilization*totalCapacity {
+			c.loadShare = c.meanLoad / totalLoad
+		}
 	}
 }

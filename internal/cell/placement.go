@@ -85,11 +85,14 @@ func NewHomeSelector(manifest *identity.Manifest) func(address netip.AddrPort) w
 
 func getEqualWeight(*cellView) float64 { return 1 }
 
+// getBalanceWeight counts users and load equally. Users differ in their traffic,
+// and the long flows of those who moved stay in their old cell.
 func getBalanceWeight(c *cellView) float64 {
-	if c.demandShare == 0 || math.Abs(c.capacityShare/c.demandShare-1) <= balanceTolerance {
+	supplyRatio := 2 * c.capacityShare / (c.demandShare + c.loadShare)
+	if c.demandShare == 0 || math.Abs(supplyRatio-1) <= balanceTolerance {
 		return 1
 	}
-	return min(max(math.Pow(c.capacityShare/c.demandShare, -balanceExponent), 1.0/maxBalanceWeight), maxBalanceWeight)
+	return min(max(math.Pow(supplyRatio, -balanceExponent), 1.0/maxBalanceWeight), maxBalanceWeight)
 }
 
 // selectSmallestCell returns a cell with the fewest relays, recent placements included.

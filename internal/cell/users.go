@@ -14,7 +14,7 @@ const (
 	// capacity. Relays follow users, so without it neither would move first.
 	userOvercommit = 1.25
 	// userReturnDuration is the time constant with which a cell's spare capacity is filled.
-	userReturnDuration = 4 * time.Second
+	userReturnDuration = 8 * time.Second
 )
 
 // userQuota is the rate at which this gateway may send users to one active cell.
@@ -43,7 +43,8 @@ func (r *Registry) updateUserRouter(now machine.Time) {
 		}
 		quota := userQuota{bucket: router.quotas[c.id].bucket}
 		spareUserCount := userOvercommit*c.capacityShare*float64(f.userCount+userCountPrior) - float64(c.summary.UserCount)
-		if spareUserCount >= 1 && !c.summary.Saturated {
+		// The first relays of a refilling cell are too few for a window.
+		if spareUserCount >= 1 && c.hasShare(starvedRatio) && !c.summary.Saturated {
 			perSecond := spareUserCount / float64(max(f.activeCount-1, 1)) / userReturnDuration.Seconds()
 			quota.limit = machine.RateLimit{PerSecond: perSecond, Burst: max(1, perSecond)}
 		}
