@@ -45,6 +45,9 @@ type Counters struct {
 	Window    window.Counters    `json:"window"`
 }
 
+// GetSessionLookupCount returns how often the sender has asked a gateway for candidates.
+func (s *Sender) GetSessionLookupCount() uint64 { return s.counters.Window.SessionLookups }
+
 // GetStatus returns a snapshot of the sender.
 func (s *Sender) GetStatus(now machine.Time) Status {
 	status := Status{Reachability: s.nat.GetReachability().String(), BrokenFlows: slices.Clone(s.brokenFlows), Counters: s.counters}

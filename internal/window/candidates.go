@@ -34,7 +34,9 @@ const (
 )
 
 var (
-	lookupLimit       = machine.RateLimit{PerSecond: 0.2, Burst: 16}
+	lookupLimit = machine.RateLimit{PerSecond: 0.2, Burst: 16}
+	// refreshLimit bounds the refreshes of a sender that stays busy, however slow its cell is.
+	refreshLimit      = machine.RateLimit{PerSecond: 1.0 / 120, Burst: 2}
 	introductionLimit = machine.RateLimit{PerSecond: 0.2, Burst: 3}
 )
 
@@ -55,7 +57,7 @@ type candidateCache struct {
 	suspendedUntil machine.Time
 
 	lookupAt, firstAnsweredAt, answeredAt, retryAt machine.Time
-	lookups, introductions                         machine.TokenBucket
+	lookups, refreshes, introductions              machine.TokenBucket
 }
 
 func (c *candidateCache) getEarliestLookupTime() machine.Time {
@@ -101,7 +103,8 @@ func (w *Window) hasSustainedDemand(now machine.Time) bool {
 }
 
 func (w *Window) refreshCandidates(now machine.Time) {
-	if w.cache.isSample && w.hasSustainedDemand(now) && now.Sub(w.cache.answeredAt) > refreshInterval {
+	if w.cache.isSample && w.hasSustainedDemand(now) && now.Sub(w.cache.answeredAt) > refreshInterval &&
+		w.cache.lookupAt == machine.Never && !w.cache.isLookingUp && w.cache.refreshes.Take(now, refreshLimit, 1) {
 		w.requestLookup(now, false)
 	}
 }
@@ -176,6 +179,7 @@ func (w *Window) handleLookup(now machine.Time, response discovery.LookupRespons
 	w.deadline = now
 	if len(response.Candidates) == 0 {
 		if err != nil && w.IsDelivering() {
+			w.Counters.SessionLookups++
 			w.session.SendMessage(now, wire.Message{Kind: wire.MessageLookup, Payload: w.buildLookup().Append(nil)})
 			cache.busyReviewCount = 0
 		}

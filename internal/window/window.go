@@ -32,6 +32,7 @@ const (
 // Counters are cumulative totals of the windows that share them.
 type Counters struct {
 	Lookups            uint64 `json:"lookups"`
+	SessionLookups     uint64 `json:"session_lookups"`
 	Attaches           uint64 `json:"attaches"`
 	BlackholeEvictions uint64 `json:"blackhole_evictions"`
 	DeadEvictions      uint64 `json:"dead_evictions"`

@@ -89,6 +89,9 @@ func (u *userSlot) sampleLink(now, endTime machine.Time) {
 	for ; u.meter.retryCount.Load() > 0; u.meter.retryCount.Add(-1) {
 		recorder.RecordDirectoryRequest(sample.startTime, index)
 	}
+	for ; u.sessionLookupCount < u.sender.GetSessionLookupCount(); u.sessionLookupCount++ {
+		recorder.RecordDirectoryRequest(sample.startTime, index)
+	}
 }
 
 func (p *Population) recordCounters(prefix string, counters any) {

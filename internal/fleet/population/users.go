@@ -29,6 +29,8 @@ type userSlot struct {
 	applications *workload.User
 	sampler      linkSampler
 	meter        DirectoryMeter
+	// sessionLookupCount counts the current sender's recorded lookups through its session.
+	sessionLookupCount uint64
 
 	// These count the events in effect.
 	restartCount, outageCount, blockCount int
@@ -110,7 +112,7 @@ func (u *userSlot) stopSender(now machine.Time) {
 	if u.stopProxy != nil {
 		u.stopProxy()
 	}
-	u.host, u.sender, u.stopProxy = nil, nil, nil
+	u.host, u.sender, u.stopProxy, u.sessionLookupCount = nil, nil, nil, 0
 	u.generation++
 }
 
