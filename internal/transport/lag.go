@@ -15,6 +15,8 @@ const (
 	lagThreshold = 60 * time.Millisecond
 	// overloadLag is the wait beyond which the gateway refuses new flows.
 	overloadLag = 500 * time.Millisecond
+	// overloadOnset is the time in which a gateway may work off the backlog of a pause without refusals.
+	overloadOnset = time.Second
 )
 
 // inputLag estimates how long datagrams wait for a gateway's event loop. It is
@@ -23,9 +25,14 @@ type inputLag struct {
 	lag, minimum time.Duration
 	intervalEnd  machine.Time
 	sampleCount  int
+	// overloadedSince is the time from which lag has been above overloadLag, or zero.
+	overloadedSince machine.Time
 }
 
 func (l *inputLag) add(now machine.Time, delay time.Duration) {
+	if now.Sub(l.intervalEnd) >= overloadLag {
+		l.overloadedSince = 0
+	}
 	if now >= l.intervalEnd {
 		l.lag = 0
 		if l.sampleCount >= minLagSampleCount && now.Sub(l.intervalEnd) < overloadLag {
@@ -35,8 +42,16 @@ func (l *inputLag) add(now machine.Time, delay time.Duration) {
 	}
 	l.minimum = min(l.minimum, delay)
 	if l.sampleCount++; l.sampleCount >= minLagSampleCount {
-		l.lag = l.minimum
+		if l.lag = l.minimum; l.lag <= overloadLag {
+			l.overloadedSince = 0
+		} else if l.overloadedSince == 0 {
+			l.overloadedSince = now
+		}
 	}
+}
+
+func (l *inputLag) isOverloaded(now machine.Time) bool {
+	return l.get(now) > overloadLag && now.Sub(l.overloadedSince) >= overloadOnset
 }
 
 func (l *inputLag) get(now machine.Time) time.Duration {

@@ -231,7 +231,7 @@ const (
 // IsOverloaded reports whether a new flow would endanger the progress of the accepted ones.
 func (s *Session) IsOverloaded(now machine.Time) bool {
 	waitingCount := s.shortQueue.length + s.bulkQueue.length
-	return s.Resources.IsMemoryLow() || s.Resources.inputLag.get(now) > overloadLag || s.receiveBufferBytes > s.getReceiveMemoryLimit()/2 ||
+	return s.Resources.IsMemoryLow() || s.Resources.inputLag.isOverloaded(now) || s.receiveBufferBytes > s.getReceiveMemoryLimit()/2 ||
 		waitingCount >= minOverloadFlowCount && s.GetBacklogDuration(now) > time.Second &&
 			(now.Sub(s.createdAt) > startupDuration || waitingCount >= 8*minOverloadFlowCount) &&
 			s.delivery.Rate < minFlowRate*wire.Rate(waitingCount)
