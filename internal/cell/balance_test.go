@@ -131,13 +131,21 @@ func TestRestartedGatewayRegainsRelaysAndUsers(t *testing.T) {
 }
 
 func TestChurnFollowsDemandWithoutMoves(t *testing.T) {
+	expectChurnToFavorFirstCell(t, []int{1800, 1000, 1000, 1000}, make([]wire.Rate, 4))
+}
+
+func TestChurnFollowsLoadWithoutMoves(t *testing.T) {
+	expectChurnToFavorFirstCell(t, []int{1000, 1000, 1000, 1000}, []wire.Rate{50 * wire.Mbit, 18 * wire.Mbit, 18 * wire.Mbit, 18 * wire.Mbit})
+}
+
+func expectChurnToFavorFirstCell(t *testing.T, userCounts []int, loads []wire.Rate) {
 	if testing.Short() {
 		t.Skip("the sampling error of a smaller fleet exceeds the effect")
 	}
 	n := celltest.NewNetwork(t, 1, 4, false)
 	random, relays := rand.New(n.Entropy), startRelays(n, 150, link.Config{})
-	for index, userCount := range []int{1800, 1000, 1000, 1000} {
-		n.Gateways[index].UserCount = userCount
+	for index, userCount := range userCounts {
+		n.Gateways[index].UserCount, n.Gateways[index].Load = userCount, loads[index]
 	}
 	for range 2 * len(relays) {
 		index := random.IntN(len(relays))

@@ -14,7 +14,9 @@ const (
 	// capacity. Relays follow users, so without it neither would move first.
 	userOvercommit = 1.25
 	// userReturnDuration is the time constant with which a cell's spare capacity is filled.
-	userReturnDuration = 8 * time.Second
+	userReturnDuration = 4 * time.Second
+	// maxReturnShare is the fraction of a mean cell's users that may return per second. Each needs a lookup.
+	maxReturnShare = 0.08
 )
 
 // userQuota is the rate at which this gateway may send users to one active cell.
@@ -45,7 +47,8 @@ func (r *Registry) updateUserRouter(now machine.Time) {
 		spareUserCount := userOvercommit*c.capacityShare*float64(f.userCount+userCountPrior) - float64(c.summary.UserCount)
 		// The first relays of a refilling cell are too few for a window.
 		if spareUserCount >= 1 && c.hasShare(starvedRatio) && !c.summary.Saturated {
-			perSecond := spareUserCount / float64(max(f.activeCount-1, 1)) / userReturnDuration.Seconds()
+			maxPerSecond := maxReturnShare * float64(f.userCount/f.activeCount+userCountPrior)
+			perSecond := min(spareUserCount/userReturnDuration.Seconds(), maxPerSecond) / float64(max(f.activeCount-1, 1))
 			quota.limit = machine.RateLimit{PerSecond: perSecond, Burst: max(1, perSecond)}
 		}
 		quotas[c.id] = quota

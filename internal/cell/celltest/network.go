@@ -88,6 +88,7 @@ func (n *Network) exchangeSummaries(now machine.Time) {
 		if !g.Process.IsKilled() && !n.IsDirectoryDown {
 			summary := g.BuildTable(now).Summary
 			summary.UserCount, summary.FlowCount = g.UserCount, g.FlowCount
+			summary.Load = g.Load
 			published = append(published, summary)
 			g.SetCells(now, n.summaries)
 		}
@@ -167,8 +168,9 @@ type Gateway struct {
 	Process *simulation.Process
 	// Data receives the forwarded datagrams of registered relays.
 	Data *Peer
-	// UserCount and FlowCount go into the gateway's summaries.
+	// UserCount, FlowCount and Load go into the gateway's summaries.
 	UserCount, FlowCount int
+	Load                 wire.Rate
 
 	key     identity.NodeKey
 	network *Network
