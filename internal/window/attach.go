@@ -35,6 +35,8 @@ var challengeLimit = machine.RateLimit{PerSecond: 1, Burst: 3}
 
 var rescueAttachLimit = machine.RateLimit{PerSecond: 0.5, Burst: 16}
 
+var restoredPathLimit = machine.RateLimit{PerSecond: 1, Burst: 3}
+
 // member is a relay in the window, from the first Attach on.
 type member struct {
 	candidate  discovery.Candidate
@@ -46,7 +48,7 @@ type member struct {
 	// skippedCount is the number of candidates that still precede a public relay that a rescue
 	// took out of order. While it is positive the member is provisional, and is retired first.
 	skippedCount int
-	// path is set while the member is attached and the window has a session.
+	// path is set only while the member is attached and the window has a session.
 	path *transport.Path
 
 	joinedAt, attachAt machine.Time
@@ -333,6 +335,33 @@ func (w *Window) handleAttached(now machine.Time, member *member, signal wire.Si
 	}
 	member.isAttached, member.attachment = true, signal.Attachment
 	w.addPath(now, member)
+}
+
+// startRestoringPaths adds a session's first paths and keeps the NAT mappings of the members that must wait.
+// It retires those that the rescue attached, because an attachment that the gateway has never used expires early.
+func (w *Window) startRestoringPaths(now machine.Time) {
+	w.restorePaths(now)
+	for _, member := range slices.Backward(w.members) {
+		switch {
+		case !member.isAttached || member.path != nil:
+		case member.joinedAt >= w.rescueSince:
+			w.remove(now, member, wire.VerdictRetired)
+			w.cache.candidates = append(w.cache.candidates, member.candidate)
+		default:
+			w.sendSignal(member, wire.Signal{Type: wire.TypeReceiptRequest})
+		}
+	}
+}
+
+// restorePaths gives the attached members their paths in a new session. After a gateway's restart a
+// whole cell does so at once, and its probation probes would congest the relays, so a large cell paces them.
+func (w *Window) restorePaths(now machine.Time) {
+	for _, member := range w.members {
+		if w.session != nil && member.isAttached && member.path == nil &&
+			(!w.cache.isSample || !w.hasLostSession || w.restoredPaths.Take(now, restoredPathLimit, 1)) {
+			w.addPath(now, member)
+		}
+	}
 }
 
 func (w *Window) addPath(now machine.Time, member *member) {

@@ -67,11 +67,11 @@ type Window struct {
 	lastBusyAt     machine.Time
 	saturatedUntil machine.Time
 	// rescueSince is when the window last lost, or first lacked, a delivering relay. It is zero while it has one.
-	rescueSince    machine.Time
-	rescueAttaches machine.TokenBucket
+	rescueSince                   machine.Time
+	rescueAttaches, restoredPaths machine.TokenBucket
 	// hadFewMembers is set if the last review of a delivering window found at most maxRunOutCount members.
-	hadFewMembers bool
-	isSuspended   bool
+	hadFewMembers               bool
+	isSuspended, hasLostSession bool
 
 	reviewAt, rescueAt, deadline machine.Time
 }
@@ -86,7 +86,11 @@ func (w *Window) SetSession(now machine.Time, session *transport.Session) {
 	w.session, w.deadline = session, now
 	for _, member := range w.members {
 		member.path = nil
-		w.addPath(now, member)
+	}
+	if session != nil {
+		w.startRestoringPaths(now)
+	} else {
+		w.hasLostSession = true
 	}
 }
 
@@ -155,6 +159,7 @@ func (w *Window) Advance(now machine.Time) {
 		w.review(now)
 	}
 	w.expireAttaches(now)
+	w.restorePaths(now)
 	if w.rescueSince == 0 {
 		w.fill(now)
 	} else if now >= w.rescueAt {

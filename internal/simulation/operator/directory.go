@@ -41,8 +41,8 @@ func newCellRecord(source *Gateway, table discovery.CellTable) cellRecord {
 // Directory models one replica with the production sampler, without HTTPS.
 type Directory struct {
 	Node
-	// LookupCount counts the lookups of all of the replica's processes.
-	LookupCount int
+	// LookupCount and IntroductionCount count the requests to all of the replica's processes.
+	LookupCount, IntroductionCount int
 
 	endpoint *simulation.Endpoint
 	cells    []cellRecord
@@ -159,6 +159,7 @@ func (c *DirectoryClient) Introduce(id wire.GatewayID, introductions []discovery
 	c.countBytes(introductionBytes * len(introductions))
 	c.callReplica(c.Process.GetWorld(), 0, func(_ machine.Time, replica *Directory) {
 		if index := replica.findCell(id); index >= 0 && !replica.Process.IsKilled() {
+			replica.IntroductionCount++
 			target := replica.cells[index].gateway
 			replica.callGateway(target, func(now machine.Time) {
 				for _, introduction := range introductions {
