@@ -18,8 +18,8 @@ const (
 	starvedRatio    = 0.5
 	recoveredRatio  = 0.9
 	starvedDuration = 3 * time.Second
-	// For restartDuration after a drain any share below recoveredRatio counts,
-	// because a fast restart keeps some of the relays.
+	// For restartDuration after a drain or starvation any share below recoveredRatio counts,
+	// because a fast restart keeps some of the relays, and returning users raise the demand.
 	restartDuration = 10 * time.Second
 	// moveShare is the fraction of a cell's relays that may move per second.
 	moveShare         = 0.03
@@ -102,7 +102,10 @@ func (c *cellView) isStarved(now machine.Time) bool {
 // updateStarvation applies the hysteresis. In a fleet without users only an empty cell is starved.
 func (c *cellView) updateStarvation(now machine.Time, hasUsers bool) {
 	threshold := starvedRatio
-	if c.isStarved(now.Add(-tickInterval)) || now.Sub(c.restartTime) < restartDuration {
+	if c.isStarved(now.Add(-tickInterval)) {
+		c.restartTime = now
+	}
+	if now.Sub(c.restartTime) < restartDuration {
 		threshold = recoveredRatio
 	}
 	switch {

@@ -45,7 +45,7 @@ type cellView struct {
 	demandShare, loadShare, relayShare, capacityShare float64
 	// starvedTime is the start of the current large deficit, or zero.
 	starvedTime machine.Time
-	// restartTime is the end of the cell's last drain.
+	// restartTime is the end of the cell's last drain or starvation.
 	restartTime machine.Time
 }
 
