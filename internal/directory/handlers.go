@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -162,11 +163,7 @@ func (s *Server) storeTable(request *apiRequest, buffer []byte) ([]byte, error) 
 	}
 	table.Summary.Gateway = gateway
 	s.cells.storeTable(table)
-	query := request.URL.Query()
-	if !query.Has(discovery.CursorParameter) {
-		return json.Marshal(s.cells.listSummaries()) // Gateways that predate the feed keep working during an upgrade.
-	}
-	cursor, err := strconv.ParseUint(query.Get(discovery.CursorParameter), 10, 64)
+	cursor, err := strconv.ParseUint(cmp.Or(request.URL.Query().Get(discovery.CursorParameter), "0"), 10, 64)
 	if err != nil {
 		return nil, fmt.Errorf("parameter %s: %w", discovery.CursorParameter, err)
 	}

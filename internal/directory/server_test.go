@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/binary"
-	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -69,10 +68,6 @@ func TestPushReturnsOnlySummariesAfterItsCursor(t *testing.T) {
 	_, delta := gateway(http.MethodPost, fmt.Sprint(discovery.TablePath, "?cursor=", binary.BigEndian.Uint64(snapshot[1:])), table)
 	if len(delta) == 0 || len(delta) >= len(snapshot) {
 		t.Errorf("the update has %d bytes, expected fewer than the snapshot's %d", len(delta), len(snapshot))
-	}
-	var summaries []discovery.CellSummary
-	if _, content := gateway(http.MethodPost, discovery.TablePath, table); json.Unmarshal(content, &summaries) != nil || len(summaries) != 2 {
-		t.Errorf("a push without a cursor returned %q, expected two summaries in JSON", content)
 	}
 	status, _ := gateway(http.MethodPost, discovery.TablePath+"?cursor=x", table)
 	expectStatus(t, "malformed cursor", status, http.StatusBadRequest)
