@@ -51,7 +51,8 @@ func (g *generator) runCase(ctx context.Context, current loadCase, duration time
 		users = g.network.issueAuthorizations(lookupCount)
 	}
 	// The queue holds the whole schedule, so a slow server never delays an arrival.
-	queue, measured := make(chan lookup, lookupCount), &result{loadCase: current, latencies: make([]time.Duration, 0, lookupCount)}
+	queue, measured := make(chan lookup, lookupCount), &result{loadCase: current}
+	measured.latencies, measured.startDelays = make([]time.Duration, 0, lookupCount), make([]time.Duration, 0, lookupCount)
 	arrival := time.Now()
 	measureFrom := arrival.Add(warmUp)
 	var group sync.WaitGroup
@@ -60,9 +61,10 @@ func (g *generator) runCase(ctx context.Context, current loadCase, duration time
 			client := newClient(index, g.server.address, g.tlsConfig, current.usesNewConnections)
 			defer client.closeConnection()
 			for next := range queue {
+				startDelay := time.Since(next.scheduledAt)
 				err := client.sendLookup(next)
 				if next.scheduledAt.After(measureFrom) {
-					measured.recordLookup(time.Since(next.scheduledAt), err)
+					measured.recordLookup(startDelay, time.Since(next.scheduledAt), err)
 				}
 				if current.usesNewConnections {
 					client.closeConnection()

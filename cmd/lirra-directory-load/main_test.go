@@ -42,8 +42,8 @@ func TestTargetRequiresTheExpectedAnswersInTime(t *testing.T) {
 	} {
 		measured := &result{loadCase: loadCase{isOverload: test.isOverload}}
 		for range 10 {
-			measured.recordLookup(0, nil)
-			measured.recordLookup(test.latency, test.err)
+			measured.recordLookup(0, 0, nil)
+			measured.recordLookup(0, test.latency, test.err)
 		}
 		if measured.meetsTarget() != test.expected {
 			t.Errorf("wrong verdict for %+v", test)

@@ -22,10 +22,12 @@ type result struct {
 	latencies                              []time.Duration
 	servedCount, refusedCount, failedCount int
 	lastError                              error
+	// startDelays are the parts of the latencies that passed in the generator, before it sent anything.
+	startDelays []time.Duration
 }
 
 // recordLookup counts a failed lookup with a latency of at least lookupTimeout.
-func (r *result) recordLookup(latency time.Duration, err error) {
+func (r *result) recordLookup(startDelay, latency time.Duration, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	switch {
@@ -37,20 +39,20 @@ func (r *result) recordLookup(latency time.Duration, err error) {
 		r.failedCount++
 		r.lastError, latency = err, max(latency, lookupTimeout)
 	}
-	r.latencies = append(r.latencies, latency)
+	r.latencies, r.startDelays = append(r.latencies, latency), append(r.startDelays, startDelay)
 }
 
-func (r *result) getPercentile(percent int) time.Duration {
-	if len(r.latencies) == 0 {
+func computePercentile(durations []time.Duration, percent int) time.Duration {
+	if len(durations) == 0 {
 		return 0
 	}
-	slices.Sort(r.latencies)
-	return r.latencies[(len(r.latencies)-1)*percent/100]
+	slices.Sort(durations)
+	return durations[(len(durations)-1)*percent/100]
 }
 
 // meetsTarget requires an answer to every lookup: with refusals under overload, otherwise without them and in time.
 func (r *result) meetsTarget() bool {
-	return r.servedCount > 0 && r.failedCount == 0 && r.isOverload == (r.refusedCount > 0) && (r.isOverload || r.getPercentile(99) < targetLatency)
+	return r.servedCount > 0 && r.failedCount == 0 && r.isOverload == (r.refusedCount > 0) && (r.isOverload || computePercentile(r.latencies, 99) < targetLatency)
 }
 
 func printReport(output io.Writer, o options, results []*result) error {
@@ -61,12 +63,12 @@ func printReport(output io.Writer, o options, results []*result) error {
 	}
 	fmt.Fprintf(output, "%d relays, server on %d cores; CPU time includes the kernel and table pushes\n", o.relayCount/cellSize*cellSize, o.coreCount)
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "case\toffered/s\tserved/s\trefused/s\tfailed\tp50 ms\tp99 ms\tcores\tCPU us/answer\ttarget met")
+	fmt.Fprintln(table, "case\toffered/s\tserved/s\trefused/s\tfailed\tp50 ms\tp99 ms\tstart delay p99 ms\tcores\tCPU us/answer\ttarget met")
 	for _, r := range results {
 		seconds := r.duration.Seconds()
-		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%d\t%.1f\t%.1f\t%.2f\t%d\t%t\n", r.name, r.lookupRate,
+		fmt.Fprintf(table, "%s\t%.0f\t%.0f\t%.0f\t%d\t%.1f\t%.1f\t%.1f\t%.2f\t%d\t%t\n", r.name, r.lookupRate,
 			float64(r.servedCount)/seconds, float64(r.refusedCount)/seconds, r.failedCount,
-			1000*r.getPercentile(50).Seconds(), 1000*r.getPercentile(99).Seconds(),
+			1000*computePercentile(r.latencies, 50).Seconds(), 1000*computePercentile(r.latencies, 99).Seconds(), 1000*computePercentile(r.startDelays, 99).Seconds(),
 			r.cpuTime.Seconds()/seconds, r.cpuTime.Microseconds()/int64(max(r.servedCount+r.refusedCount, 1)), r.meetsTarget())
 	}
 	return table.Flush()
