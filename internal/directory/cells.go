@@ -21,7 +21,6 @@ const (
 	tableLifetime = 3 * time.Minute
 	// summaryPublishInterval bounds the cost of answering hundreds of gateways.
 	summaryPublishInterval = 200 * time.Millisecond
-	introductionCapacity   = 4096
 )
 
 type pushedTable struct {
@@ -31,7 +30,7 @@ type pushedTable struct {
 
 type cellEntry struct {
 	table         atomic.Pointer[pushedTable]
-	introductions chan discovery.Introduction
+	introductions introductionQueue
 }
 
 // cellCache holds the last table of each authenticated gateway.
@@ -53,7 +52,7 @@ func (c *cellCache) findOrCreate(id wire.GatewayID) *cellEntry {
 	if entry := c.find(id); entry != nil {
 		return entry
 	}
-	created := &cellEntry{introductions: make(chan discovery.Introduction, introductionCapacity)}
+	created := &cellEntry{introductions: introductionQueue{ready: make(chan struct{}, 1)}}
 	created.table.Store(&pushedTable{})
 	c.entries.LoadOrStore(id, created)
 	return c.find(id)

@@ -61,16 +61,7 @@ type apiRequest struct {
 	isAwaitingContinue bool
 }
 
-// growStack grows a new goroutine's stack to the size of a handshake while it has few frames to adjust.
-//
-//go:noinline
-func growStack(index int) byte {
-	var frame [10 << 10]byte
-	return frame[index]
-}
-
 func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
-	growStack(0)
 	c := &connection{socket: socket, stream: tls.Server(socket.Conn, s.tlsConfig)}
 	defer func() {
 		if value := recover(); value != nil {

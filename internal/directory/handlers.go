@@ -99,12 +99,10 @@ func (s *Server) queueIntroductions(request *apiRequest) ([]byte, error) {
 		if len(introduction.Sealed) > maxSealedSize {
 			return nil, wire.ErrMalformed
 		}
-		select {
-		case cell.introductions <- introduction:
-			s.metrics.introductions.Inc()
-		default:
+		if !cell.introductions.addIntroduction(introduction) {
 			return nil, &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "the introduction queue is full", RetryAfter: time.Second}
 		}
+		s.metrics.introductions.Inc()
 	}
 	return nil, nil
 }
@@ -128,19 +126,17 @@ func (s *Server) takeIntroductions(ctx context.Context, request *apiRequest) ([]
 	}
 	ctx, stopWatching := request.connection.watchDisconnection(ctx)
 	defer stopWatching()
-	queue := s.cells.findOrCreate(gateway).introductions
-	var introductions []discovery.Introduction
+	queue := &s.cells.findOrCreate(gateway).introductions
 	timer := time.NewTimer(discovery.IntroductionPollDuration)
 	defer timer.Stop()
-	for {
+	for ready := queue.ready; ; ready = nil {
 		select {
-		case introduction := <-queue:
-			if introductions = append(introductions, introduction); len(introductions) == 1 {
-				timer.Reset(5 * time.Millisecond) // Collect the rest of the sender's batch.
-			}
+		case <-ready:
+			timer.Reset(5 * time.Millisecond) // Collect the rest of the sender's batch.
 		case <-timer.C:
-			return json.Marshal(introductions)
+			return json.Marshal(queue.takePending())
 		case <-ctx.Done():
+			queue.signalReady() // This poll may have consumed the signal that the next one needs.
 			return nil, ctx.Err()
 		}
 	}

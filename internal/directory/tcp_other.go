@@ -4,6 +4,4 @@ package directory
 
 import "net"
 
-func deferAccept(net.Listener) {}
-
 func corkSocket(net.Conn) {}
