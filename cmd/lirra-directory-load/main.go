@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -100,6 +101,18 @@ func runCases(ctx context.Context, o options, progress io.Writer) (results []*re
 	return results, ctx.Err()
 }
 
+// reserveHeap returns a ballast that makes the generator's collections rare, and faults in the
+// memory that it will allocate between them. Both would otherwise count as the replica's latency.
+func reserveHeap() (ballast []byte) {
+	const size = 1 << 30
+	ballast, garbage := make([]byte, size), make([]byte, size+size/4)
+	for offset := 0; offset < len(garbage); offset += os.Getpagesize() {
+		garbage[offset] = 1
+	}
+	runtime.GC()
+	return ballast
+}
+
 func runCommand() error {
 	o, err := parseOptions(os.Args[1:])
 	if err != nil {
@@ -110,6 +123,7 @@ func runCommand() error {
 	if o.isServer {
 		return runServer(ctx, o)
 	}
+	defer runtime.KeepAlive(reserveHeap())
 	results, err := runCases(ctx, o, os.Stderr)
 	if err == nil {
 		err = printReport(os.Stdout, o, results)
