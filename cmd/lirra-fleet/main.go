@@ -93,6 +93,7 @@ func newRunCommand(exitStatus *int) *cobra.Command {
 	flags.BoolVar(&options.WritesProfiles, "cpu-profile", false, "write CPU profiles of the measurement window to DIR/logs")
 	flags.IntVar(&options.BasePort, "base-port", 7000, "first port of each machine's gateways and directories, which take two each")
 	flags.IntSliceVar(&options.ReservedPorts, "reserved-ports", nil, "comma-separated UDP `ports` that relays must not select with --hosts")
+	flags.BoolVar(&options.UsesOriginProxy, "origin-proxy", false, "generate response bytes on the gateway machines; needs --hosts and --workers")
 	flags.StringVar(&options.HostsPath, "hosts", "", "`file` with one machine per line: NAME [worker] [gateway] [directory] [weight=N]")
 	flags.IntVar(&options.HostIndex, "host-index", 0, "index of this machine in the hosts file, from 0")
 	flags.Func("start-time", "`time` of second 0, in Unix seconds or RFC 3339; equal on all machines", func(text string) (err error) {

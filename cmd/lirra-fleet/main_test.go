@@ -128,27 +128,41 @@ func TestSimulateKeepsPromisesUnderEveryFault(t *testing.T) {
 	startFleet(t, "simulate", scenarioPath, "--output-dir", outputDirectory).expectResult(t, outputDirectory)
 }
 
-func TestSeveralMachinesMerge(t *testing.T) {
+// runMachines runs and merges one process per line of hosts, in which @ stands for a loopback prefix.
+func runMachines(t *testing.T, hosts string, flags ...string) (directory, mergedDirectory string) {
+	t.Helper()
 	if testing.Short() {
 		t.Skip("runs for 30 s")
 	}
-	t.Parallel()
-	directory := t.TempDir()
+	directory = t.TempDir()
 	hostsPath, mergedDirectory := filepath.Join(directory, "hosts"), filepath.Join(directory, "merged")
-	hosts := strings.ReplaceAll("@1 gateway\n@2 gateway directory\n@3\n@4 weight=2\n", "@", fmt.Sprintf("127.249.%d.", os.Getpid()%256))
+	hosts = strings.ReplaceAll(hosts, "@", fmt.Sprintf("127.249.%d.", os.Getpid()%256))
 	if err := os.WriteFile(hostsPath, []byte(hosts), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	startTime := fmt.Sprint(time.Now().Unix() + 14)
 	var machines []*invocation
-	for _, index := range []string{"0", "1", "2", "3"} {
-		machines = append(machines, startFleet(t, "run", scenarioPath, "--output-dir", filepath.Join(directory, index),
-			"--warm-up", "2s", "--hosts", hostsPath, "--host-index", index, "--start-time", startTime))
+	for index := range strings.Count(hosts, "\n") {
+		machines = append(machines, startFleet(t, append([]string{
+			"run", scenarioPath, "--output-dir", filepath.Join(directory, fmt.Sprint(index)),
+			"--warm-up", "2s", "--hosts", hostsPath, "--host-index", fmt.Sprint(index), "--start-time", startTime,
+		}, flags...)...))
 	}
 	for _, started := range machines {
 		started.expectExit(t, 0, "lirra-fleet merge")
 	}
 	startFleet(t, "merge", directory, "--output-dir", mergedDirectory).expectResult(t, mergedDirectory)
+	return directory, mergedDirectory
+}
+
+func TestOriginProxyKeepsPromisesUnderEveryFault(t *testing.T) {
+	t.Parallel()
+	runMachines(t, "@11 gateway\n@12\n@13\n", "--origin-proxy", "--workers", "2", "--base-port", fmt.Sprint(8000+os.Getpid()%256*2))
+}
+
+func TestSeveralMachinesMerge(t *testing.T) {
+	t.Parallel()
+	directory, mergedDirectory := runMachines(t, "@1 gateway\n@2 gateway directory\n@3\n@4 weight=2\n")
 	startFleet(t, "merge", directory, directory, "--output-dir", mergedDirectory).expectExit(t, 2, "are both from machine 0")
 	if err := os.RemoveAll(filepath.Join(directory, "2")); err != nil {
 		t.Fatal(err)
@@ -219,6 +233,7 @@ func TestBadInputNamesTheCause(t *testing.T) {
 		scenarioPath + " --base-port 65535":                  "--base-port",
 		scenarioPath + " --start-time 1":                     "too early",
 		scenarioPath + " --lirra /nonexistent":               "/nonexistent",
+		scenarioPath + " --origin-proxy":                     "needs --hosts",
 		scenarioPath + " --hosts missing.txt --host-index 0": "missing.txt",
 	} {
 		startFleet(t, append([]string{"run", "--output-dir", t.TempDir()}, strings.Fields(arguments)...)...).expectExit(t, 2, expectedText)

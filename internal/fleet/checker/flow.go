@@ -49,7 +49,7 @@ type longestStall struct {
 func (u *UserMonitor) NewFlow(now machine.Time, classIndex int, payloadSeed uint64, tag uint32) *FlowMonitor {
 	f := &FlowMonitor{user: u, classIndex: classIndex, scopes: u.classScopes[classIndex], openTime: now}
 	f.Upload = StreamMonitor{flow: f, Payload: newTaggedPayload(uint32(payloadSeed), tag)}
-	f.Download = StreamMonitor{flow: f, Payload: newPayload(uint32(payloadSeed >> 32))}
+	f.Download = StreamMonitor{flow: f, Payload: NewPayload(uint32(payloadSeed >> 32))}
 	return f
 }
 

@@ -27,7 +27,8 @@ type Payload struct {
 	start int64
 }
 
-func newPayload(seed uint32) Payload { return Payload{start: int64(seed)} }
+// NewPayload returns the payload without a tag that seed selects.
+func NewPayload(seed uint32) Payload { return Payload{start: int64(seed)} }
 
 func newTaggedPayload(seed, tag uint32) Payload {
 	return Payload{tag: binary.BigEndian.AppendUint32(nil, tag), start: int64(seed)}
@@ -40,6 +41,11 @@ func (p *Payload) GetBytes(offset, limit int64) []byte {
 		data = p.tag[offset:]
 	}
 	return data[:min(int64(len(data)), limit)]
+}
+
+// GetSeedAt returns the seed of the payload that equals p from offset, which must not be within the tag.
+func (p *Payload) GetSeedAt(offset int64) uint32 {
+	return uint32((p.start + offset) % payloadTableSize)
 }
 
 func (p *Payload) matchesAt(offset int64, data []byte) bool {

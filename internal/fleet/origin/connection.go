@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"iter"
 	"net/netip"
 	"time"
 
@@ -22,6 +23,8 @@ type connection struct {
 	tag       [checker.TagSize]byte
 	tagLength int
 
+	// unsentReference is the part of a reference that the socket has not accepted.
+	unsentReference  []byte
 	writtenBytes     int64
 	hasPeerClosed    bool
 	hasEOF           bool
@@ -61,12 +64,23 @@ type residualReader interface {
 	ReadResidualBytes(buffer []byte) int
 }
 
+// readResidualBytes yields the residual bytes of a failed socket as successive prefixes of buffer.
+func readResidualBytes(socket machine.Socket, buffer []byte) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for reader, canRead := socket.(residualReader); canRead; {
+			count := reader.ReadResidualBytes(buffer)
+			canRead = count > 0 && yield(buffer[:count])
+		}
+	}
+}
+
 func (c *connection) handleFailure(now machine.Time) {
-	reader, canRead := c.socket.(residualReader)
-	for buffer := c.server.readBuffers[0]; canRead && !c.isReleased; {
-		count := reader.ReadResidualBytes(buffer)
-		if canRead = count > 0; canRead {
-			c.receiveBytes(now, buffer[:count])
+	if c.isReleased {
+		return
+	}
+	for data := range readResidualBytes(c.socket, c.server.readBuffers[0]) {
+		if c.receiveBytes(now, data); c.isReleased {
+			return
 		}
 	}
 	c.releaseSocket(c.socket.Reset)
@@ -176,19 +190,37 @@ func (c *connection) sampleAcknowledged(now machine.Time) {
 	c.server.timers.ScheduleEarlier(&c.timer, now.Add(stallSampleInterval))
 }
 
+// prepareOutput returns the next response bytes, or a reference to all that are pending.
+func (c *connection) prepareOutput() []byte {
+	download := &c.exchange.Monitor.Download
+	pendingBytes := download.GetSentBytes() - c.writtenBytes
+	if !c.server.SendsReferences {
+		return download.Payload.GetBytes(c.writtenBytes, pendingBytes)
+	}
+	if len(c.unsentReference) == 0 {
+		c.unsentReference = appendReference(nil, download.Payload.GetSeedAt(c.writtenBytes), pendingBytes)
+		c.writtenBytes += pendingBytes
+	}
+	return c.unsentReference
+}
+
 func (c *connection) writePendingBytes() error {
 	download, buffers := &c.exchange.Monitor.Download, c.server.writeBuffers
-	for c.writtenBytes < download.GetSentBytes() {
+	for c.writtenBytes < download.GetSentBytes() || len(c.unsentReference) > 0 {
 		if c.isWriteBlocked {
 			return nil
 		}
-		data := download.Payload.GetBytes(c.writtenBytes, download.GetSentBytes()-c.writtenBytes)
+		data := c.prepareOutput()
 		buffers[0] = data
 		count, err := c.socket.Write(buffers)
 		if err != nil && !errors.Is(err, machine.ErrWouldBlock) {
 			return err
 		}
-		c.writtenBytes += int64(count)
+		if c.server.SendsReferences {
+			c.unsentReference = data[count:]
+		} else {
+			c.writtenBytes += int64(count)
+		}
 		c.isWriteBlocked = count < len(data)
 	}
 	if c.hasEOF && len(c.exchange.requests) == 0 {

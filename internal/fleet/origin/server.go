@@ -23,6 +23,9 @@ const (
 
 // Server answers the requests of one loop's flows. It is a machine.Machine without datagrams.
 type Server struct {
+	// SendsReferences means that all connections come from a Proxy.
+	SendsReferences bool
+
 	host      machine.Host
 	recorder  *checker.Recorder
 	timers    machine.TimerQueue[*connection]

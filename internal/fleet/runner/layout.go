@@ -148,6 +148,8 @@ func newLayout(s *scenario.Scenario, hosts []Host, options *RunOptions) (*layout
 	return l, nil
 }
 
+func (l *layout) listWorkerHosts() []int { return slices.Compact(slices.Clone(l.shareOwners)) }
+
 // getHostWorkerCount returns the number of workers at hostIndex. It affects no other
 // machine. requestedCount 0 selects a count for coreCount cores.
 func (l *layout) getHostWorkerCount(s *scenario.Scenario, hostIndex, requestedCount, coreCount int) int {

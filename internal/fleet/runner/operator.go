@@ -89,8 +89,11 @@ func (o *operatorNodes) startNodes(ctx context.Context) (err error) {
 func (o *operatorNodes) listGatewayFlags(index int) []string {
 	r := o.run
 	var originPrefixes []string
-	for _, hostIndex := range slices.Compact(slices.Clone(r.layout.shareOwners)) {
+	for _, hostIndex := range r.layout.listWorkerHosts() {
 		originPrefixes = append(originPrefixes, r.layout.hosts[hostIndex].Address.String()+"/32")
+	}
+	if r.UsesOriginProxy {
+		originPrefixes = []string{originProxyPrefix}
 	}
 	egressSource := r.layout.hosts[r.HostIndex].Address
 	if egressSource.IsLoopback() {

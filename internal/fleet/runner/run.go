@@ -42,6 +42,10 @@ type RunOptions struct {
 	BasePort int
 	// ReservedPorts are UDP ports that no relay selects in a run on several machines.
 	ReservedPorts []int
+	// UsesOriginProxy generates response bytes on the gateway machines, which nearly halves the traffic
+	// between machines. It is off by default because upload bytes in the proxy are acknowledged but not
+	// yet observed. Turn it on when the network limits a run (journal/fleet-harness.md).
+	UsesOriginProxy bool
 	// HostsPath, unless empty, selects a run on several machines, of which this one has HostIndex.
 	HostsPath string
 	HostIndex int
@@ -142,7 +146,9 @@ func (r *machineRun) planLayout(ctx context.Context) (err error) {
 	case r.WorkerCount < 0 || r.GatewayLoopCount < 1:
 		return fmt.Errorf("--workers (%d) must not be negative, and --gateway-loops (%d) must be positive", r.WorkerCount, r.GatewayLoopCount)
 	}
-	r.layout, err = newLayout(r.scenario, hosts, r.RunOptions)
+	if r.layout, err = newLayout(r.scenario, hosts, r.RunOptions); err == nil && r.UsesOriginProxy {
+		err = r.validateOriginProxy()
+	}
 	return err
 }
 
@@ -157,6 +163,11 @@ func (r *machineRun) runProcesses(ctx context.Context) error {
 	if err := os.MkdirAll(r.getLogPath(""), 0o755); err != nil {
 		return err
 	}
+	stopOriginProxy, err := r.startOriginProxy(ctx)
+	if err != nil {
+		return err
+	}
+	defer stopOriginProxy()
 	r.operator = &operatorNodes{run: r}
 	defer r.operator.stopNodes()
 	if err := r.operator.startNodes(ctx); err != nil {
@@ -201,6 +212,9 @@ func (r *machineRun) startWorkers(ctx context.Context) error {
 			MachineAddress: r.layout.hosts[r.HostIndex].Address, SharesAddress: r.HostsPath != "",
 		}
 		assignment.SocketLimit = getSocketLimit(assignment.SharesAddress, workerCount)
+		if r.UsesOriginProxy {
+			assignment.OriginProxyAddress = r.getOriginProxyAddress(r.HostIndex, workerIndex)
+		}
 		if r.WritesProfiles {
 			assignment.ProfilePath = r.getLogPath(name + ".pprof")
 		}

@@ -25,6 +25,8 @@ type Assignment struct {
 	// and users use it too; otherwise each has its own loopback address.
 	MachineAddress netip.Addr
 	SharesAddress  bool
+	// OriginProxyAddress, if valid, is the target of all flows. The origin listens at its port.
+	OriginProxyAddress netip.AddrPort
 	// SocketLimit is that of link.Emulator.
 	SocketLimit int
 	// ProfilePath, unless empty, receives a CPU profile of the measurement window.

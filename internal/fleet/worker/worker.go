@@ -2,6 +2,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -72,8 +73,9 @@ func (w *worker) startPopulation() error {
 	w.recorder = checker.NewRecorder(w.Scenario, w.startTime)
 	originEndpoint := w.loop.NewEndpoint()
 	server := origin.NewServer(originEndpoint, w.recorder)
+	server.SendsReferences = w.OriginProxyAddress.IsValid()
 	originEndpoint.Start(server)
-	listener, err := w.loop.ListenTCP(netip.AddrPortFrom(w.MachineAddress, 0), server.Accept)
+	listener, err := w.loop.ListenTCP(netip.AddrPortFrom(w.MachineAddress, w.OriginProxyAddress.Port()), server.Accept)
 	if err != nil {
 		return fmt.Errorf("start the origin at %s: %w", w.MachineAddress, err)
 	}
@@ -87,7 +89,7 @@ func (w *worker) startPopulation() error {
 	w.population = population.Start(population.Config{
 		Scenario: w.Scenario, Policy: selectedPolicy, Partition: w.Partition, StartTime: w.startTime, WarmUp: w.WarmUp,
 		Network: network, Addresses: addresses, Manifest: w.Manifest, RootKey: w.RootKey, SocketLimit: w.SocketLimit,
-		Recorder: w.recorder, Origin: server, OriginAddress: listener.GetLocalAddress(),
+		Recorder: w.recorder, Origin: server, OriginAddress: cmp.Or(w.OriginProxyAddress, listener.GetLocalAddress()),
 		NewDirectory: w.newDirectory, StartProxy: w.startProxy,
 	})
 	return nil
