@@ -2,6 +2,7 @@ package systemtest
 
 import (
 	"encoding/binary"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -27,7 +28,7 @@ func (n *network) getGatewayStatus() gateway.Status {
 	return n.deployment.Gateways[0].Machine.GetStatus()
 }
 
-func (f *forger) editAcks(edit func(frames []byte) []byte) {
+func (f *forger) editAcks(minEditCount int, edit func(frames []byte) []byte) {
 	editCount := 0
 	f.editFrames = func(frames []byte) []byte {
 		if len(frames) <= ackHeaderSize || wire.FrameType(frames[0]) != wire.FrameAck {
@@ -36,11 +37,11 @@ func (f *forger) editAcks(edit func(frames []byte) []byte) {
 		editCount++
 		return edit(frames)
 	}
-	f.expectEffect("over 100 acknowledgments", func() bool { return editCount > 100 })
+	f.expectEffect(fmt.Sprint("over ", minEditCount, " acknowledgments"), func() bool { return editCount > minEditCount })
 }
 
 func (f *forger) withholdAcks() {
-	f.editAcks(func(frames []byte) []byte {
+	f.editAcks(100, func(frames []byte) []byte {
 		if f.network.drawChance(0.8) {
 			return append(frames[:0], byte(wire.FramePing))
 		}
@@ -48,8 +49,23 @@ func (f *forger) withholdAcks() {
 	})
 }
 
+// acknowledgeOptimistically hides all loss by claiming every packet number up to the highest.
+func (f *forger) acknowledgeOptimistically() {
+	f.expectEffect("a closed session", func() bool { return f.session.GetCloseReason() == wire.ReasonProtocolViolation })
+	f.editAcks(0, func(frames []byte) []byte {
+		reader, edited := wire.NewReader(frames[ackHeaderSize:]), slices.Clone(frames[:ackHeaderSize])
+		for range frames[ackHeaderSize-1] {
+			var block wire.AckBlock
+			reader.ReadAckBlock(&block)
+			block.Ranges[0].First, block.RangeCount = 1, 1
+			edited = block.Append(edited)
+		}
+		return append(edited, frames[len(frames)-reader.Len():]...)
+	})
+}
+
 func (f *forger) editTimestamps(edit func(wire.Ticks) wire.Ticks) {
-	f.editAcks(func(frames []byte) []byte {
+	f.editAcks(100, func(frames []byte) []byte {
 		binary.BigEndian.PutUint32(frames[1:], uint32(edit(wire.Ticks(binary.BigEndian.Uint32(frames[1:])))))
 		return frames
 	})
@@ -143,7 +159,7 @@ func TestHostileUserDoesNotDelayOthers(t *testing.T) {
 	strategies := map[string]func(*forger){
 		"withheld acknowledgments": (*forger).withholdAcks, "random timestamps": (*forger).falsifyTimestamps,
 		"slow timestamps": (*forger).slowTimestamps, "handshake flood": (*forger).floodHandshakes, "attach flood": (*forger).floodAttaches,
-		"upload flood": (*forger).floodPadding,
+		"upload flood": (*forger).floodPadding, "optimistic acknowledgments": (*forger).acknowledgeOptimistically,
 	}
 	runSeeds(t, 2, func(t *testing.T, seed uint64) {
 		baseline := measureProbeP99(t, seed, func(*forger) {})
@@ -156,6 +172,20 @@ func TestHostileUserDoesNotDelayOthers(t *testing.T) {
 			})
 		}
 	})
+}
+
+// The users of TestHostileUserDoesNotDelayOthers attach before the flood, so they need no free attachment.
+func TestUserJoinsDuringAttachFlood(t *testing.T) {
+	n, config := newNetwork(t, networkConfig{}), link.Config{Delay: 15 * time.Millisecond}
+	for range 12 {
+		n.addRelay(config, 2*wire.Mbit, hostile.Config{})
+	}
+	n.world.RunFor(3 * time.Second)
+	n.addForger(config).floodAttaches()
+	for range 4 {
+		n.world.RunFor(4 * time.Second)
+		n.addUser(config).openFlow(planDownload(50_000)).expectSuccess(2 * time.Second)
+	}
 }
 
 func TestRelayThatPassesOnlyProbesIsEvicted(t *testing.T) {
