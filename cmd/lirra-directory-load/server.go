@@ -10,7 +10,6 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"runtime/debug"
 	"runtime/pprof"
 	"strconv"
 	"strings"
@@ -28,7 +27,6 @@ func runServer(ctx context.Context, o options) error {
 	if err != nil {
 		return err
 	}
-	debug.SetGCPercent(directory.GCPercent)
 	server, err := directory.Listen(directory.Config{
 		Key: network.directoryKey, Store: identity.NewStaticManifestStore(network.manifest), Address: netip.MustParseAddrPort("127.0.0.1:0"),
 	})

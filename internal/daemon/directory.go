@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
-	"runtime/debug"
 	"slices"
 
 	"lirra.example/lirra/internal/dashboard"
@@ -32,7 +31,6 @@ func (c *DirectoryConfig) startService(ctx context.Context, node NodeConfig) (*s
 	if err != nil {
 		return nil, err
 	}
-	debug.SetGCPercent(directory.GCPercent)
 	server, err := directory.Listen(directory.Config{
 		Key: self.key, Store: self.store, MaxLookupRate: c.MaxLookupRate, Logger: node.Logger,
 		MaxConnectionCount: min(directory.DefaultMaxConnectionCount, max(1, getDescriptorLimit()-reservedDescriptorCount)),

@@ -16,7 +16,6 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -32,11 +31,7 @@ const (
 	defaultLookupsPerCore = 8000
 	// DefaultMaxConnectionCount bounds the memory of the open connections.
 	DefaultMaxConnectionCount = 16000
-	// GCPercent is for debug.SetGCPercent in a replica's process, whose handshakes
-	// would otherwise allocate the size of its live heap ten times per second.
-	GCPercent          = 400
-	maxIdleWorkerCount = 32
-	acceptRetryDelay   = 100 * time.Millisecond
+	acceptRetryDelay          = 100 * time.Millisecond
 	// maxUploadBytes bounds the manifest uploads in progress, which anyone may start.
 	maxUploadBytes = 16 * identity.MaxManifestSize
 )
@@ -136,9 +131,6 @@ func (s *Server) Run(ctx context.Context) error {
 
 // acceptConnections serves each connection on a goroutine of group, until the listener closes.
 func (s *Server) acceptConnections(ctx context.Context, group *sync.WaitGroup) {
-	handoff := make(chan *trackedSocket)
-	defer close(handoff)
-	var idleWorkerCount atomic.Int32
 	for {
 		accepted, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -153,22 +145,7 @@ func (s *Server) acceptConnections(ctx context.Context, group *sync.WaitGroup) {
 			s.metrics.evictions.Inc()
 			_ = evicted.Close() // Its goroutine may have closed it.
 		}
-		select {
-		case handoff <- socket:
-		default:
-			group.Go(func() { s.runWorker(ctx, socket, handoff, &idleWorkerCount) })
-		}
-	}
-}
-
-// runWorker serves socket, and then sockets from handoff, on a stack that has already grown to the size of a handshake.
-func (s *Server) runWorker(ctx context.Context, socket *trackedSocket, handoff <-chan *trackedSocket, idleWorkerCount *atomic.Int32) {
-	for socket != nil {
-		s.serveConnection(ctx, socket)
-		if socket = nil; idleWorkerCount.Add(1) <= maxIdleWorkerCount {
-			socket = <-handoff
-		}
-		idleWorkerCount.Add(-1)
+		group.Go(func() { s.serveConnection(ctx, socket) })
 	}
 }
 
