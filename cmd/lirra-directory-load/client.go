@@ -108,7 +108,7 @@ func (c *client) sendLookup(next lookup) error {
 		}
 		return fmt.Errorf("unexpected status %s", response.Status)
 	}
-	candidates, err := discovery.ParseCandidates(c.buffer.Bytes())
+	candidates, err := discovery.ParseCandidatesInto(make([]discovery.Candidate, discovery.MaxCandidateCount), c.buffer.Bytes())
 	isCorrupt := func(candidate discovery.Candidate) bool {
 		return binary.BigEndian.Uint64(candidate.Key[:]) != uint64(candidate.ID)
 	}

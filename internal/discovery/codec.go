@@ -102,7 +102,12 @@ const minEntrySize = minCandidateSize + 7
 
 // ParseCandidates decodes a lookup's response.
 func ParseCandidates(data []byte) ([]Candidate, error) {
-	reader, candidates := wire.NewReader(data), make([]Candidate, 0, len(data)/minCandidateSize)
+	return ParseCandidatesInto(make([]Candidate, 0, len(data)/minCandidateSize), data)
+}
+
+// ParseCandidatesInto is ParseCandidates with a result that reuses storage.
+func ParseCandidatesInto(storage []Candidate, data []byte) ([]Candidate, error) {
+	reader, candidates := wire.NewReader(data), storage[:0]
 	for reader.Len() > 0 && len(candidates) < MaxCandidateCount {
 		candidates = append(candidates, readCandidate(&reader))
 	}
