@@ -23,6 +23,8 @@ const (
 	// addressRequestInterval is the period at which a sender without a delivering relay tests its own link.
 	addressRequestInterval = time.Second
 	maxObservedIPCount     = 16
+	// A signal after backoffResetSilence shows that an outage, not overload, made the lookups fail.
+	backoffResetSilence = 10 * time.Second
 )
 
 // Config describes a sender.
@@ -83,7 +85,7 @@ func New(host machine.Host, config Config) *Sender {
 	sender.windowConfig = window.Config{
 		Host: host, Directory: config.Directory, Policy: config.Policy, NAT: &sender.nat, History: &window.History{},
 		Random: rand.New(entropy), Entropy: entropy, Counters: &sender.counters.Window,
-		IntroductionKey: identity.NewIntroductionKey(introductionSecret),
+		LookupBackoff: &window.LookupBackoff{}, IntroductionKey: identity.NewIntroductionKey(introductionSecret),
 	}
 	sender.addressToken = wire.AttachToken(entropy.Uint64())
 	sender.failoverJitter = time.Duration(sender.windowConfig.Random.Int64N(int64(failoverSpread)))
@@ -132,6 +134,9 @@ func (s *Sender) HandleDatagram(now machine.Time, source netip.AddrPort, datagra
 			if now.Sub(s.lastSignalAt) > 3*addressRequestInterval {
 				destination.window.HandleLinkReturn(now)
 			}
+		}
+		if now.Sub(s.lastSignalAt) > backoffResetSilence {
+			*s.windowConfig.LookupBackoff = window.LookupBackoff{}
 		}
 		s.lastSignalAt = now
 		return

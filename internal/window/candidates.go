@@ -129,6 +129,9 @@ func (w *Window) PollForRelays(now machine.Time) {
 func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
 	cache := &w.cache
 	earliest := max(now, cache.getEarliestLookupTime())
+	if w.session == nil {
+		earliest = max(earliest, w.LookupBackoff.retryAt)
+	}
 	switch {
 	case cache.isLookingUp:
 	case isUrgent:
@@ -175,6 +178,7 @@ func (w *Window) handleLookup(now machine.Time, response discovery.LookupRespons
 	}
 	cache.isLookingUp, cache.lastError, cache.answeredAt = false, err, now
 	cache.firstAnsweredAt = cmp.Or(cache.firstAnsweredAt, now)
+	w.updateLookupBackoff(now, err)
 	cache.retryAt = now.Add(response.RetryAfter + w.drawJitter(response.RetryAfter))
 	w.deadline = now
 	if len(response.Candidates) == 0 {

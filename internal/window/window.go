@@ -40,12 +40,13 @@ type Counters struct {
 
 // Config holds what all windows of a sender share.
 type Config struct {
-	Host      machine.Host
-	Directory discovery.Directory
-	Policy    Policy
-	NAT       *NAT
-	History   *History
-	Random    *rand.Rand
+	Host          machine.Host
+	Directory     discovery.Directory
+	Policy        Policy
+	NAT           *NAT
+	History       *History
+	LookupBackoff *LookupBackoff
+	Random        *rand.Rand
 	// Entropy is the source of Random as a byte stream.
 	Entropy         io.Reader
 	Counters        *Counters

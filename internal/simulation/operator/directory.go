@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/netip"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -43,6 +44,8 @@ type Directory struct {
 	Node
 	// LookupCount and IntroductionCount count the requests to all of the replica's processes.
 	LookupCount, IntroductionCount int
+	// IsOverloaded fails every lookup without a retry delay. Address requests are still answered.
+	IsOverloaded bool
 
 	endpoint *simulation.Endpoint
 	cells    []cellRecord
@@ -143,6 +146,9 @@ func (c *DirectoryClient) Lookup(request discovery.LookupRequest, done func(mach
 		response, err := discovery.LookupResponse{}, errNoReplica
 		if !replica.Process.IsKilled() {
 			response, err = replica.answerLookup(now, request), nil
+		}
+		if replica.IsOverloaded {
+			response, err = discovery.LookupResponse{}, os.ErrDeadlineExceeded
 		}
 		replica.supervisor.GetWorld().Call(c.Process, c.Latency, func(machine.Time) {
 			if err == nil {

@@ -49,3 +49,20 @@ func TestRedrawnBlackholeGetsNoDataWhenItReturns(t *testing.T) {
 		f.expectSuccess(5 * time.Minute)
 	})
 }
+
+func TestLookupsBackOffFromAnOverloadedDirectory(t *testing.T) {
+	cluster{gatewayCount: 3}.runTest(t, func(n *network, user *userNode) {
+		replica := n.deployment.Directories[0]
+		replica.IsOverloaded = true
+		user.restartSender()
+		n.world.RunFor(time.Minute)
+		replica.LookupCount = 0
+		n.world.RunFor(2 * time.Minute)
+		n.require(replica.LookupCount <= 8, "%d lookups in 2 minutes, expected at most 8", replica.LookupCount)
+		replica.Process.Kill()
+		n.world.RunFor(11 * time.Second)
+		replica.IsOverloaded = false
+		replica.Start()
+		n.waitUntil(5*time.Second, "a session after the directory's restart", user.isConnected)
+	})
+}
