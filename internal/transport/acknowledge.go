@@ -132,7 +132,7 @@ func (s *Session) appendAck(now machine.Time, packet []byte, sizeLimit int, mode
 	if sizeLimit -= len(notices); start+ackHeaderSize+maxAckBlockSize > sizeLimit {
 		return packet
 	}
-	packet = append(binary.BigEndian.AppendUint32(append(packet, byte(wire.FrameAck)), uint32(convertToTicks(now))), 0)
+	packet = appendAckHeader(now, packet)
 	isCounted := mode != ackWithProbe || s.ackAt == machine.Never
 	var hints [MaxPathCount]wire.RateHint
 	countIndex, hintCount, isComplete := len(packet)-1, 0, true
@@ -164,6 +164,35 @@ func (s *Session) appendAck(now machine.Time, packet []byte, sizeLimit int, mode
 		s.ackAt, s.unacknowledgedCount = machine.Never, 0
 	}
 	return packet
+}
+
+func appendAckHeader(now machine.Time, packet []byte) []byte {
+	return append(binary.BigEndian.AppendUint32(append(packet, byte(wire.FrameAck)), uint32(convertToTicks(now))), 0)
+}
+
+// beginAckPacket starts a packet on path with an acknowledgment, and leaves room for a probe frame.
+func (s *Session) beginAckPacket(now machine.Time, path *Path, mode ackMode) []byte {
+	packet := s.beginPacket(path)
+	if !path.isLimitedToSmall(now) {
+		return s.appendAck(now, packet, maxUnsealedSize-1, mode)
+	}
+	if mode == ackStandalone {
+		s.ackAt = machine.Never
+	}
+	packet = appendAckHeader(now, packet)
+	countIndex := len(packet) - 1
+	if path.received.rangeCount > 0 {
+		packet = path.appendAckBlock(now, packet, false)
+		packet[countIndex]++
+	}
+	notices := s.encodeNotices(now)
+	if int(getLinkSize(packet))+len(notices) >= smallPacketSize {
+		notices = s.encodePartialNotices(now, path)
+	}
+	if len(notices) > 0 {
+		packet[countIndex] |= wire.AckHasNotices
+	}
+	return append(packet, notices...)
 }
 
 func (p *Path) appendAckBlock(now machine.Time, packet []byte, isCounted bool) []byte {
@@ -216,7 +245,7 @@ func (s *Session) transmitAck(now machine.Time) {
 		return
 	}
 	s.lastAckPath = path
-	packet := s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, ackStandalone)
+	packet := s.beginAckPacket(now, path, ackStandalone)
 	path.chargeSmallPacket(now, packet)
 	if path.state == pathHealthy && path.oldest == nil && path.getUntrackedAge(now) > ackVerifyDelay {
 		s.sendTracked(now, path, append(packet, byte(wire.FramePing)))
@@ -228,9 +257,9 @@ func (s *Session) transmitAck(now machine.Time) {
 // sendEcho answers a probe on its own path. A small probe that is due there shares the packet.
 // So do control frames that found no usable path.
 func (s *Session) sendEcho(now machine.Time, path *Path) {
-	packet := s.appendAck(now, s.beginPacket(path), maxUnsealedSize-1, ackWithProbe)
+	packet := s.beginAckPacket(now, path, ackWithProbe)
 	var controls *controlList
-	if s.controlAt == machine.Never {
+	if s.controlAt == machine.Never && !path.isLimitedToSmall(now) {
 		packet, controls = s.appendControls(packet, min(len(packet)+maxControlSize/2, maxUnsealedSize-1))
 	}
 	isProbe := path.doubt.probeAt <= now && !s.needsLargeProbe(path)

@@ -41,10 +41,14 @@ type doubt struct {
 	probeAt          machine.Time
 	// lastProbeAt orders the paths for keepalives.
 	lastProbeAt machine.Time
+	// partialAckSentAt is the send time of the peer's last acknowledgment that covered only this path.
+	partialAckSentAt machine.Time
 	// restrictedProbeCount counts the large probes sent while the path was restricted.
 	restrictedProbeCount uint8
 	// isSmallConfirmed is set if a later, but smaller, packet has been confirmed since the last outage.
 	isSmallConfirmed bool
+	// isLargeAtPeer is set while the peer reports a doubt above smallPacketSize.
+	isLargeAtPeer bool
 }
 
 func (d *doubt) add(packet *sentPacket) {

@@ -92,6 +92,7 @@ func (r *Resources) getEventTime(now machine.Time) machine.Time {
 	case ticks.previous != 0 && ticks.last.Sub(ticks.previous) > maxTickInterval:
 		return ticks.previous
 	default:
-		return now
+		// What delays all datagrams is likely to delay the origins' segments too.
+		return now.Add(-r.inputLag.get(now))
 	}
 }

@@ -62,6 +62,12 @@ func (s *Session) encodeNotices(now machine.Time) []byte {
 	return encoded
 }
 
+// encodePartialNotices is encodeNotices for a packet that has room only for the state of its own path.
+func (s *Session) encodePartialNotices(now machine.Time, path *Path) []byte {
+	s.Resources.notices = path.appendNotice(now, append(s.Resources.notices[:0], wire.Notice{Kind: wire.NoticePartial, Subject: uint64(path.ID)}))
+	return appendNotices(append(s.Resources.encodedNotices[:0], 0), s.Resources.notices...)
+}
+
 // appendNotices extends an encoded list, whose first byte is its count.
 func appendNotices(encoded []byte, notices ...wire.Notice) []byte {
 	for _, notice := range notices {
@@ -82,7 +88,15 @@ func (s *Session) handleNotices(now machine.Time, reader *wire.Reader, count uin
 	}
 	peer := &s.peer
 	sentAt := peer.convertToLocalTime(now, ackTime)
-	if peer.ackSentAt == 0 || int32(ackTime-peer.ackTime) >= 0 {
+	isNewest := peer.ackSentAt == 0 || int32(ackTime-peer.ackTime) >= 0
+	if len(notices) > 0 && notices[0].Kind == wire.NoticePartial {
+		if path := s.FindPath(wire.PathID(notices[0].Subject)); path != nil && isNewest {
+			peer.ackTime, path.doubt.partialAckSentAt = ackTime, sentAt
+			s.applyPathNotice(now, sentAt, path, notices)
+		}
+		return
+	}
+	if isNewest {
 		if now.Sub(peer.ackSentAt) >= dataLease {
 			s.resumeTransmission(now)
 		}

@@ -99,7 +99,7 @@ func (s *Session) probeRestrictedPath(now machine.Time, path *Path) {
 	switch {
 	case now < path.budget.largeProbeAt:
 		s.restartProbes(path.budget.largeProbeAt, path)
-	case s.isGateway() && !s.isClearedByPeer(now, path):
+	case s.isGateway() && (path.isUnprovenAtPeer || now.Sub(max(s.peer.ackSentAt, path.doubt.partialAckSentAt)) >= dataLease):
 		s.restartProbes(now.Add(maxKeepaliveInterval), path)
 	default:
 		path.budget.largeProbeAt = now.Add(largeProbeInterval)

@@ -21,8 +21,9 @@ const (
 	dataLease = 5 * time.Second
 
 	// A restricted path gets large probes only while it confirms small ones,
-	// so a relay drops one kind or the other. Each kind stays below 150 bytes/s.
-	largeProbeInterval           = 8500 * time.Millisecond
+	// so a relay drops one kind or the other. Each kind stays below 150 bytes/s,
+	// and large probes do so even if one is delayed by dataLease and the next is not.
+	largeProbeInterval           = 8500*time.Millisecond + dataLease
 	smallPacketRate    wire.Rate = 100
 	smallPacketBurst             = 2 * time.Second
 )
@@ -76,6 +77,11 @@ func (p *Path) isRestricted(now machine.Time) bool {
 	return p.getUnprovenSince() <= limit || p.isUnprovenAtPeer && p.doubt.peerSince <= limit
 }
 
+// isLimitedToSmall reports whether large probes, of either end, may use all of the relay's allowance.
+func (p *Path) isLimitedToSmall(now machine.Time) bool {
+	return p.isRestricted(now) && (p.doubt.size > smallPacketSize || p.doubt.isLargeAtPeer)
+}
+
 // getSmallPacketTime returns when a small probe or an acknowledgment may next use the path.
 func (p *Path) getSmallPacketTime(now machine.Time) machine.Time {
 	if !p.isRestricted(now) {
@@ -102,15 +108,23 @@ func (s *Session) isClearedByPeer(now machine.Time, path *Path) bool {
 	return !path.isUnprovenAtPeer && now.Sub(s.peer.ackSentAt) < dataLease
 }
 
+func (p *Path) appendNotice(now machine.Time, notices []wire.Notice) []wire.Notice {
+	since := p.getUnprovenSince()
+	if since > now.Add(-unprovenNoticeAge) {
+		return notices
+	}
+	notice := wire.Notice{Kind: wire.NoticePathUnproven, Age: now.Sub(since), Subject: uint64(p.ID)}
+	if p.doubt.size > smallPacketSize {
+		notice.Value = 1
+	}
+	return append(notices, notice)
+}
+
 func (s *Session) appendPathNotices(now machine.Time, notices []wire.Notice) []wire.Notice {
 	limit := now.Add(-unprovenNoticeAge)
 	for _, path := range s.paths {
-		if since := path.getUnprovenSince(); since <= limit {
-			notice := wire.Notice{Kind: wire.NoticePathUnproven, Age: now.Sub(since), Subject: uint64(path.ID)}
-			if path.doubt.size > smallPacketSize {
-				notice.Value = 1
-			}
-			notices = append(notices, notice)
+		if path.state != pathHealthy || path.untrackedSince != 0 {
+			notices = path.appendNotice(now, notices)
 		}
 	}
 	for _, path := range s.closingPaths {
@@ -128,29 +142,35 @@ func (s *Session) applyPathNotices(now machine.Time, notices []wire.Notice) {
 	}
 	s.peer.hasUnprovenPath = false
 	for _, path := range s.paths {
-		index := slices.IndexFunc(notices, func(notice wire.Notice) bool {
-			return notice.Kind == wire.NoticePathUnproven && notice.Subject == uint64(path.ID)
-		})
-		switch {
-		case index >= 0:
-			s.markUnprovenAtPeer(now, path, notices[index])
-		case path.isUnprovenAtPeer:
-			path.isUnprovenAtPeer = false
-			path.refundLargeProbe()
-			s.resumeTransmission(now)
-			if path.doubt.isSmallConfirmed && path.doubt.probeCount == 0 {
-				s.scheduleProbe(path, now)
-			}
+		s.applyPathNotice(now, s.peer.ackSentAt, path, notices)
+	}
+}
+
+// applyPathNotice applies the notice on path, or its absence, in an acknowledgment sent at sentAt.
+func (s *Session) applyPathNotice(now, sentAt machine.Time, path *Path, notices []wire.Notice) {
+	index := slices.IndexFunc(notices, func(notice wire.Notice) bool {
+		return notice.Kind == wire.NoticePathUnproven && notice.Subject == uint64(path.ID)
+	})
+	switch {
+	case index >= 0:
+		s.markUnprovenAtPeer(now, sentAt, path, notices[index])
+	case path.isUnprovenAtPeer:
+		path.isUnprovenAtPeer, path.doubt.isLargeAtPeer = false, false
+		path.refundLargeProbe()
+		s.resumeTransmission(now)
+		if path.doubt.isSmallConfirmed && path.doubt.probeCount == 0 {
+			s.scheduleProbe(path, now)
 		}
 	}
 }
 
-func (s *Session) markUnprovenAtPeer(now machine.Time, path *Path, notice wire.Notice) {
+func (s *Session) markUnprovenAtPeer(now, sentAt machine.Time, path *Path, notice wire.Notice) {
 	if received := &path.received; received.rangeCount > 0 && (!path.isUnprovenAtPeer || notice.Value != 0) {
 		// The packet may have arrived, and only its report was lost.
 		received.reportCount = max(received.reportCount, 1)
 	}
-	s.peer.hasUnprovenPath, path.isUnprovenAtPeer, path.doubt.peerSince = true, true, s.peer.ackSentAt.Add(-notice.Age)
+	s.peer.hasUnprovenPath, path.isUnprovenAtPeer = true, true
+	path.doubt.peerSince, path.doubt.isLargeAtPeer = sentAt.Add(-notice.Age), notice.Value != 0
 	if !s.isGateway() && notice.Value != 0 && notice.Age >= maxUnprovenAge && path.getUnprovenSince() > now.Add(-unprovenNoticeAge) {
 		// The gateway may be sending a large probe now, and only the sender's budget outlives the path.
 		path.budget.largeProbeAt = now.Add(largeProbeInterval)

@@ -17,7 +17,7 @@ const (
 // NoticeKind selects the meaning of a Notice's fields.
 type NoticeKind uint8
 
-// The notice kinds. A sender transmits only NoticePathUnproven.
+// The notice kinds. A sender transmits only NoticePathUnproven and NoticePartial.
 const (
 	// NoticePathUnproven reports that the path Subject may have dropped a packet Age ago.
 	// Value is 1 if only a large probe can refute that.
@@ -32,6 +32,8 @@ const (
 	NoticeReset
 	// NoticeUnlisted reports that no flow without a notice in this acknowledgment has waited for longer than Age.
 	NoticeUnlisted
+	// NoticePartial comes first in a list that covers only the path Subject, and implies nothing else.
+	NoticePartial
 )
 
 // Notice is overdue state that every acknowledgment repeats, so that no

@@ -85,6 +85,17 @@ func (f *fixture) forwardDatagrams(destination netip.AddrPort, count, size int) 
 	}
 }
 
+func TestRestartedRelayKeepsDropping(t *testing.T) {
+	config := Config{Behavior: "drop", StartAfterPairBytes: 1000}
+	previous, restarted := newFixture(t, config), newFixture(t, config)
+	previous.forwardDatagrams(userAddress, 2, 1000)
+	restarted.wrapper.InheritPairs(previous.wrapper)
+	restarted.wrapper.Send(userAddress, wire.Signal{Type: wire.TypeAttached, Token: 9, Attachment: 5, ObservedAddress: userAddress}.Append(nil))
+	if restarted.forwardDatagrams(userAddress, 1, 1000); len(restarted.drops) != 1 {
+		t.Errorf("drop count = %d, expected 1", len(restarted.drops))
+	}
+}
+
 func TestDropConditions(t *testing.T) {
 	// Each case forwards 100 datagrams of 700 bytes to the user, then 1,000 of 699 bytes to the gateway.
 	for name, test := range map[string]struct {

@@ -38,39 +38,68 @@ func (n *network) degradeGatewayLink(inbound, outbound degradation) {
 	}
 }
 
-// The periodic checks fail if any flow stalls, or any eviction takes, for longer than promised.
 func TestDegradedGatewayKeepsThePromises(t *testing.T) {
+	runSeeds(t, 200, func(t *testing.T, seed uint64) { newNetwork(t, networkConfig{seed: seed}).runDegradedGateway() })
+}
+
+// Outages and lost sessions keep verdicts from being reached or delivered.
+func TestDegradedGatewayWithBlackholes(t *testing.T) {
 	runSeeds(t, 200, func(t *testing.T, seed uint64) {
-		const stepDuration, stepCount = 250 * time.Millisecond, 280
 		n := newNetwork(t, networkConfig{seed: seed})
-		// An open waits up to 9 s for a session, and 15 s for an answer once the gateway has confirmed it.
-		n.maxOpenDuration = 25 * time.Second
-		n.addRandomRelays()
-		user := n.addUser(n.drawLink(4*wire.Mbit, 20*wire.Mbit))
-		flows := make([]*flow, drawOne(n, 1, 4, 30))
-		for index := range flows {
-			flows[index] = user.openIdleFlow()
+		for range 8 {
+			behavior := n.drawBehavior()
+			behavior.Behavior, behavior.AffectedFraction, behavior.MinAffectedSize = dropEverything.Behavior, 1, drawOne(n, 0, 150, 300, 700)
+			n.addRelay(n.drawLink(wire.Mbit, 8*wire.Mbit), 0, behavior).isHostile = true
 		}
-		user.allowFailures(stepCount*stepDuration + maxStall)
-		pauseChance := drawOne(n, 0, 0.03, 0.1)
-		for step := range stepCount {
-			if step == 0 || n.drawChance(0.02) {
-				n.degradeGatewayLink(n.drawDegradation(), n.drawDegradation())
-			}
-			if n.drawChance(pauseChance) {
-				duration := drawBetween(n, 0, 5*time.Second)
-				n.logEvent("pause the gateway for %v", duration)
-				n.deployment.Gateways[0].Process.Pause(duration)
-			}
-			switch index := n.random.IntN(len(flows)); {
-			case flows[index].isResolved():
-				flows[index] = user.openFlow(idlePlan)
-			case flows[index].client.socket != nil && n.drawChance(0.05*float64(len(flows))):
-				drawOne(n, &flows[index].client, &flows[index].origin).appendBytes(drawOne(n, 80, 1000, 5000, 60_000))
-			}
-			n.world.RunFor(stepDuration)
-		}
-		n.degradeGatewayLink(degradation{}, degradation{})
-		n.world.RunFor(2 * maxStall)
+		n.runDegradedGateway()
 	})
+}
+
+// The gateway has sent all that its credit allows, so only the sender can time the wait for the rest.
+func TestLostCreditCountsTowardTheStall(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		const readDelay = 10 * time.Second
+		f := user.openFlow(flowPlan{client: script{staysOpen: true, readDelay: readDelay}, origin: script{writeBytes: 5_000_000}})
+		user.allowFailures(0)
+		n.world.RunFor(readDelay - 100*time.Millisecond)
+		n.degradeGatewayLink(degradation{delay: 3 * time.Second}, degradation{largeLossFraction: 1})
+		n.world.RunFor(2 * time.Second)
+		n.degradeGatewayLink(degradation{}, degradation{largeLossFraction: 1})
+		f.client.expectReset(maxStall)
+	})
+}
+
+// runDegradedGateway sends messages through random loss, delay and pauses at the gateway.
+// The network's checks fail if any flow stalls, or any eviction takes, for longer than promised.
+func (n *network) runDegradedGateway() {
+	const stepDuration, stepCount = 250 * time.Millisecond, 280
+	// An open waits up to 9 s for a session, and 15 s for an answer once the gateway has confirmed it.
+	n.maxOpenDuration = 25 * time.Second
+	n.addRandomRelays()
+	user := n.addUser(n.drawLink(4*wire.Mbit, 20*wire.Mbit))
+	flows := make([]*flow, drawOne(n, 1, 4, 30))
+	for index := range flows {
+		flows[index] = user.openIdleFlow()
+	}
+	user.allowFailures(stepCount*stepDuration + maxStall)
+	pauseChance := drawOne(n, 0, 0.03, 0.1)
+	for step := range stepCount {
+		if step == 0 || n.drawChance(0.02) {
+			n.degradeGatewayLink(n.drawDegradation(), n.drawDegradation())
+		}
+		if n.drawChance(pauseChance) {
+			duration := drawBetween(n, 0, 5*time.Second)
+			n.logEvent("pause the gateway for %v", duration)
+			n.deployment.Gateways[0].Process.Pause(duration)
+		}
+		switch index := n.random.IntN(len(flows)); {
+		case flows[index].isResolved():
+			flows[index] = user.openFlow(idlePlan)
+		case flows[index].client.socket != nil && n.drawChance(0.05*float64(len(flows))):
+			drawOne(n, &flows[index].client, &flows[index].origin).appendBytes(drawOne(n, 80, 1000, 5000, 60_000))
+		}
+		n.world.RunFor(stepDuration)
+	}
+	n.degradeGatewayLink(degradation{}, degradation{})
+	n.world.RunFor(2 * maxStall)
 }
