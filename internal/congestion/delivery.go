@@ -13,6 +13,8 @@ const deliveryInterval = 250 * time.Millisecond
 type DeliveryMeter struct {
 	// Rate is the estimate, or zero before the first interval ends.
 	Rate wire.Rate
+	// MeanRate averages the samples of about one second, where Rate follows their peaks.
+	MeanRate wire.Rate
 
 	lastSample     wire.Rate
 	intervalStart  machine.Time
@@ -32,10 +34,14 @@ func (m *DeliveryMeter) GetCurrentRate(now machine.Time) wire.Rate {
 func (m *DeliveryMeter) Record(now machine.Time, byteCount int, isBacklogged bool) {
 	if interval := now.Sub(m.intervalStart); interval >= deliveryInterval {
 		sample := wire.ComputeRate(m.confirmedBytes, interval)
+		isLimit := isBacklogged && interval < 8*deliveryInterval
 		if sample > m.Rate {
 			m.Rate = sample
-		} else if isBacklogged && interval < 8*deliveryInterval {
+		} else if isLimit {
 			m.Rate += (sample - m.Rate) / 4
+		}
+		if sample > m.MeanRate || isLimit {
+			m.MeanRate += (sample - m.MeanRate) / 4
 		}
 		m.intervalStart, m.confirmedBytes, m.lastSample = now, 0, sample
 	}

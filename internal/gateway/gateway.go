@@ -70,13 +70,14 @@ type Config struct {
 // Gateway is a set of shards and the relay registry that they share. Unless
 // their comment says otherwise, its methods run on shard 0's event loop.
 type Gateway struct {
-	config     Config
-	manifest   atomic.Pointer[identity.Manifest]
-	sampler    atomic.Pointer[discovery.Sampler]
-	relayState *relaystate.Cell
-	registry   *cell.Registry
-	shards     []*shard
-	users      userTable
+	config      Config
+	manifest    atomic.Pointer[identity.Manifest]
+	sampler     atomic.Pointer[discovery.Sampler]
+	relayState  *relaystate.Cell
+	registry    *cell.Registry
+	shards      []*shard
+	users       userTable
+	spareRelays spareRelays
 
 	flowCount, sessionCount atomic.Int64
 	overload                overloadController
@@ -143,6 +144,7 @@ func (g *Gateway) BuildTable(now machine.Time) discovery.CellTable {
 	summary.Pressure = g.overload.getPressure()
 	summary.Saturated, summary.Draining = status.Saturated, status.Draining
 	g.sampler.Store(discovery.NewSampler(table))
+	g.spareRelays.setTable(table)
 	return table
 }
 

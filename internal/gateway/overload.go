@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,18 +13,21 @@ import (
 )
 
 const (
-	// targetSessionsPerRelay is the number of backlogged sessions that keeps every
-	// relay busy while each of them still gets about one relay's rate.
-	targetSessionsPerRelay   = 0.75
-	minSaturatedSessionCount = 16
+	// saturatedSessionsPerRelay backlogged sessions, which get about one relay's rate each, are a pressure of 1.
+	saturatedSessionsPerRelay = 0.75
+	minSaturatedSessionCount  = 16
+	// From scarcePressure on every reachable relay is busy, so redundancy displaces data.
+	scarcePressure = 0.35
+	// Refusals start above a pressure of 1, and then hold it at targetPressure, where accepted streams keep up.
+	targetPressure = 0.5
 	// ampleSessionRate is the share at which a backlogged session is served well, however many there are.
 	ampleSessionRate = 4 * wire.Mbit
 	// The gains of the controller, per update, for the excess backlog and for its change.
 	integralGain     = 0.03
-	proportionalGain = 1.2
+	proportionalGain = 2.5
 	minOpenRate      = 1
 	minOpenBurst     = 16
-	// onsetUpdateCount is the 4 s for which a burst, or the end of a pause, may exceed the target without refusals.
+	// onsetUpdateCount is the 4 s for which a burst, or the end of a pause, may exceed a pressure of 1 without refusals.
 	onsetUpdateCount = 16
 
 	// From sheddingPressure on, a cell asks busy users to open new flows in a cell
@@ -33,14 +37,14 @@ const (
 )
 
 // overloadController limits the rate of new flows in a saturated cell to what
-// keeps its backlog constant. Normal demand is below that rate, so refusals end
-// with the overload and not only once the backlog has drained.
+// keeps its backlog constant. Refusals end when demand halves, and not only
+// once the backlog has drained.
 type overloadController struct {
 	mutex sync.Mutex
 	// limit is zero unless the cell is saturated.
 	limit  machine.RateLimit
 	bucket machine.TokenBucket
-	// pressure is the backlog divided by its target.
+	// pressure is the backlog relative to that of a saturated cell.
 	pressure float64
 	// excessCount counts the consecutive updates with a pressure above 1.
 	excessCount int
@@ -48,6 +52,9 @@ type overloadController struct {
 	spareCells, busierCells []wire.GatewayID
 	admittedCount           int
 	admittedRate            float64
+	// attemptRate includes refused flows, and meanAttemptRate is its mean over about 16 s.
+	attemptCount                 int
+	attemptRate, meanAttemptRate float64
 }
 
 func (c *overloadController) isSaturated() bool {
@@ -59,11 +66,13 @@ func (c *overloadController) isSaturated() bool {
 func (c *overloadController) update(totals relaystate.Totals, backloggedCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	pressure := float64(backloggedCount) / (minSaturatedSessionCount + targetSessionsPerRelay*float64(totals.RelayCount))
+	pressure := float64(backloggedCount) / (minSaturatedSessionCount + saturatedSessionsPerRelay*float64(totals.RelayCount))
 	change := (pressure - c.pressure) / 4
 	c.pressure += change
 	c.admittedRate += (float64(c.admittedCount)/relaystate.UpdateInterval.Seconds() - c.admittedRate) / 16
-	c.admittedCount = 0
+	c.attemptRate += (float64(c.attemptCount)/relaystate.UpdateInterval.Seconds() - c.attemptRate) / 2
+	c.meanAttemptRate += (c.attemptRate - c.meanAttemptRate) / 64
+	c.admittedCount, c.attemptCount = 0, 0
 
 	if c.excessCount++; c.pressure <= 1 {
 		c.excessCount = 0
@@ -72,12 +81,12 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 	rate := c.limit.PerSecond
 	switch {
 	case rate == 0 && c.excessCount > onsetUpdateCount && totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate*wire.Rate(backloggedCount):
-		rate = c.admittedRate
-	case rate == 0 || c.pressure < 0.5:
+		rate = c.admittedRate * math.Exp(-proportionalGain*(min(c.pressure, 1.2)-targetPressure))
+	case rate == 0 || c.pressure < targetPressure/3 || c.pressure < 1 && c.attemptRate < c.meanAttemptRate/2:
 		c.limit = machine.RateLimit{}
 		return
 	default:
-		rate *= max(1-integralGain*(c.pressure-1)-proportionalGain*change, 0.5)
+		rate *= max(1-integralGain*(c.pressure-targetPressure)-proportionalGain*change, 0.5)
 	}
 	rate = max(min(rate, 2*c.admittedRate), minOpenRate)
 	c.limit = machine.RateLimit{PerSecond: rate, Burst: 2*rate + minOpenBurst}
@@ -128,6 +137,7 @@ func (c *overloadController) pickSpareCell(random *rand.Rand) wire.GatewayID {
 func (c *overloadController) admit(now machine.Time, isBacklogged bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.attemptCount++
 	if c.limit.PerSecond > 0 && (isBacklogged && now < c.bucket.GetAvailableTime(c.limit, c.limit.Burst/4) || !c.bucket.Take(now, c.limit, 1)) {
 		return false
 	}

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"net/netip"
-	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
@@ -39,8 +38,8 @@ type session struct {
 	user  *user
 	timer machine.Timer[*session]
 
-	introductions, lookups, opens machine.TokenBucket
-	adviceAt                      machine.Time
+	introductions, lookups, opens, offers machine.TokenBucket
+	adviceAt                              machine.Time
 	// openedAt is the time of the last open, and redirectedAt that of the last redirect to a named cell.
 	openedAt, redirectedAt machine.Time
 	isWoken, isRemoved     bool
@@ -108,6 +107,7 @@ func (s *session) runHousekeeping(now machine.Time) {
 		}
 		if s.isBacklogged(now) {
 			s.shard.totals.backloggedCount++
+			s.offerRelays(now)
 		}
 	}
 	if now >= s.adviceAt || s.knowsOfDrain != s.shard.gateway.isDraining.Load() {
@@ -202,20 +202,14 @@ func (s *session) closePath(now machine.Time, message wire.Message) {
 
 // answerLookup serves a sender that reaches no directory. The batch is small, because it crosses relays.
 func (s *session) answerLookup(now machine.Time, encodedRequest []byte) {
-	const batchSize, candidatesPerMessage = 18, 3
+	const batchSize = 18
 	request, err := discovery.ParseLookupRequest(encodedRequest)
 	sampler := s.shard.gateway.sampler.Load()
 	if err != nil || sampler == nil || !s.lookups.Take(now, lookupLimit, 1) {
 		return
 	}
 	candidates := sampler.Sample(request, s.Random)
-	for chunk := range slices.Chunk(candidates[:min(len(candidates), batchSize)], candidatesPerMessage) {
-		message := wire.Message{Kind: wire.MessageCandidates}
-		for index := range chunk {
-			message.Payload = chunk[index].Append(message.Payload)
-		}
-		s.SendMessage(now, message)
-	}
+	s.sendCandidates(now, wire.MessageCandidates, candidates[:min(len(candidates), batchSize)])
 }
 
 func (s *session) introduce(now machine.Time, introduction discovery.Introduction) {

@@ -20,6 +20,10 @@ const (
 	bulkAllowance  = 8 * time.Millisecond
 	// firstResponseAllowance is larger, because its application has already waited for the connect.
 	firstResponseAllowance = 150 * time.Millisecond
+	// A session that has been backlogged for fairnessDelay may queue fairQueueBytes at its own rate.
+	fairnessDelay    = 500 * time.Millisecond
+	fairQueueBytes   = 5000
+	maxFairAllowance = 100 * time.Millisecond
 	// burstDuration is the time that one burst may occupy a link. Longer bursts
 	// need fewer system calls and delay short messages more.
 	burstDuration = 25 * time.Millisecond
@@ -135,6 +139,15 @@ func (f *Flow) getDemand() demand {
 	return result
 }
 
+// getFairAllowance lets every session with a lasting backlog queue the same number of
+// bytes. A slower session thus passes a faster one, and their rates converge.
+func (s *Session) getFairAllowance(now machine.Time) time.Duration {
+	if s.GetBacklogDuration(now) < fairnessDelay {
+		return 0
+	}
+	return min(max(s.delivery.MeanRate, congestion.MinRate).GetDuration(fairQueueBytes), maxFairAllowance)
+}
+
 // getPacerRoom returns how many packets pacer admits now, or else when it admits a burst.
 // A link with a short queueLimit gets shorter bursts and allowances, in the same order.
 func getPacerRoom(now machine.Time, pacer *congestion.Pacer, allowance, queueLimit time.Duration) (int, machine.Time) {
@@ -159,7 +172,7 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 	if accessRoom == 0 {
 		return 0, accessReadyAt
 	}
-	request.allowance += min(now.Sub(s.lastDataAt)/10, 2*shortAllowance)
+	request.allowance = max(request.allowance, s.getFairAllowance(now)) + min(now.Sub(s.lastDataAt)/10, 2*shortAllowance)
 	options, retryAt := s.planPaths(now, request)
 	// Many waiting flows get short turns, so that each one progresses often.
 	turnLimit := min(accessRoom, max(maxTurnPackets/int(1+(s.shortQueue.length+s.bulkQueue.length)/4), 2))
@@ -189,9 +202,17 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 	return sentCount, retryAt
 }
 
-// forceTurns sends one packet of every flow in queue that has waited for maxFlowWait.
+// getMaxWait is shorter for a resend, so that a few losses in a row do not add up to a stall.
+func (s *sendSide) getMaxWait() time.Duration {
+	if s.resend.IsEmpty() {
+		return maxFlowWait
+	}
+	return maxFlowWait / 6
+}
+
+// forceTurns sends one packet of every flow in queue that has waited for too long.
 func (s *Session) forceTurns(now machine.Time, queue *flowQueue) {
-	for queue.head != nil && now.Sub(queue.head.send.queuedAt) > maxFlowWait {
+	for queue.head != nil && now.Sub(queue.head.send.queuedAt) > queue.head.send.getMaxWait() {
 		path := s.findFastestOpenPath(now)
 		if path == nil {
 			return

@@ -214,7 +214,10 @@ func (s *Session) GetBacklogDuration(now machine.Time) time.Duration {
 }
 
 // GetDeliveryRate returns the recent rate of confirmations over all paths.
-func (s *Session) GetDeliveryRate() wire.Rate { return s.delivery.Rate }
+func (s *Session) GetDeliveryRate() wire.Rate { return s.delivery.MeanRate }
+
+// IsAccessLimited reports whether the user's own link, rather than the relays, may bound the delivery rate.
+func (s *Session) IsAccessLimited() bool { return s.delivery.Rate > s.access.GetRate()/2 }
 
 // IsBusy reports whether either end has more data than the paths take.
 func (s *Session) IsBusy() bool { return s.backloggedSince != 0 || s.dataExpectedAt != 0 }

@@ -33,6 +33,7 @@ const (
 type Counters struct {
 	Lookups            uint64 `json:"lookups"`
 	SessionLookups     uint64 `json:"session_lookups"`
+	Offers             uint64 `json:"offers"`
 	Attaches           uint64 `json:"attaches"`
 	BlackholeEvictions uint64 `json:"blackhole_evictions"`
 	DeadEvictions      uint64 `json:"dead_evictions"`
@@ -276,9 +277,26 @@ func (w *Window) HandleMessage(now machine.Time, message wire.Message) {
 		}
 	case wire.MessageCandidates:
 		w.addCandidates(now, message.Payload)
+	case wire.MessageOffer:
+		w.acceptOffer(now, message.Payload)
 	case wire.MessageSaturated:
 		w.saturatedUntil = now.Add(SaturationValidity)
 	default:
+	}
+}
+
+// acceptOffer tries the offered relays as a redraw does.
+func (w *Window) acceptOffer(now machine.Time, encoded []byte) {
+	offered, err := discovery.ParseCandidates(encoded)
+	w.Counters.Offers++
+	if size := w.Policy.GetSize(); err != nil || size.Max == size.Base || w.isSuspended {
+		return
+	}
+	for _, candidate := range offered {
+		if len(w.members) < maxMemberCount && w.isAdmissible(now, candidate) && w.countGroupMembers(candidate.Group) < maxMembersPerGroup {
+			w.cache.candidates = slices.Insert(w.cache.candidates, 0, candidate)
+			w.admitCandidate(now, false)
+		}
 	}
 }
 

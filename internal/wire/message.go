@@ -28,6 +28,8 @@ const (
 	MessageLookup
 	// MessageCandidates carries some of the answer in Payload.
 	MessageCandidates
+	// MessageOffer carries relays with spare capacity in Payload, which the sender should attach at once.
+	MessageOffer
 )
 
 // Message is a session-level frame that is delivered at least once, in any order.

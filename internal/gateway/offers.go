@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// A session gets offers once relays have held it below offerRate for offerDelay.
+	offerDelay = 2 * time.Second
+	offerRate  = 2 * wire.Mbit
+	// minSpareShare is the part of its capacity that a relay's weight must reach for it to be offered.
+	minSpareShare = 0.3
+	// Each table offers a relay once, and once more per ratePerOffer of its weight.
+	ratePerOffer         = 1 * wire.Mbit
+	maxOffersPerRelay    = 8
+	candidatesPerMessage = 3
+)
+
+var offerLimit = machine.RateLimit{PerSecond: 0.1, Burst: 2}
+
+// spareRelays rations the relays that have unused capacity. Most are newer than
+// the senders' cached candidates, so no redraw would find them.
+type spareRelays struct {
+	mutex sync.Mutex
+	// offers holds a relay once for each session that may still get it, by its NAT class.
+	offers [wire.ReachabilitySymmetric + 1][]*discovery.Candidate
+	// classes holds the NAT class of every relay in the table.
+	classes map[wire.RelayID]wire.Reachability
+}
+
+func (r *spareRelays) setTable(table discovery.CellTable) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for class := range r.offers {
+		r.offers[class] = slices.Delete(r.offers[class], 0, len(r.offers[class]))
+	}
+	r.classes = make(map[wire.RelayID]wire.Reachability, len(table.Entries))
+	for index := range table.Entries {
+		entry := &table.Entries[index]
+		r.classes[entry.ID] = entry.Reachability
+		if entry.Weight <= minSpareShare*float32(entry.Capacity) {
+			continue
+		}
+		for range min(1+wire.Rate(entry.Weight)/ratePerOffer, maxOffersPerRelay) {
+			r.offers[entry.Reachability] = append(r.offers[entry.Reachability], &entry.Candidate)
+		}
+	}
+}
+
+// takeCandidates draws relays that are not among paths. It starts with the most
+// restrictive NAT class that paths show the user to reach, because the fewest others can.
+func (r *spareRelays) takeCandidates(paths []*transport.Path, random *rand.Rand) []discovery.Candidate {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	class := wire.ReachabilityPublic
+	for _, path := range paths {
+		class = max(class, r.classes[path.Relay])
+	}
+	var taken []discovery.Candidate
+	for ; class >= wire.ReachabilityPublic; class-- {
+		offers := r.offers[class]
+		for attemptCount := 0; attemptCount < 2*candidatesPerMessage && len(offers) > 0 && len(taken) < candidatesPerMessage; attemptCount++ {
+			index := random.IntN(len(offers))
+			candidate := *offers[index]
+			if !slices.Contains(taken, candidate) && !slices.ContainsFunc(paths, func(path *transport.Path) bool { return path.Relay == candidate.ID }) {
+				taken = append(taken, candidate)
+				offers[index] = offers[len(offers)-1]
+				offers = slices.Delete(offers, len(offers)-1, len(offers))
+			}
+		}
+		r.offers[class] = offers
+	}
+	return taken
+}
+
+// offerRelays sends spare relays to a session whose own are too slow for its data.
+func (s *session) offerRelays(now machine.Time) {
+	if s.GetBacklogDuration(now) < offerDelay || s.GetDeliveryRate() >= offerRate || s.IsAccessLimited() || now < s.offers.GetAvailableTime(offerLimit, 1) {
+		return
+	}
+	if candidates := s.shard.gateway.spareRelays.takeCandidates(s.GetPaths(), s.Random); len(candidates) > 0 {
+		s.offers.Take(now, offerLimit, 1)
+		s.sendCandidates(now, wire.MessageOffer, candidates)
+	}
+}
+
+func (s *session) sendCandidates(now machine.Time, kind wire.MessageKind, candidates []discovery.Candidate) {
+	for chunk := range slices.Chunk(candidates, candidatesPerMessage) {
+		message := wire.Message{Kind: kind}
+		for index := range chunk {
+			message.Payload = chunk[index].Append(message.Payload)
+		}
+		s.SendMessage(now, message)
+	}
+}
