@@ -41,7 +41,7 @@ func TestOverloadControllerRefusesOnlySustainedExcess(t *testing.T) {
 		t.Errorf("a burst of one second caused %d refusals", refusedCount)
 	}
 	if model.offerFlows(800, time.Minute); model.backlog < 300 || model.backlog > 1500 {
-		t.Errorf("the backlog after a minute of overload is %d, expected about 766", model.backlog)
+		t.Errorf("the backlog after a minute of overload is %d, expected 300 to 1,500", model.backlog)
 	}
 	model.offerFlows(240, 5*time.Second)
 	if refusedCount := model.offerFlows(240, time.Minute); refusedCount > 0 || model.controller.isSaturated() {

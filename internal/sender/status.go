@@ -45,8 +45,10 @@ type Counters struct {
 	Window    window.Counters    `json:"window"`
 }
 
-// GetSessionLookupCount returns how often the sender has asked a gateway for candidates.
-func (s *Sender) GetSessionLookupCount() uint64 { return s.counters.Window.SessionLookups }
+// GetSessionLookupCount returns how often the sender has asked a gateway for candidates or been offered some.
+func (s *Sender) GetSessionLookupCount() uint64 {
+	return s.counters.Window.SessionLookups + s.counters.Window.Offers
+}
 
 // GetStatus returns a snapshot of the sender.
 func (s *Sender) GetStatus(now machine.Time) Status {

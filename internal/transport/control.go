@@ -10,7 +10,7 @@ const (
 	maxCopyCount    = 3
 	maxMessageCount = 128
 	// maxStateSize and maxControlSize bound an encoded flow state and any control frame.
-	maxStateSize   = 40
+	maxStateSize   = 48
 	maxControlSize = 280
 )
 

@@ -221,7 +221,10 @@ func (f *Flow) appendControlFrame(packet []byte) []byte {
 	if f.target != nil {
 		return wire.Open{Flow: f.id, Target: *f.target}.Append(packet)
 	}
-	state := wire.FlowState{Flow: f.id, Reason: f.reason, DeliveredOffset: f.receive.deliveredOffset, CreditOffset: f.receive.creditOffset}
+	state := wire.FlowState{
+		Flow: f.id, Reason: f.reason,
+		DeliveredOffset: f.receive.deliveredOffset, CreditOffset: f.receive.creditOffset, ReceivedOffset: f.receive.reportedOffset,
+	}
 	if f.isAccepted {
 		state.Flags |= wire.FlowAccepted
 	}

@@ -156,9 +156,11 @@ func (s *sendSide) takeSegment() (data stream.Range, isResend bool) {
 func (f *Flow) applyPeerProgress(now machine.Time, state wire.FlowState) bool {
 	send := &f.send
 	isFinishDelivered := state.Flags&wire.FlowFinishDelivered != 0
-	if state.DeliveredOffset > send.nextOffset || isFinishDelivered && (!send.isFinished || state.DeliveredOffset != send.buffer.GetEnd()) {
+	if max(state.DeliveredOffset, state.ReceivedOffset) > send.nextOffset || isFinishDelivered && (!send.isFinished || state.DeliveredOffset != send.buffer.GetEnd()) {
 		return false
 	}
+	// The prefix arrived at an unknown time, so it does not restart the stall timer.
+	f.confirm(now, 0, stream.Range{End: state.ReceivedOffset})
 	if state.DeliveredOffset > send.deliveredOffset {
 		f.counters.DeliveredBytes += uint64(state.DeliveredOffset - send.deliveredOffset)
 		send.deliveredOffset = state.DeliveredOffset

@@ -1,0 +1,35 @@
+package gateway
+
+import (
+	"maps"
+	"math/rand/v2"
+	"testing"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestOffersAreSpareReachableAndRationed(t *testing.T) {
+	buildEntry := func(id wire.RelayID, class wire.Reachability, weight wire.Rate) discovery.TableEntry {
+		return discovery.TableEntry{Candidate: discovery.Candidate{ID: id, Reachability: class, Capacity: 4 * wire.Mbit}, Weight: float32(weight)}
+	}
+	table := discovery.CellTable{Entries: []discovery.TableEntry{
+		buildEntry(1, wire.ReachabilityPublic, 4*wire.Mbit), buildEntry(2, wire.ReachabilityPublic, 2*wire.Mbit),
+		buildEntry(3, wire.ReachabilityCone, wire.Mbit), buildEntry(4, wire.ReachabilityCone, 3*wire.Mbit),
+		buildEntry(5, wire.ReachabilitySymmetric, 2*wire.Mbit),
+	}}
+	for member, expected := range map[wire.RelayID]map[wire.RelayID]int{1: {2: 3}, 3: {1: 5, 2: 3, 4: 4}} {
+		var spare spareRelays
+		spare.setTable(table)
+		counts, random := map[wire.RelayID]int{}, rand.New(rand.NewPCG(1, 1))
+		for range 100 {
+			for _, candidate := range spare.takeCandidates([]*transport.Path{{Relay: member}}, random) {
+				counts[candidate.ID]++
+			}
+		}
+		if !maps.Equal(counts, expected) {
+			t.Errorf("users of relay %d got offers %v, expected %v", member, counts, expected)
+		}
+	}
+}
