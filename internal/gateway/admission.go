@@ -22,7 +22,7 @@ func (s *session) checkAdmission(now machine.Time) wire.Reason {
 	switch {
 	case s.user.flowCount.Load() >= int64(limits.MaxUserFlowCount) || !s.opens.Take(now, openLimit, 1):
 		return wire.ReasonUserLimit
-	case gateway.flowCount.Load() >= int64(limits.MaxFlowCount) || s.IsOverloaded(now),
+	case gateway.flowCount.Load() >= int64(limits.MaxFlowCount) || !s.AdmitFlow(now),
 		!gateway.overload.admit(now, s.isBacklogged(now)):
 		return wire.ReasonOverloaded
 	default:

@@ -24,7 +24,7 @@ const (
 	candidatesPerMessage = 3
 )
 
-var offerLimit = machine.RateLimit{PerSecond: 0.1, Burst: 2}
+var offerLimit = machine.RateLimit{PerSecond: 0.2, Burst: 1}
 
 // spareRelays rations the relays that have unused capacity. Most are newer than
 // the senders' cached candidates, so no redraw would find them.

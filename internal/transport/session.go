@@ -104,9 +104,10 @@ type Session struct {
 	// pathsCheckedAt is the last expiry of pathTimerAt that lag did not postpone.
 	pathsCheckedAt machine.Time
 
-	createdAt   machine.Time
-	closeReason wire.Reason
-	wasBulkTurn bool
+	createdAt     machine.Time
+	rationedOpens machine.TokenBucket
+	closeReason   wire.Reason
+	wasBulkTurn   bool
 	// isWindowBlocked is set if the last plan had data for a path whose window was full.
 	isWindowBlocked bool
 }
@@ -222,24 +223,6 @@ func (s *Session) IsAccessLimited() bool { return s.delivery.Rate > s.access.Get
 // IsBusy reports whether either end has more data than the paths take.
 func (s *Session) IsBusy() bool { return s.backloggedSince != 0 || s.dataExpectedAt != 0 }
 
-const (
-	// minFlowRate is the share below which a backlogged session refuses further flows.
-	minFlowRate          = 128 * wire.Kbit
-	minOverloadFlowCount = 24
-	// startupDuration is the time in which a new session's window fills. After a
-	// failover it starts with every waiting flow, and its rate is no evidence of overload yet.
-	startupDuration = 4 * time.Second
-)
-
-// IsOverloaded reports whether a new flow would endanger the progress of the accepted ones.
-func (s *Session) IsOverloaded(now machine.Time) bool {
-	waitingCount := s.shortQueue.length + s.bulkQueue.length
-	return s.Resources.IsMemoryLow() || s.Resources.inputLag.isOverloaded(now) || s.receiveBufferBytes > s.getReceiveMemoryLimit()/2 ||
-		waitingCount >= minOverloadFlowCount && s.GetBacklogDuration(now) > time.Second &&
-			(now.Sub(s.createdAt) > startupDuration || waitingCount >= 8*minOverloadFlowCount) &&
-			s.delivery.Rate < minFlowRate*wire.Rate(waitingCount)
-}
-
 // AddFlow transmits the open of a flow that belongs to no session yet.
 func (s *Session) AddFlow(now machine.Time, flow *Flow) {
 	switch {
@@ -248,7 +231,7 @@ func (s *Session) AddFlow(now machine.Time, flow *Flow) {
 		flow.Fail(now, s.closeReason)
 	case len(s.flows) >= MaxFlowCount:
 		flow.Fail(now, wire.ReasonUserLimit)
-	case s.IsOverloaded(now):
+	case !s.AdmitFlow(now):
 		flow.Fail(now, wire.ReasonOverloaded)
 	case s.nextFlowID == 1<<32-1:
 		flow.Fail(now, wire.ReasonSessionLost)

@@ -71,3 +71,16 @@ func TestBlockedReadersBeyondMemoryLimitBreakNoFlow(t *testing.T) {
 		user.expectNoEviction()
 	})
 }
+
+func TestPageLoadsBesideManyParallelDownloads(t *testing.T) {
+	cluster{relayCount: 4, relayRate: wire.Mbit}.runTest(t, func(n *network, user *userNode) {
+		for range 100 {
+			user.openFlow(planDownload(300_000))
+		}
+		n.world.RunFor(8 * time.Second)
+		for range 6 {
+			user.openFlow(planDownload(10_000)).expectSuccess(time.Second)
+		}
+		n.waitUntil(2*time.Minute, "the end of all flows", n.areFlowsEnded)
+	})
+}
