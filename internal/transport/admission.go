@@ -24,7 +24,7 @@ var rationedOpenLimit = machine.RateLimit{PerSecond: 1, Burst: 24}
 func (s *Session) AdmitFlow(now machine.Time) bool {
 	waitingCount := s.shortQueue.length + s.bulkQueue.length
 	switch flowRate := s.delivery.Rate / wire.Rate(max(waitingCount, 1)); {
-	case s.Resources.IsMemoryLow() || s.Resources.inputLag.get(now) > overloadLag || s.receiveBufferBytes > s.getReceiveMemoryLimit()/2:
+	case s.Resources.IsMemoryLow() || s.Resources.inputLag.isOverloaded(now) || s.receiveBufferBytes > s.getReceiveMemoryLimit()/2:
 		return false
 	case waitingCount < minOverloadFlowCount || s.GetBacklogDuration(now) <= time.Second || flowRate >= rationedFlowRate,
 		now.Sub(s.createdAt) <= startupDuration && waitingCount < 8*minOverloadFlowCount:

@@ -36,6 +36,8 @@ type sendSide struct {
 
 	isReadable, isPeerClosed      bool
 	isFinished, isFinishDelivered bool
+	// hasFullRead is set if the last read reached its limit, so the message may be of any size.
+	hasFullRead bool
 }
 
 func (s *sendSide) getSendableEnd() wire.Offset { return min(s.buffer.GetEnd(), s.creditOffset) }
@@ -80,10 +82,11 @@ func (f *Flow) readSocket(now machine.Time) {
 		send.marks.add(send.nextOffset+1, since)
 		f.session.overdue.unlistedSince = min(f.session.overdue.unlistedSince, since)
 	}
-	for limit := f.getReadLimit(); limit > 0; limit = f.getReadLimit() {
+	for limit := f.getReadLimit(); limit > 0; {
 		hadPendingBytes, end := send.hasPendingBytes(), send.buffer.GetEnd()
 		count, err := send.buffer.Fill(f.session.Resources.pool, limit, f.socket)
-		send.isReadable = err == nil && (count == limit || send.isPeerClosed)
+		send.hasFullRead = count == limit
+		send.isReadable = err == nil && (send.hasFullRead || send.isPeerClosed)
 		switch {
 		case err == nil:
 			if send.nextOffset == end && (!hadPendingBytes || f.receive.lastDataAt > send.queuedAt) {
@@ -102,6 +105,10 @@ func (f *Flow) readSocket(now machine.Time) {
 		}
 		if !send.isReadable {
 			send.marks.clip(send.buffer.GetStart(), send.buffer.GetEnd())
+		}
+		// A short read before a FIN is repeated at once, so that its message counts as complete.
+		if send.hasFullRead || !send.isReadable {
+			limit = f.getReadLimit()
 		}
 	}
 }

@@ -54,7 +54,7 @@ func (s *Session) queueData(now machine.Time, flow *Flow) {
 		s.backloggedSince, s.lastDataAt = now, now
 	}
 	flow.send.queuedAt = now
-	if flow.send.getMessageSize() <= shortMessageSize || !flow.send.resend.IsEmpty() {
+	if flow.send.getMessageSize() <= shortMessageSize && !flow.send.hasFullRead || !flow.send.resend.IsEmpty() {
 		s.shortQueue.push(flow)
 	} else {
 		s.bulkQueue.push(flow)

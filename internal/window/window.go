@@ -285,17 +285,19 @@ func (w *Window) HandleMessage(now machine.Time, message wire.Message) {
 	}
 }
 
-// acceptOffer tries the offered relays as a redraw does.
+// acceptOffer adds the offered relays. In a full window they then replace the worst members.
 func (w *Window) acceptOffer(now machine.Time, encoded []byte) {
 	offered, err := discovery.ParseCandidates(encoded)
 	w.Counters.Offers++
-	if size := w.Policy.GetSize(); err != nil || size.Max == size.Base || w.isSuspended {
+	size := w.Policy.GetSize()
+	if err != nil || size.Max == size.Base || w.isSuspended {
 		return
 	}
 	for _, candidate := range offered {
 		if len(w.members) < maxMemberCount && w.isAdmissible(now, candidate) && w.countGroupMembers(candidate.Group) < maxMembersPerGroup {
 			w.cache.candidates = slices.Insert(w.cache.candidates, 0, candidate)
 			w.admitCandidate(now, false)
+			w.targetSize = min(w.targetSize+1, size.Max)
 		}
 	}
 }
