@@ -141,6 +141,9 @@ func (f *Flow) reportReceivedPrefix(now machine.Time, duplicateEnd wire.Offset) 
 func (s *Session) handleRepair(now machine.Time, repair wire.Repair) {
 	if flow := s.findReceivingFlow(now, repair.Flow, repair.End); flow != nil && !s.isReceiveMemoryFull() {
 		flow.receive.buffer.InsertRepair(s.Resources.pool, stream.Range{Start: repair.Start, End: repair.End}, int(repair.Index), repair.Symbol)
+		if repair.IsTail {
+			flow.receive.tailOffset = max(flow.receive.tailOffset, repair.End)
+		}
 		flow.handleInsertion(now)
 	}
 }

@@ -58,3 +58,32 @@ func TestNoticesOfManyOverdueFlowsFitOnePacket(t *testing.T) {
 		t.Errorf("%d bytes end with %+v, expected at most %d and %+v", len(encoded), last, maxNoticesSize, expected)
 	}
 }
+
+// messageSocket produces one message.
+type messageSocket struct {
+	endlessSocket
+	byteCount int
+}
+
+func (m *messageSocket) Read([][]byte) (int, error) { return m.byteCount, nil }
+
+func TestRepairedTailEndsTheWait(t *testing.T) {
+	const segmentCount = 2
+	pair := newTestPair(t)
+	pair.gateway.socket.isSource = false
+	pair.runSteps(100, nil)
+	flow := pair.gateway.session.flows[0]
+	flow.socket = &messageSocket{byteCount: segmentCount * wire.MaxSegmentSize}
+	flow.HandleSocketEvents(pair.now, machine.Readable)
+	pair.gateway.session.Advance(pair.now)
+	packetCount := 0
+	pair.deliver(&pair.gateway, &pair.sender, func(datagram []byte) {
+		if packetCount++; packetCount == segmentCount {
+			datagram[len(datagram)-1]++
+		}
+	})
+	pair.sender.session.Advance(pair.now)
+	if waitingSince := pair.sender.session.flows[0].receive.waitingSince; pair.sender.socket.writtenBytes != segmentCount*wire.MaxSegmentSize || waitingSince != 0 {
+		t.Errorf("written bytes = %d and waitingSince = %d, expected the whole message and 0", pair.sender.socket.writtenBytes, waitingSince)
+	}
+}

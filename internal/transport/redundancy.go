@@ -107,7 +107,7 @@ func (f *Flow) prepareRepair(now machine.Time) {
 func (s *Session) sendRepairSymbol(now machine.Time, path *Path, flow *Flow) {
 	repair := &flow.send.repair
 	frame := wire.Repair{
-		Flow: flow.id, Start: repair.block.Start, End: repair.block.End,
+		Flow: flow.id, Start: repair.block.Start, End: repair.block.End, IsTail: repair.block.End == flow.send.buffer.GetEnd(),
 		Index: uint8(repair.nextIndex), Symbol: repair.symbols.GetSymbol(repair.nextIndex),
 	}
 	s.sendTracked(now, path, frame.Append(s.beginPacket(path)))

@@ -65,21 +65,31 @@ type Repair struct {
 	Start, End Offset
 	Index      uint8
 	Symbol     []byte
+	// IsTail means the same as FrameStreamTail, whose packet the symbol may replace.
+	IsTail bool
 }
+
+// repairTailFlag shares a byte with the symbol index.
+const repairTailFlag = 0x80
 
 // Append encodes f after buffer.
 func (f Repair) Append(buffer []byte) []byte {
 	buffer = AppendUint(append(buffer, byte(FrameRepair)), uint64(f.Flow), 4)
 	buffer = AppendUint(AppendUint(buffer, uint64(f.Start), 3), uint64(f.End), 3)
+	if f.IsTail {
+		f.Index |= repairTailFlag
+	}
 	return append(append(buffer, f.Index), f.Symbol...)
 }
 
 // ReadRepair decodes a repair frame after its type byte.
 func (r *Reader) ReadRepair() Repair {
-	return Repair{
+	repair := Repair{
 		Flow: FlowID(r.ReadUint(4)), Start: Offset(r.ReadUint(3)), End: Offset(r.ReadUint(3)),
 		Index: uint8(r.ReadUint(1)), Symbol: r.ReadBytes(r.Len()),
 	}
+	repair.Index, repair.IsTail = repair.Index&^repairTailFlag, repair.Index&repairTailFlag != 0
+	return repair
 }
 
 // Open asks the gateway to connect a new flow to Target.

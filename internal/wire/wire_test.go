@@ -36,7 +36,7 @@ func FuzzFrameRoundTrip(f *testing.F) {
 		Open{7, Target{NetworkTCP, "origin.test", 443}},
 		FlowState{9, FlowAccepted | FlowFinished, ReasonStalled, 1 << 40, 1 << 41, 5, 1 << 39},
 		Message{MessageIntroduce, 1 << 63, 2, []byte{1, 2}},
-		Repair{3, 1160, 70000, 4, []byte{9}},
+		Repair{3, 1160, 70000, 4, []byte{9}, true},
 	} {
 		if decoded := decodeFrame(frame.Append(nil)); !reflect.DeepEqual(decoded, frame) {
 			f.Fatalf("decoded %+v, expected %+v", decoded, frame)
