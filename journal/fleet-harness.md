@@ -36,3 +36,37 @@ two later runs, and its trigger was not isolated.
 
 The same storm occurred with 3,750 users on one address, where the limit was its 28,000 ephemeral ports. Workers that share an address now divide
 80% of that range. A 20 s repeat had no failed request and evicted 3,637 user mappings, so that many users per address is marginal.
+
+## Traffic between machines
+
+On separate machines each byte crossed three single-threaded tunnels, and the launch size needed 419 machines ([launch-size.md](launch-size.md)).
+The goal was one gateway machine and one worker machine for each 250 Mbit/s.
+
+| Question | Chosen | Rejected, not built |
+|---|---|---|
+| How a relay joins its machine's cell | Its first mapping binds a port that hashes there | Ports that win under any balance weight would disable the gateways' balancing. Moving a relay to its cell's machine needs a control channel |
+| Which ports | All from 1024, in a FIFO, because gateways keep state per address | At 124 gateways the ephemeral range has 228 ports for a cell of 323 relays |
+| The origin hop | A proxy on the gateway machine generates responses from a seed and a length | Fewer TCP acknowledgments would leave the bytes and the bursts. Moving the origin would split the stall check between clocks |
+
+Runs of `latency.toml` at scale 1 with a warm-up of 20 s, on 3 gateway, 1 directory and 3 worker machines with 3 workers each. Each row is one run, offering about 725 Mbit/s.
+Pairs of values are gateway / worker machine. Round trips are UDP probes at 100 Hz between the two, as the range over three pairs. The machines' processors differ in speed.
+
+| Version | Cores | Goodput, Mbit/s | Relay-user bytes across machines | Tunnel cores | Busy cores | Round trip p90, ms | Probe p99 / ideal | Late segments | Fiber utilization |
+|---|---|---|---|---|---|---|---|---|---|
+| Placement, `a1bb887` | 4 / 4 | 556; invalid at 87% CPU, with a stall of 20.5 s | 18% | 0.47 / 0.67 | 1.3 / 3.1 | 7 to 112 | infinite | 67% | 0.43 |
+| | 3 / 5 | 639 | 15% | 0.55 / 0.69 | 1.6 / 3.2 | 11 to 79 | 7.3 | 62% | 0.54 |
+| | 2 / 5 | 592 | 16% | 0.52 / 0.67 | 1.4 / 3.0 | 30 to 90 | infinite | 74% | 0.48 |
+| With `--origin-proxy`, product of `d416907` | 4 / 4 | 731 | 5.6% | 0.43 / 0.51 | 1.5 / 2.3 | 4 to 8 | 1.19 | 2.2% | 0.80 |
+| | 3 / 5 | 730 | 5.4% | 0.39 / 0.55 | 1.3 / 2.8 | 3 to 9 | 1.22 | 2.4% | 0.79 |
+
+We expected placement alone to suffice, and it did not. The proxy cut a gateway machine's inbound traffic from 174 to 312 Mbit/s to 37, and its packets from about 67,000 to 45,000 per second,
+for 0.13 cores. The rest of the table overstates its gain: the later runs had other machines (CPU steal up to 0.27 cores instead of 1.1), no profiling and newer product code. No alternating comparison was run.
+
+Two runs of 285 s on the same machines with the proxy were valid and kept the five promises:
+
+- Seed 2 with one gateway loop on 4 / 4 cores: 6.0% crossed machines. The probe p99 was 1.43 times the ideal, and one pair, whose gateway and worker lost 0.27 and 0.16 cores to steal, had a round trip p90 of 35 ms.
+- One of four gateways killed for 30 s on 3 / 5 cores: 38% crossed machines, and the workers still used up to 3.7 cores 3 minutes later. 37% of the segments were late, and the two gateways that shared a machine refused 2,239 flows.
+  That machine's proxy had 54 failed dials, probably at its descriptor limit. Such a failure now invalidates a run.
+
+The first three runs had both directory replicas on a machine with one core. They were overloaded by 375 starting users per second and never recovered:
+55 to 75% of the stream and chat requests failed, and in the worst run 138,296 lookups produced 996 sessions. Three cores avoided it.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"lirra.example/lirra/internal/fleet/checker"
@@ -29,8 +30,10 @@ func appendReference(buffer []byte, seed uint32, length int64) []byte {
 // forwards uploads, EOFs and resets unchanged, and expands the references of a
 // Server with SendsReferences, so response bytes do not cross the network.
 type Proxy struct {
-	// DialFailureCount counts the connections that were reset because their server was unreachable.
+	// DialFailureCount counts the connections that were reset because the dial to their server failed.
 	DialFailureCount int
+	// ResourceError is the last of those failures that a lack of descriptors or ports caused.
+	ResourceError error
 
 	loop                      *netio.Loop
 	readBuffers, writeBuffers [][]byte
@@ -46,7 +49,7 @@ func (p *Proxy) ForwardPort(listenAddress, serverAddress netip.AddrPort) (*netio
 	return p.loop.ListenTCP(listenAddress, func(_ machine.Time, accepted machine.Socket, _ netip.AddrPort) {
 		p.loop.DialTCP(serverAddress, netip.Addr{}, proxyConnectTimeout, func(_ machine.Time, dialed machine.Socket, err error) {
 			if err != nil {
-				p.DialFailureCount++
+				p.recordDialFailure(err)
 				accepted.Reset()
 				return
 			}
@@ -56,6 +59,13 @@ func (p *Proxy) ForwardPort(listenAddress, serverAddress netip.AddrPort) (*netio
 			dialed.SetHandler(&flow.server)
 		})
 	})
+}
+
+func (p *Proxy) recordDialFailure(err error) {
+	p.DialFailureCount++
+	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
+		p.ResourceError = err
+	}
 }
 
 // proxySocket is one of the two sockets of a proxiedFlow.

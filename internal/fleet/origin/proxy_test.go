@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -89,4 +90,13 @@ func TestProxyForwardsServerReset(t *testing.T) {
 	gateway, server := connectThroughProxy(t)
 	requireNoError(t, errors.Join(server.SetLinger(0), server.Close()))
 	expectStream(t, gateway, nil, syscall.ECONNRESET)
+}
+
+func TestProxyDistinguishesResourceErrors(t *testing.T) {
+	for errno, expected := range map[syscall.Errno]bool{syscall.EMFILE: true, syscall.EADDRNOTAVAIL: true, syscall.ECONNREFUSED: false} {
+		var proxy Proxy
+		if proxy.recordDialFailure(os.NewSyscallError("connect", errno)); (proxy.ResourceError != nil) != expected {
+			t.Errorf("ResourceError after %q = %v", errno, proxy.ResourceError)
+		}
+	}
 }

@@ -60,7 +60,8 @@ func (r *machineRun) startOriginProxy(ctx context.Context) (stop func(), err err
 	go func() { loopResult <- loop.Run(ctx) }()
 	return func() {
 		cancel()
-		if err := <-loopResult; err != nil {
+		loopError := <-loopResult
+		if err := errors.Join(loopError, proxy.ResourceError); err != nil {
 			r.recorder.RecordInvalid("the origin proxy failed: " + err.Error())
 		}
 		r.recorder.AddDiagnostic("fleet.origin_proxy_dial_failure_count", float64(proxy.DialFailureCount))
