@@ -22,6 +22,9 @@ const (
 	// gatewayTimeout ends a session that confirms nothing while the local link works.
 	// A response may already have waited 1.2 s in the gateway's scheduler, and the sum must stay below 10 s.
 	gatewayTimeout = 8500 * time.Millisecond
+	// gatewayOutageTimeout does the same from the start of the outage. A busy session notices
+	// an outage within 1.5 s, and its responses are the ones that have waited longest.
+	gatewayOutageTimeout = 6500 * time.Millisecond
 	// sessionTimeout ends a session whatever the cause of its silence.
 	sessionTimeout = time.Minute
 	// suspendDelay is the time without flows after which a sender sends nothing.
@@ -132,6 +135,9 @@ func (d *destination) checkTimeouts(now machine.Time) machine.Time {
 		confirmedAt = outageStart
 	}
 	deadline := confirmedAt.Add(gatewayTimeout)
+	if d.localLinkAt != 0 {
+		deadline = min(deadline, max(outageStart.Add(gatewayOutageTimeout), d.localLinkAt.Add(transport.RecoveryDelay)))
+	}
 	if now < deadline {
 		return deadline
 	}

@@ -218,3 +218,12 @@ func TestDelayedResponseCountsTowardTheStall(t *testing.T) {
 		waiting.client.expectReset(maxStall)
 	})
 }
+
+func TestBusySessionReportsADeadGatewaySooner(t *testing.T) {
+	cluster{}.runTransferTest(t, 30_000_000, func(n *network, f *flow) {
+		f.user.allowFailures(0)
+		n.world.RunFor(time.Second)
+		f.gateway.Process.Kill()
+		f.client.expectReset(8 * time.Second)
+	})
+}
