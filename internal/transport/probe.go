@@ -96,7 +96,9 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 // probeRestrictedPath sends a large probe if the relay's budget allows it. Only one
 // end spends the budget at a time: the gateway waits until the sender's direction is proven.
 func (s *Session) probeRestrictedPath(now machine.Time, path *Path) {
-	switch {
+	switch age := now.Sub(path.doubt.since); {
+	case !path.isOnProbation && age >= minRefillAge && age < maxRefillAge:
+		s.restartProbes(path.doubt.since.Add(maxRefillAge), path)
 	case now < path.budget.largeProbeAt:
 		s.restartProbes(path.budget.largeProbeAt, path)
 	case s.isGateway() && (path.isUnprovenAtPeer || now.Sub(max(s.peer.ackSentAt, path.doubt.partialAckSentAt)) >= dataLease):

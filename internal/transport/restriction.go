@@ -26,6 +26,11 @@ const (
 	largeProbeInterval           = 8500*time.Millisecond + dataLease
 	smallPacketRate    wire.Rate = 100
 	smallPacketBurst             = 2 * time.Second
+
+	// Between these ages of a doubt, a large probe could arrive after the promised
+	// 15 s and before the allowance has refilled from the peer's last data.
+	minRefillAge = 12 * time.Second
+	maxRefillAge = maxUnprovenAge + largeProbeInterval
 )
 
 // ProbeBudget limits the traffic of restricted paths through one relay. The zero value is that of an unused relay.
