@@ -15,12 +15,18 @@ func (s *session) isBacklogged(now machine.Time) bool {
 	return s.GetBacklogDuration(now) > backlogDelay && s.GetOutageStart() == 0
 }
 
+// getUserFlowLimit lowers MaxUserFlowCount where a few of sessionCount users could otherwise fill MaxFlowCount.
+func (l Limits) getUserFlowLimit(sessionCount int64) int64 {
+	const maxEqualShareCount, minFlowCount = 32, 256
+	return min(int64(l.MaxUserFlowCount), max(maxEqualShareCount*int64(l.MaxFlowCount)/max(sessionCount, 1), minFlowCount))
+}
+
 // checkAdmission returns the reason for which a new flow is refused, or ReasonNone.
 func (s *session) checkAdmission(now machine.Time) wire.Reason {
 	gateway := s.shard.gateway
 	limits := gateway.config.Limits
 	switch {
-	case s.user.flowCount.Load() >= int64(limits.MaxUserFlowCount) || !s.opens.Take(now, openLimit, 1):
+	case s.user.flowCount.Load() >= limits.getUserFlowLimit(gateway.sessionCount.Load()) || !s.opens.Take(now, openLimit, 1):
 		return wire.ReasonUserLimit
 	case gateway.flowCount.Load() >= int64(limits.MaxFlowCount) || !s.AdmitFlow(now),
 		!gateway.overload.admit(now, s.isBacklogged(now)):
