@@ -40,9 +40,9 @@ func (r *Relay) Attach(user *User) Attachment {
 // Detach undoes Attach.
 func (a *Attachment) Detach() { a.attachmentCount.Add(-1) }
 
-// IsAdmitted reports whether the relay's limit on active users lets this user send data.
+// IsAdmitted reports whether the relay is not suspect and its limit on active users lets this user send data.
 func (a *Attachment) IsAdmitted(now machine.Time) bool {
-	return !a.crowded.Load() || a.activeSlot > getActivitySlot(now)-activitySlotCount
+	return !a.isSuspect() && (!a.crowded.Load() || a.activeSlot > getActivitySlot(now)-activitySlotCount)
 }
 
 // GetRateHint returns the user's share of the relay. A relay that has proved

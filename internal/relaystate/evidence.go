@@ -17,6 +17,8 @@ const (
 	attachmentsPerAccuser = 16
 	initialExclusion      = time.Minute
 	maxExclusionDoublings = 5
+	// timeoutLifetime covers the probes that separate a path's timeout from its accusation.
+	timeoutLifetime = 2500 * time.Millisecond
 )
 
 // accusationLimit bounds one user's accusations over all relays. An honest
@@ -42,6 +44,13 @@ type accusation struct {
 	time machine.Time
 }
 
+// addAccusation replaces the entry of added.user, and removes those older than lifetime.
+func addAccusation(entries []accusation, added accusation, lifetime time.Duration) []accusation {
+	return append(slices.DeleteFunc(entries, func(entry accusation) bool {
+		return entry.user == added.user || added.time.Sub(entry.time) > lifetime
+	}), added)
+}
+
 // evidence holds at most one entry per user, which bounds every user's influence.
 type evidence struct {
 	// witnesses has one bit set, by hash, for each user who confirmed data.
@@ -57,9 +66,7 @@ func (r *Relay) Accuse(now machine.Time, user *User) {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.evidence.accusations = append(slices.DeleteFunc(r.evidence.accusations, func(entry accusation) bool {
-		return entry.user == user.ID || now.Sub(entry.time) > accusationLifetime
-	}), accusation{user.ID, now})
+	r.evidence.accusations = addAccusation(r.evidence.accusations, accusation{user.ID, now}, accusationLifetime)
 	requiredCount := min(max(int(r.attachmentCount.Load())/attachmentsPerAccuser, minAccuserCount), maxAccuserCount)
 	if len(r.evidence.accusations) >= requiredCount {
 		r.exclude(now)
@@ -72,5 +79,39 @@ func (r *Relay) exclude(now machine.Time) {
 	if r.GetVerdict(now) == wire.VerdictNone && r.cell.exclusionQuota.Add(-1) >= 0 {
 		r.evidence.exclusionCount++
 		r.excludedUntil.Store(int64(now.Add(duration)))
+		// An exclusion must not refill the time for which silence excuses the relay.
+		r.silenceBudget.Take(now.Add(duration), silenceLimit, silenceLimit.Burst)
+	}
+}
+
+// ReportTimeout records that a data packet of this user is overdue.
+func (a *Attachment) ReportTimeout(now machine.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	timeouts := addAccusation(a.timeouts, accusation{a.user.ID, now}, timeoutLifetime)
+	a.setTimeouts(slices.Delete(timeouts, 0, max(len(timeouts)-minAccuserCount, 0)))
+}
+
+// ReportConfirmation records that a user confirmed a packet of the size of data.
+func (r *Relay) ReportConfirmation() {
+	if r.timeoutCount.Load() > 0 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.setTimeouts(r.timeouts[:0])
+	}
+}
+
+// isSuspect reports whether data has stopped arriving for several users. Other sessions
+// then need not lose a window each before the accusations arrive. It is no verdict, so a pause does not excuse it.
+func (r *Relay) isSuspect() bool { return r.timeoutCount.Load() >= minAccuserCount }
+
+func (r *Relay) setTimeouts(timeouts []accusation) {
+	r.timeouts = timeouts
+	r.timeoutCount.Store(int32(len(timeouts)))
+}
+
+func (r *Relay) ageTimeouts(now machine.Time) {
+	if count := len(r.timeouts); count > 0 && now.Sub(r.timeouts[count-1].time) > timeoutLifetime {
+		r.setTimeouts(r.timeouts[:0])
 	}
 }

@@ -117,6 +117,51 @@ func TestManyAccusersExcludeAMinorityOfRelaysTemporarily(t *testing.T) {
 	}
 }
 
+func TestTimeoutsOfSeveralUsersStopDataUntilAConfirmation(t *testing.T) {
+	c := newTestCell(4*wire.Mbit, 4)
+	expectAdmission := func(expected bool, timeoutUserIndexes ...int) {
+		t.Helper()
+		for _, index := range timeoutUserIndexes {
+			c.attachments[index].ReportTimeout(c.now)
+		}
+		if isAdmitted := c.attachments[3].IsAdmitted(c.now); isAdmitted != expected || c.relays[0].GetVerdict(c.now) != wire.VerdictNone {
+			t.Errorf("IsAdmitted = %t after timeouts of users %v, expected %t and no verdict", isAdmitted, timeoutUserIndexes, expected)
+		}
+	}
+	expectAdmission(true, 0, 1, 0, 1)
+	expectAdmission(false, 2)
+	c.relays[0].ReportConfirmation()
+	expectAdmission(true, 0, 1)
+	expectAdmission(false, 2)
+	c.runFor(3*time.Second, func() {})
+	expectAdmission(true)
+}
+
+func TestSilenceDoesNotExcuseARelayAfterItsExclusion(t *testing.T) {
+	c := newTestCell(4*wire.Mbit, 3)
+	relay := c.relays[0]
+	expectExclusion := func() {
+		t.Helper()
+		for _, user := range c.users {
+			relay.Accuse(c.now, user)
+		}
+		if verdict := relay.GetVerdict(c.now); verdict != wire.VerdictExcluded {
+			t.Fatalf("verdict = %v, expected an exclusion", verdict)
+		}
+	}
+	c.runFor(10*time.Second, func() {})
+	expectExclusion()
+	c.runFor(time.Minute, func() {})
+	for range 4 {
+		c.now = c.now.Add(relaystate.UpdateInterval)
+		for _, other := range c.relays[1:] {
+			other.HandleHeartbeat(c.now, relaystate.Heartbeat{SendTime: c.now})
+		}
+		c.Update(c.now)
+	}
+	expectExclusion()
+}
+
 func TestSilentRelayLosesWeightButIsNotExcluded(t *testing.T) {
 	c := newTestCell(4*wire.Mbit, 20)
 	c.runFor(10*time.Second, func() {})

@@ -28,10 +28,12 @@ type Relay struct {
 	// Pacer models the relay's uplink, which both directions share.
 	Pacer congestion.Pacer
 
-	// Scheduling reads only the first cache line, which ends with crowded.
+	// Scheduling reads only the first cache line, which ends with timeoutCount.
 	aliveUntil, excludedUntil, queueLimit, chargedBytes atomic.Int64
 	lossPermille                                        atomic.Int32
 	removed, crowded                                    atomic.Bool
+	// timeoutCount is the length of timeouts.
+	timeoutCount atomic.Int32
 
 	hasLoweredLimit atomic.Bool
 	attachmentCount atomic.Int32
@@ -49,6 +51,8 @@ type Relay struct {
 	evidence evidence
 	loss     lossEvidence
 	isFull   bool
+	// timeouts holds the latest users whose data timed out since any user confirmed data.
+	timeouts []accusation
 
 	silenceBudget machine.TokenBucket
 	// load averages over about one second, and meanLoad over ten.
@@ -144,6 +148,7 @@ func (r *Relay) update(now machine.Time) Snapshot {
 	r.load += (wire.ComputeRate(chargedBytes-r.updatedBytes, now.Sub(r.updatedAt)) - r.load) / 4
 	r.meanLoad += (r.load - r.meanLoad) / 40
 	r.ageLoss(now)
+	r.ageTimeouts(now)
 	r.chargeSilence(now)
 	r.updatedAt, r.updatedBytes = now, chargedBytes
 	r.updateUserLimit(now)

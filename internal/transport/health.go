@@ -174,6 +174,9 @@ func (s *Session) suspectPath(now machine.Time, path *Path) {
 	if s.outageSince != 0 {
 		return
 	}
+	if path.isPooled() && path.hasLatePacket && path.doubt.size > smallPacketSize {
+		path.shared.ReportTimeout(now)
+	}
 	if !isSessionConfirming {
 		// Nothing else is confirming, so find out whether the fault is this relay's.
 		s.keepaliveAt = now

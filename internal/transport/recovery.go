@@ -211,6 +211,9 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 
 func (s *Session) confirmPacket(now machine.Time, path *Path, packet *sentPacket) {
 	s.resolveDoubt(now, path, packet)
+	if path.isPooled() && packet.size > smallPacketSize {
+		path.shared.ReportConfirmation()
+	}
 	if packet.flow != nil {
 		packet.flow.confirm(now, packet.sendTime, packet.data)
 	}
