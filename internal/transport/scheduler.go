@@ -42,6 +42,10 @@ const (
 	piggybackSize = 96
 )
 
+// priorityLimit bounds a session's packets that pass other sessions' bulk data, so
+// that dividing a transfer into short messages gains nothing.
+var priorityLimit = machine.RateLimit{PerSecond: 150, Burst: 3000}
+
 func (s *Session) queueData(now machine.Time, flow *Flow) {
 	if !flow.send.hasPacketToSend() {
 		return
@@ -172,6 +176,10 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 	if accessRoom == 0 {
 		return 0, accessReadyAt
 	}
+	hasPriority := request.allowance > bulkAllowance && request.packetCount > 1
+	if hasPriority && now < s.priorityPackets.GetAvailableTime(priorityLimit, maxTurnPackets) {
+		request.allowance, hasPriority = bulkAllowance, false
+	}
 	request.allowance = max(request.allowance, s.getFairAllowance(now)) + min(now.Sub(s.lastDataAt)/10, 2*shortAllowance)
 	options, retryAt := s.planPaths(now, request)
 	// Many waiting flows get short turns, so that each one progresses often.
@@ -198,6 +206,9 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 		if path.isPooled() && path.lastDataAt == now {
 			path.shared.MarkActive(now)
 		}
+	}
+	if hasPriority {
+		s.priorityPackets.Take(now, priorityLimit, float64(sentCount))
 	}
 	return sentCount, retryAt
 }

@@ -104,10 +104,10 @@ type Session struct {
 	// pathsCheckedAt is the last expiry of pathTimerAt that lag did not postpone.
 	pathsCheckedAt machine.Time
 
-	createdAt     machine.Time
-	rationedOpens machine.TokenBucket
-	closeReason   wire.Reason
-	wasBulkTurn   bool
+	createdAt                      machine.Time
+	rationedOpens, priorityPackets machine.TokenBucket
+	closeReason                    wire.Reason
+	wasBulkTurn                    bool
 	// isWindowBlocked is set if the last plan had data for a path whose window was full.
 	isWindowBlocked bool
 }
