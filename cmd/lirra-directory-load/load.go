@@ -13,11 +13,7 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-const (
-	cachedUserCount = 50_000
-	// clientCount bounds the concurrent lookups. Waiting for a client counts as latency.
-	clientCount = 1000
-)
+const cachedUserCount = 50_000
 
 type generator struct {
 	options     options
@@ -56,7 +52,7 @@ func (g *generator) runCase(ctx context.Context, current loadCase, duration time
 	arrival := time.Now()
 	measureFrom := arrival.Add(warmUp)
 	var group sync.WaitGroup
-	for index := range 1 + int(clientCount*g.options.scale) {
+	for index := range 1 + int(float64(g.options.clientCount)*g.options.scale) {
 		group.Go(func() {
 			client := newClient(index, g.server.address, g.tlsConfig, current.usesNewConnections)
 			defer client.closeConnection()

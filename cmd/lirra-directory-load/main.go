@@ -21,6 +21,7 @@ import (
 
 type options struct {
 	relayCount, coreCount int
+	clientCount           int
 	scale                 float64
 	seed                  uint64
 	duration              time.Duration
@@ -51,6 +52,7 @@ func parseOptions(arguments []string) (options, error) {
 	flags := flag.NewFlagSet("lirra-directory-load", flag.ContinueOnError)
 	flags.IntVar(&o.relayCount, "relays", 400_000, "number of relays, in cells of 1,000")
 	flags.IntVar(&o.coreCount, "cores", 8, "cores of the server process; the load runs on the others")
+	flags.IntVar(&o.clientCount, "clients", 1000, "limit on the concurrent lookups at scale 1; waiting for a client counts as latency")
 	flags.Float64Var(&o.scale, "scale", 1, "factor on the lookup rates and the numbers of users and connections")
 	flags.Uint64Var(&o.seed, "seed", 1, "seed of the keys, tables and arrival times")
 	flags.DurationVar(&o.duration, "duration", 5*time.Second, "measured time per case, after a warm-up of a fifth of it")
@@ -60,8 +62,8 @@ func parseOptions(arguments []string) (options, error) {
 	if err := flags.Parse(arguments); err != nil {
 		return o, err
 	}
-	if o.relayCount < cellSize || o.coreCount < 1 || o.scale <= 0 || o.duration <= 0 || flags.NArg() > 0 {
-		return o, fmt.Errorf("expected only flags, -relays of at least %d, and positive -cores, -scale and -duration", cellSize)
+	if o.relayCount < cellSize || o.coreCount < 1 || o.clientCount < 1 || o.scale <= 0 || o.duration <= 0 || flags.NArg() > 0 {
+		return o, fmt.Errorf("expected only flags, -relays of at least %d, and positive -cores, -clients, -scale and -duration", cellSize)
 	}
 	for name := range strings.SplitSeq(*names, ",") {
 		index := slices.IndexFunc(allCases, func(c loadCase) bool { return c.name == name })

@@ -1,14 +1,13 @@
 package directory
 
 import (
-	"crypto/tls"
 	"math/rand/v2"
+	"net"
 	"runtime"
 	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
 
-	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/machine"
 )
 
@@ -19,6 +18,12 @@ const (
 	burstTolerance      = 500 * time.Millisecond
 	refusalRampDuration = time.Second
 	maxRefusalFraction  = 0.9
+	// maxQueueDelay leaves a client two thirds of its timeout. Without it, a long
+	// queue spends all CPU time on the handshakes of clients that have timed out.
+	maxQueueDelay = time.Second
+	// maxPendingPerCore bounds the accepted connections whose goroutines have not yet
+	// run, and with them the run queue in which the admitted ones wait for each later step.
+	maxPendingPerCore = 8 * maxRunnablePerCore
 )
 
 // handshakeAdmission measures saturation, because no fixed rate fits every processor.
@@ -52,14 +57,22 @@ func (a *handshakeAdmission) getRefusalFraction(now time.Time) float64 {
 	return maxRefusalFraction * float64(max(a.saturation-burstTolerance, 0)) / float64(refusalRampDuration)
 }
 
-// admitHandshake refuses before the key exchange, after which a refusal costs
-// almost as much as an answer. crypto/tls sends the error as an internal_error alert.
-func (s *Server) admitHandshake(*tls.ClientHelloInfo) (*tls.Config, error) {
-	if rand.Float64() < s.admission.getRefusalFraction(time.Now()) {
-		s.metrics.refusals.Inc()
-		return nil, discovery.ErrHandshakeRefused
+// admitConnection decides before the key exchange, after which a refusal costs almost as much as an answer.
+func (a *handshakeAdmission) admitConnection(socket net.Conn) bool {
+	return rand.Float64() >= a.getRefusalFraction(time.Now()) && getInputAge(socket) < maxQueueDelay
+}
+
+// refusalAlert is the TLS record of a fatal internal_error alert, which stands for discovery.ErrHandshakeRefused.
+var refusalAlert = []byte{21, 3, 3, 0, 2, 2, 80}
+
+// sendRefusal first reads the ClientHello, because closing a socket with unread input resets the connection.
+func sendRefusal(socket net.Conn) {
+	buffer := bufferPool.Get().(*[bufferSize]byte)
+	defer bufferPool.Put(buffer)
+	if _, err := socket.Read(buffer[:]); err == nil {
+		corkSocket(socket)
+		_, _ = socket.Write(refusalAlert) // A client that has disconnected needs no answer.
 	}
-	return nil, nil
 }
 
 // requestLimiter limits the requests of all users. rate.Limiter exceeds its

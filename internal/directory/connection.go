@@ -70,7 +70,12 @@ func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
 		_ = c.stream.Close() // It fails if the client has closed the connection.
 		s.sockets.removeSocket(socket)
 	}()
-	if c.setTimeout(handshakeTimeout); c.stream.Handshake() != nil {
+	if c.setTimeout(handshakeTimeout); !s.admission.admitConnection(socket.Conn) {
+		s.metrics.refusals.Inc()
+		sendRefusal(socket.Conn)
+		return
+	}
+	if c.stream.Handshake() != nil {
 		return
 	}
 	c.reader, c.headerLimiter.R = readerPool.Get().(*bufio.Reader), c.stream

@@ -91,7 +91,7 @@ func Listen(config Config) (*Server, error) {
 	}
 	server.tlsConfig = &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.Key.Signing}},
-		MinVersion:   tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true, GetConfigForClient: server.admitHandshake,
+		MinVersion:   tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 	config.Store.Subscribe(server.cells.removeUnlistedCells)
 	return server, nil
@@ -131,6 +131,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 // acceptConnections serves each connection on a goroutine of group, until the listener closes.
 func (s *Server) acceptConnections(ctx context.Context, group *sync.WaitGroup) {
+	pending := make(chan struct{}, maxPendingPerCore*runtime.GOMAXPROCS(0))
 	for {
 		accepted, err := s.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -145,7 +146,11 @@ func (s *Server) acceptConnections(ctx context.Context, group *sync.WaitGroup) {
 			s.metrics.evictions.Inc()
 			_ = evicted.Close() // Its goroutine may have closed it.
 		}
-		group.Go(func() { s.serveConnection(ctx, socket) })
+		pending <- struct{}{}
+		group.Go(func() {
+			<-pending
+			s.serveConnection(ctx, socket)
+		})
 	}
 }
 

@@ -2,6 +2,11 @@
 
 package directory
 
-import "net"
+import (
+	"net"
+	"time"
+)
 
 func corkSocket(net.Conn) {}
+
+func getInputAge(net.Conn) time.Duration { return 0 }
