@@ -45,7 +45,7 @@ type member struct {
 	cookie     wire.Cookie
 	attachment wire.AttachmentID
 	isAttached bool
-	// skippedCount is the number of candidates that still precede a public relay that a rescue
+	// skippedCount is the number of candidates, at least as fast, that still precede a public relay that a rescue
 	// took out of order. While it is positive the member is provisional, and is retired first.
 	skippedCount int
 	// path is set only while the member is attached and the window has a session.
@@ -182,7 +182,7 @@ func (w *Window) admitCandidate(now machine.Time, isPublicOnly bool) bool {
 	candidate, skippedCount := w.cache.candidates[index], 0
 	if isPublicOnly {
 		for _, skipped := range w.cache.candidates[:index] {
-			if skipped.Reachability != wire.ReachabilityPublic && w.isAdmissible(now, skipped) {
+			if skipped.Reachability != wire.ReachabilityPublic && skipped.Capacity >= candidate.Capacity && w.isAdmissible(now, skipped) {
 				skippedCount++
 			}
 		}
