@@ -44,7 +44,7 @@ var allCases = []loadCase{
 	{name: "new", lookupRate: 15_000, usesNewConnections: true},
 	{name: "new-uncached", lookupRate: 15_000, usesNewConnections: true, usesNewUsers: true},
 	{name: "reused-overload", lookupRate: 100_000, isOverload: true},
-	{name: "new-overload", lookupRate: 20_000, usesNewConnections: true, isOverload: true},
+	{name: "new-overload", lookupRate: 30_000, usesNewConnections: true, isOverload: true},
 }
 
 func parseOptions(arguments []string) (options, error) {
