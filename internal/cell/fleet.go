@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
@@ -69,7 +68,8 @@ func (c *cellView) recordPlacement(now machine.Time) {
 
 // fleetView holds one cellView per gateway, in manifest order.
 type fleetView struct {
-	cells []*cellView
+	cells     []*cellView
+	cellsByID map[wire.GatewayID]*cellView
 	// own is not in cells if the manifest does not list this gateway.
 	own *cellView
 	// Summaries have arrived without a gap from firstUpdateTime to lastUpdateTime.
@@ -78,12 +78,7 @@ type fleetView struct {
 	activeCount, userCount, relayCount int
 }
 
-func (f *fleetView) findCell(id wire.GatewayID) *cellView {
-	if index := slices.IndexFunc(f.cells, func(c *cellView) bool { return c.id == id }); index >= 0 {
-		return f.cells[index]
-	}
-	return nil
-}
+func (f *fleetView) findCell(id wire.GatewayID) *cellView { return f.cellsByID[id] }
 
 // isComplete reports whether every live gateway should have a summary.
 func (f *fleetView) isComplete(now machine.Time) bool {
@@ -105,7 +100,10 @@ func (r *Registry) SetManifest(manifest *identity.Manifest) {
 		}
 		cells[index] = view
 	}
-	r.fleet.cells = cells
+	r.fleet.cells, r.fleet.cellsByID = cells, make(map[wire.GatewayID]*cellView, len(cells))
+	for _, view := range cells {
+		r.fleet.cellsByID[view.id] = view
+	}
 	if r.fleet.own = r.fleet.findCell(r.config.Gateway); r.fleet.own == nil {
 		r.fleet.own = &cellView{id: r.config.Gateway}
 	}
