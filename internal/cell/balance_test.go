@@ -198,3 +198,22 @@ func TestOnlyGatewayKeepsItsRelaysDuringDrain(t *testing.T) {
 		t.Fatalf("%d of 5 relays are listed", countRelays(n))
 	}
 }
+
+func TestUsersReturnToSlowRelaysOnlyWhileTheirLoadIsLow(t *testing.T) {
+	for load, isReturnExpected := range map[wire.Rate]bool{60 * wire.Mbit: true, 140 * wire.Mbit: false} {
+		n := celltest.NewNetwork(t, 1, 2, false)
+		n.IsDirectoryDown = true
+		n.Gateways[0].SetCells(n.Now(), []discovery.CellSummary{
+			{Gateway: 1, RelayCount: 250, UserCount: 1200, Capacity: 360 * wire.Mbit, Load: 250 * wire.Mbit},
+			{Gateway: 2, RelayCount: 220, UserCount: 800, Capacity: 160 * wire.Mbit, Load: load},
+		})
+		n.RunFor(time.Second)
+		hasReturned := false
+		for user := range wire.UserID(20) {
+			hasReturned = hasReturned || n.Gateways[0].PickUserRedirect(n.Now(), user) == 2
+		}
+		if hasReturned != isReturnExpected {
+			t.Errorf("load %v: hasReturned = %v, expected %v", load, hasReturned, isReturnExpected)
+		}
+	}
+}

@@ -44,7 +44,12 @@ func (r *Registry) updateUserRouter(now machine.Time) {
 			continue
 		}
 		quota := userQuota{bucket: router.quotas[c.id].bucket}
-		spareUserCount := userOvercommit*c.capacityShare*float64(f.userCount+userCountPrior) - float64(c.summary.UserCount)
+		supplyShare := c.capacityShare
+		if c.loadShare < c.capacityShare {
+			// A refilled cell has the slower relays, but its users leave their open flows behind.
+			supplyShare = max(supplyShare, (supplyShare+c.relayShare)/2)
+		}
+		spareUserCount := userOvercommit*supplyShare*float64(f.userCount+userCountPrior) - float64(c.summary.UserCount)
 		// The first relays of a refilling cell are too few for a window.
 		if spareUserCount >= 1 && c.hasShare(starvedRatio) && !c.summary.Saturated {
 			maxPerSecond := maxReturnShare * float64(f.userCount/f.activeCount+userCountPrior)
