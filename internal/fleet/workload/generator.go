@@ -103,7 +103,7 @@ func (g *Generator) Finish(now machine.Time) {
 	}
 	for pending, found := g.timers.PopExpired(machine.Never); found; pending, found = g.timers.PopExpired(machine.Never) {
 		if check, isCheck := pending.(*deliveryCheck); isCheck {
-			check.handleTimer(now)
+			check.compareCounts(now)
 		}
 	}
 	g.config.Origin.Finish(now)

@@ -83,7 +83,11 @@ func (f *flow) finishRun(now machine.Time) {
 
 // originDrainTimeout is how long the origin may take to accept a connection
 // whose bytes its kernel has already acknowledged.
-const originDrainTimeout = time.Second
+// It counts only the time in which the event loop, which also runs the origin, keeps up with drainPollInterval.
+const (
+	originDrainTimeout = time.Second
+	drainPollInterval  = 50 * time.Millisecond
+)
 
 // deliveryCheck compares the system's delivered count of an ended flow with the origin's.
 type deliveryCheck struct {
@@ -92,9 +96,24 @@ type deliveryCheck struct {
 	endTime        machine.Time
 	deliveredBytes int64
 	endedCleanly   bool
+	generator      *Generator
+	// punctualSince is the end of the flow, or the last poll that ran late.
+	pollTime, punctualSince machine.Time
 }
 
 func (c *deliveryCheck) handleTimer(now machine.Time) {
+	if now.Sub(c.pollTime) > drainPollInterval {
+		c.punctualSince = now
+	}
+	if c.deliveredBytes == 0 || c.exchange.Monitor.Upload.GetReceivedBytes() > 0 || now.Sub(c.punctualSince) >= originDrainTimeout {
+		c.compareCounts(now)
+		return
+	}
+	c.pollTime = now.Add(drainPollInterval)
+	c.generator.timers.Schedule(&c.timer, c.pollTime)
+}
+
+func (c *deliveryCheck) compareCounts(now machine.Time) {
 	c.exchange.Release(now)
 	c.exchange.Monitor.CheckDelivered(c.endTime, c.deliveredBytes, c.endedCleanly)
 }
@@ -107,9 +126,6 @@ func (s *Socket) checkDelivered(now machine.Time, endedCleanly bool) {
 	}
 	check := &deliveryCheck{exchange: s.exchange, endTime: now, deliveredBytes: deliveredBytes, endedCleanly: endedCleanly}
 	check.timer.Owner, s.exchange = check, nil
-	if deliveredBytes > 0 && s.monitor.Upload.GetReceivedBytes() == 0 {
-		s.flow.user.generator.timers.Schedule(&check.timer, now.Add(originDrainTimeout))
-	} else {
-		check.handleTimer(now)
-	}
+	check.generator, check.pollTime, check.punctualSince = s.flow.user.generator, now, now
+	check.handleTimer(now)
 }

@@ -146,3 +146,21 @@ func TestFaultySystemViolatesItsPromise(t *testing.T) {
 		})
 	}
 }
+
+func TestLagDoesNotCountTowardTheDrainTimeout(t *testing.T) {
+	for pauseDuration, expected := range map[time.Duration]float64{0: 500, 2 * time.Second: 0} {
+		system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
+		system.configure = func(connection *testConnection) {
+			var upload []byte
+			connection.deliveredError = 500
+			connection.alterUpload = func(_ int64, data []byte) []byte {
+				upload = append(upload, data...)
+				return nil
+			}
+			system.scheduleBreak(connection, time.Second)
+			system.world.Schedule(1100*time.Millisecond, func(machine.Time) { system.process.Pause(pauseDuration) })
+			system.process.Schedule(3*time.Second, func(machine.Time) { _, _ = system.connectOrigin(connection.source).Write([][]byte{upload}) })
+		}
+		expectNear(t, "overcounted bytes", system.computeResult(t).Summary.OvercountedBytesMax, expected, 0)
+	}
+}
