@@ -87,3 +87,13 @@ func TestRepairedTailEndsTheWait(t *testing.T) {
 		t.Errorf("written bytes = %d and waitingSince = %d, expected the whole message and 0", pair.sender.socket.writtenBytes, waitingSince)
 	}
 }
+
+func TestNoPathServesAsLastResortWithoutLease(t *testing.T) {
+	pair := newTestPair(t)
+	pair.runSteps(100, nil)
+	sender, now := pair.sender.session, pair.now.Add(dataLease)
+	sender.paths[0].received.highestAt = now
+	if count := len(sender.rankPaths(now, 1)); count != 0 {
+		t.Errorf("%d paths may carry control frames, expected 0", count)
+	}
+}

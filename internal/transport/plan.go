@@ -84,7 +84,7 @@ func (s *Session) rankPaths(now machine.Time, count int) []pathOption {
 	for _, path := range s.paths {
 		isUsable := s.verifyUsable(now, path)
 		// As a last resort, a path that is being probed serves if the peer's packets arrive on it.
-		if !isUsable && (s.outageSince != 0 || path.isRestricted(now) || now.Sub(path.received.highestAt) > time.Second) {
+		if !isUsable && (s.outageSince != 0 || path.isRestricted(now) || !s.hasDataLease(now) || now.Sub(path.received.highestAt) > time.Second) {
 			continue
 		}
 		option := pathOption{path: path, start: path.estimateArrival(now)}

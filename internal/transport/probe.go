@@ -76,7 +76,7 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 		path.doubt.probeAt = machine.Never
 		return
 	}
-	isRestricted := path.isRestricted(now)
+	isRestricted := path.isRestricted(now) || !s.hasDataLease(now)
 	if isRestricted && s.needsLargeProbe(path) && path.doubt.isSmallConfirmed {
 		s.probeRestrictedPath(now, path)
 		return

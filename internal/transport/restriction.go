@@ -110,7 +110,11 @@ func (p *Path) refundLargeProbe() {
 
 // isClearedByPeer reports whether the peer has recently sent an acknowledgment without a notice on path.
 func (s *Session) isClearedByPeer(now machine.Time, path *Path) bool {
-	return !path.isUnprovenAtPeer && now.Sub(s.peer.ackSentAt) < dataLease
+	return !path.isUnprovenAtPeer && s.hasDataLease(now)
+}
+
+func (s *Session) hasDataLease(now machine.Time) bool {
+	return now.Sub(max(s.peer.ackSentAt, s.createdAt)) < dataLease
 }
 
 func (p *Path) appendNotice(now machine.Time, notices []wire.Notice) []wire.Notice {
