@@ -34,6 +34,8 @@ const (
 	// with less than half its pressure. sheddingShare of them are asked every adviceInterval.
 	sheddingPressure = 0.3
 	sheddingShare    = 0.06
+	// The share grows with the pressure, because a move costs less than the refusals that would follow.
+	maxSheddingShare = 0.5
 )
 
 // overloadController limits the rate of new flows in a saturated cell to what
@@ -126,7 +128,7 @@ func (c *overloadController) pickSpareCell(random *rand.Rand) wire.GatewayID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// Many busy cells must not flood a few spare ones.
-	share := sheddingShare * min(float64(len(c.spareCells))/float64(1+len(c.busierCells)), 1)
+	share := min(sheddingShare*math.Pow(c.pressure/sheddingPressure, 2), maxSheddingShare) * min(float64(len(c.spareCells))/float64(1+len(c.busierCells)), 1)
 	if c.pressure < sheddingPressure || share == 0 || random.Float64() >= share {
 		return 0
 	}

@@ -142,6 +142,7 @@ func (s *shard) runHousekeeping(now machine.Time) {
 	s.status = s.totals
 	s.statusMutex.Unlock()
 	if s.index == 0 {
+		s.gateway.relayState.SetJitter(s.resources.Jitter.Get(now))
 		s.gateway.overload.update(s.gateway.relayState.Update(now), s.gateway.GetStatus().backloggedCount)
 		s.gateway.users.expire(now)
 	}

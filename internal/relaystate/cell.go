@@ -29,9 +29,11 @@ type Cell struct {
 	// exclusionQuota is the number of further relays that evidence may exclude.
 	exclusionQuota atomic.Int64
 	// settledAt is when failures count as evidence again after a pause or outage of the gateway itself.
-	settledAt   atomic.Int64
-	updatedAt   machine.Time
-	commonDelay commonDelay
+	settledAt          atomic.Int64
+	updatedAt          machine.Time
+	commonDelay        commonDelay
+	commonLossPermille atomic.Int32
+	jitter             atomic.Int64
 }
 
 // Totals sums the usable relays of a cell.
@@ -55,6 +57,10 @@ func (c *Cell) AddRelay(now machine.Time, configuredRate wire.Rate) *Relay {
 // RemoveRelay marks a relay as gone. Sessions stop using it at once.
 func (c *Cell) RemoveRelay(relay *Relay) { relay.removed.Store(true) }
 
+// SetJitter sets the delay that all of the gateway's packets have recently met. They
+// then reach a relay in a burst, whose queue is no sign of a wrong rate.
+func (c *Cell) SetJitter(jitter time.Duration) { c.jitter.Store(int64(jitter)) }
+
 // Update ages every relay's measurements and returns the cell's totals.
 func (c *Cell) Update(now machine.Time) Totals {
 	c.mutex.Lock()
@@ -77,6 +83,7 @@ func (c *Cell) Update(now machine.Time) Totals {
 		c.settledAt.Store(int64(now.Add(reconnectDuration)))
 	}
 	c.updatedAt = now
+	c.updateCommonLoss()
 	c.commonDelay.relayCount.Store(int32(totals.RelayCount))
 	c.capacityPerAttachment.Store(int64(totals.Capacity) / int64(max(attachmentCount, 1)))
 	c.exclusionQuota.Store(int64(len(c.relays)/3 - excludedCount))

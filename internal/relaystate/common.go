@@ -3,7 +3,12 @@ package relaystate
 import (
 	"math/bits"
 	"sync/atomic"
+
+	"lirra.example/lirra/internal/wire"
 )
+
+// minRelayCount is the size of the smallest cell in which most relays cannot share a fault by chance.
+const minRelayCount = 64
 
 // commonDelay recognizes delay that most relays of a cell show at once. It
 // arises at the gateway's end, and says nothing about any relay's rate.
@@ -15,7 +20,7 @@ type commonDelay struct {
 
 // record adds one heartbeat and reports whether it is late for the common reason.
 func (d *commonDelay) record(isLate bool) bool {
-	const minRelayCount, minLateCount = 64, 24
+	const minLateCount = 24
 	history := d.lateHeartbeats.Load() << 1
 	if isLate {
 		history |= 1
@@ -23,3 +28,24 @@ func (d *commonDelay) record(isLate bool) bool {
 	d.lateHeartbeats.Store(history)
 	return isLate && d.relayCount.Load() >= minRelayCount && bits.OnesCount64(history) >= minLateCount
 }
+
+// maxCommonLossPermille bounds the discount, so that relays still slow down for a congested link of the gateway.
+const maxCommonLossPermille = 100
+
+// updateCommonLoss finds the loss that the relays with half of the cell's load reach.
+func (c *Cell) updateCommonLoss() {
+	var loadByLoss [maxCommonLossPermille + 1]wire.Rate
+	var remainingLoad wire.Rate
+	for _, relay := range c.relays {
+		loadByLoss[min(relay.lossPermille.Load(), maxCommonLossPermille)] += 2 * relay.load
+		remainingLoad += relay.load
+	}
+	var median int32
+	for ; len(c.relays) >= minRelayCount && remainingLoad > loadByLoss[median]; median++ {
+		remainingLoad -= loadByLoss[median]
+	}
+	c.commonLossPermille.Store(max(median, c.commonLossPermille.Load()*15/16))
+}
+
+// getCommonLoss returns the loss that says nothing about a single relay. Samples scatter widely around the median.
+func (c *Cell) getCommonLoss() float32 { return 2 * float32(c.commonLossPermille.Load()) / 1000 }

@@ -85,7 +85,7 @@ func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes
 		return
 	}
 	recent := e.reports[slices.IndexFunc(e.reports, func(report lossReport) bool { return report.time >= e.settledAt }):]
-	loss, feedbackDelay := getPooledLoss(recent), r.uplink.rtt+lossSampleInterval
+	loss, feedbackDelay := getPooledLoss(recent)-r.cell.getCommonLoss(), r.uplink.rtt+lossSampleInterval
 	switch backlog := findOverflowBacklog(recent); {
 	case loss > overflowLoss && backlog > 0 && r.GetQueueLimit() > minQueueLimit*5/4:
 		r.queueLimit.Store(int64(max(min(backlog, r.GetQueueLimit())*3/4, minQueueLimit)))
@@ -94,7 +94,7 @@ func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes
 		r.queueLimit.Store(int64(max(r.GetQueueLimit()/2, minQueueLimit)))
 	case loss > congestionLoss || loss > overflowLoss/2 && isExcessShared(recent, sharedExcess) || isExcessShared(recent, 3*sharedExcess):
 		rate := r.Pacer.GetRate()
-		r.uplink.controller.Decrease(now, &r.Pacer, max(min(rate, r.load).Scale(0.97-float64(loss)), rate.Scale(0.65)), 3*feedbackDelay)
+		r.uplink.controller.Decrease(now, &r.Pacer, max(min(rate, r.load).Scale(0.97-float64(max(loss, 0))), rate.Scale(0.65)), 3*feedbackDelay)
 	default:
 		return
 	}

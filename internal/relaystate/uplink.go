@@ -124,6 +124,8 @@ func (r *Relay) HandleHeartbeat(now machine.Time, heartbeat Heartbeat) {
 	if r.cell.commonDelay.record(min(linkDelay, excess) > congestion.ExcessThreshold) {
 		return
 	}
+	jitter := time.Duration(r.cell.jitter.Load())
+	linkDelay, excess = linkDelay-jitter, excess-jitter
 	if linkDelay <= congestion.ExcessThreshold && excess > congestion.ExcessThreshold {
 		// Only the relay's shaper has a queue. Uploads cause that, and the rate is right.
 		r.Pacer.AddBacklog(now, max(0, excess-r.Pacer.GetBacklog(now))/3)

@@ -223,7 +223,7 @@ func (s *Session) confirmPacket(now machine.Time, path *Path, packet *sentPacket
 }
 
 // sampleDelay updates path's estimates from the receive timestamp of sent, and
-// returns the queueing delay that the pacers did not predict.
+// returns the queueing delay that the pacers did not predict and that other sessions did not share.
 func (s *Session) sampleDelay(now machine.Time, path *Path, sent transmission, block *wire.AckBlock, ackTime wire.Ticks) time.Duration {
 	clockDifference := ackTime - block.Delay - convertToTicks(sent.sendTime)
 	s.peer.addClockSample(now, clockDifference)
@@ -243,7 +243,12 @@ func (s *Session) sampleDelay(now machine.Time, path *Path, sent transmission, b
 	}
 	rtt := now.Sub(sent.sendTime) - time.Duration(block.Delay)*wire.TickDuration - explained
 	path.rtt.Update(min(max(rtt, wire.TickDuration), path.rtt.Smoothed+maxDelayStep))
-	return queueDelay - sent.queueDelay
+	if !s.isGateway() {
+		return queueDelay - sent.queueDelay
+	}
+	jitter := &s.Resources.Jitter
+	jitter.AddSample(now, sent.sendTime, s.ID, queueDelay-explained/2)
+	return queueDelay - sent.queueDelay - jitter.Get(now)
 }
 
 // resendContent queues what packet carries for other paths. The packet stays

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/stream"
 	"lirra.example/lirra/internal/wire"
 )
@@ -46,6 +47,8 @@ func (c *Counters) Add(other Counters) {
 type Resources struct {
 	// IsCellSaturated stops repair symbols, which would displace other users' data.
 	IsCellSaturated bool
+	// Jitter is measured at a gateway only.
+	Jitter congestion.CommonJitter
 
 	pool        *stream.Pool
 	memoryLimit int64
