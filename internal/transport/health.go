@@ -24,7 +24,8 @@ const (
 
 	maxKeepaliveInterval = 2 * time.Second
 	// keepaliveRotation is the time in which keepalives use every path, which keeps its NAT mappings.
-	keepaliveRotation = 18 * time.Second
+	// It is just below the shortest supported NAT timeout of 20 s, because keepalives are most of an idle user's traffic.
+	keepaliveRotation = 19500 * time.Millisecond
 	// expectedDataTimeout is the gap in a download after which a keepalive is sent early.
 	expectedDataTimeout = 450 * time.Millisecond
 )
