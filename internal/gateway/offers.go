@@ -22,6 +22,8 @@ const (
 	ratePerOffer         = 1 * wire.Mbit
 	maxOffersPerRelay    = 8
 	candidatesPerMessage = 3
+	// Each table serves one session per usersPerOffer users, so that a synchronized burst causes no surge of attaches.
+	usersPerOffer = 100
 )
 
 var offerLimit = machine.RateLimit{PerSecond: 0.2, Burst: 1}
@@ -34,6 +36,8 @@ type spareRelays struct {
 	offers [wire.ReachabilitySymmetric + 1][]*discovery.Candidate
 	// classes holds the NAT class of every relay in the table.
 	classes map[wire.RelayID]wire.Reachability
+	// sessionQuota is the number of sessions that may still get offers from this table.
+	sessionQuota int
 }
 
 func (r *spareRelays) setTable(table discovery.CellTable) {
@@ -42,6 +46,7 @@ func (r *spareRelays) setTable(table discovery.CellTable) {
 	for class := range r.offers {
 		r.offers[class] = slices.Delete(r.offers[class], 0, len(r.offers[class]))
 	}
+	r.sessionQuota = 1 + table.Summary.UserCount/usersPerOffer
 	r.classes = make(map[wire.RelayID]wire.Reachability, len(table.Entries))
 	for index := range table.Entries {
 		entry := &table.Entries[index]
@@ -60,6 +65,9 @@ func (r *spareRelays) setTable(table discovery.CellTable) {
 func (r *spareRelays) takeCandidates(paths []*transport.Path, random *rand.Rand) []discovery.Candidate {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.sessionQuota == 0 {
+		return nil
+	}
 	class := wire.ReachabilityPublic
 	for _, path := range paths {
 		class = max(class, r.classes[path.Relay])
@@ -78,6 +86,7 @@ func (r *spareRelays) takeCandidates(paths []*transport.Path, random *rand.Rand)
 		}
 		r.offers[class] = offers
 	}
+	r.sessionQuota -= min(len(taken), 1)
 	return taken
 }
 

@@ -14,7 +14,7 @@ func TestOffersAreSpareReachableAndRationed(t *testing.T) {
 	buildEntry := func(id wire.RelayID, class wire.Reachability, weight wire.Rate) discovery.TableEntry {
 		return discovery.TableEntry{Candidate: discovery.Candidate{ID: id, Reachability: class, Capacity: 4 * wire.Mbit}, Weight: float32(weight)}
 	}
-	table := discovery.CellTable{Entries: []discovery.TableEntry{
+	table := discovery.CellTable{Summary: discovery.CellSummary{UserCount: 1000}, Entries: []discovery.TableEntry{
 		buildEntry(1, wire.ReachabilityPublic, 4*wire.Mbit), buildEntry(2, wire.ReachabilityPublic, 2*wire.Mbit),
 		buildEntry(3, wire.ReachabilityCone, wire.Mbit), buildEntry(4, wire.ReachabilityCone, 3*wire.Mbit),
 		buildEntry(5, wire.ReachabilitySymmetric, 2*wire.Mbit),
@@ -31,5 +31,22 @@ func TestOffersAreSpareReachableAndRationed(t *testing.T) {
 		if !maps.Equal(counts, expected) {
 			t.Errorf("users of relay %d got offers %v, expected %v", member, counts, expected)
 		}
+	}
+}
+
+func TestOneTableServesABoundedShareOfUsers(t *testing.T) {
+	table := discovery.CellTable{Summary: discovery.CellSummary{UserCount: 1000}}
+	for id := range wire.RelayID(300) {
+		candidate := discovery.Candidate{ID: id, Reachability: wire.ReachabilityPublic, Capacity: wire.Mbit}
+		table.Entries = append(table.Entries, discovery.TableEntry{Candidate: candidate, Weight: float32(wire.Mbit)})
+	}
+	var spare spareRelays
+	spare.setTable(table)
+	random, servedCount := rand.New(rand.NewPCG(1, 1)), 0
+	for len(spare.takeCandidates(nil, random)) > 0 {
+		servedCount++
+	}
+	if servedCount != 11 {
+		t.Fatalf("servedCount = %d, expected 11", servedCount)
 	}
 }
