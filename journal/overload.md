@@ -25,6 +25,35 @@ behind it. One-packet messages now also use any path after 30 ms.
 A threshold on the backlog refuses until the backlog has drained. A limit on the rate admits normal demand sooner. Capacity includes relays
 behind symmetric NAT (11%), which only public users can reach, and 15% of the wire bytes are not goodput, so about 0.78 is the ceiling.
 
+## Normal service after the overload
+
+At scale 0.32, 2.4% of the requests still failed from 5 to 35 s after the overload (limit 0.1%), and 69% of the stream segments were late.
+Each row adds one change to the last kept one, on seed 1.
+
+| Change | Failed afterwards | Late segments | Kept |
+|---|---|---|---|
+| Naive: no admission control in cell or session | 63%; goodput 0.66 of capacity, fast relays collapsed 14% of the time, a flow broke | 86% | |
+| Offers of spare relays ([relay-window.md](relay-window.md)) | 1.6% | 70% | Yes |
+| Every backlogged session may queue the same number of bytes | 2.9% | 52% | Yes |
+| A lower threshold alone, 0.45 sessions per relay | 2.6% | 58% | No |
+| Start refusals at 0.75, cut the rate at once, and hold 0.375 | 3.8% | 25% | Yes |
+| Hold 0.26 | 3.2%; 6.5% of users starved | 17% | No |
+| End refusals when attempts fall to half their mean | 0.18% | 26% | Yes |
+| Ration a crowded session's flows instead of refusing all | Under 0.1% on seeds 1 to 3 | 25% | Yes |
+
+We first blamed the streams' backlog, and that was only the first of three causes. The controller overshot for 35 s. Once it did not, retries that
+outlast the overload by up to 9 s kept it refusing. The last failures belonged to users with 100 downloads, who could open no flow even at 9.5 Mbit/s.
+
+Without the equal queue per session, 33% of the segments were late, and 5.4 to 5.6% of the users starved in two of four runs (limit 5%). It has a cost:
+during the overload, the slowest admitted probes took 3 to 4 s beyond their ideal instead of 1.4 s. With 9,000 bytes instead of 5,000, flows broke.
+
+Those broken flows exposed an older fault. After a path timeout the gateway resent a whole burst, one forced packet at a time, although the receiver had all of it.
+The application saw nothing for 9 s. A shorter wait for forced resends did not help (longest stalls 5.2 to 9.2 s). The receiver now answers such a duplicate with its
+contiguous offset, which gives 3.6 to 4.0 s.
+
+Users who flood 60 KB requests got the priority of short messages for all of them. A budget of priority per session lowered the others' late segments from 1.5% to 0.1%
+in `hostile-users-short-requests.toml` and did not change their probe p99.
+
 ## A gateway behind its own socket
 
 A 2 s SIGSTOP of a one-core gateway with 5,000 users at 1 Gbit/s never recovered: 11,604 blackhole verdicts, 85 honest relays excluded,

@@ -50,4 +50,19 @@ Its first version required three paths within 70 ms, which a 2 Mbit/s uplink rar
 In the first launch-size run the gateways' capacity estimates fell from 51 to 33 Gbit/s in 150 s, while the machines' tunnels added a varying delay.
 More jitter per relay did not reproduce it. Adding 40 to 100 ms to every heartbeat in a third of all half seconds did: 81% of the stream segments were late.
 A late heartbeat is now ignored while 24 of the cell's last 64 were late, which gives 3.4%. The scenarios without configured rates and the second
-fleet did not change. The fix has not run at launch size.
+fleet did not change.
+
+That covered only heartbeats. Between real machines, one cell whose tunnel had a round trip of 35 ms at the median, 118 ms at p90 and 5.7% loss still halved its capacity estimate.
+We modelled this by holding all datagrams to and from each simulated machine three times per second, for an exponential time, in a queue of limited length (`latency.toml`, up to second 100).
+
+| Mean stall; queue in packets | No discount | Shared delay discounted | Median loss too | Twice the median loss |
+|---|---|---|---|---|
+| 25 ms; 700 | 0.4% late segments | 0.5% | | |
+| 45 ms; 2,000 | 59% late, fiber 26% utilized | 4.2%, 67% | 2.9%, 69% | 2.4%, 74% |
+| 60 ms; 1,500 | 43% of offered bytes | 66% | 82% | 94% |
+
+The shared delay is the least queueing delay of the packets that several sessions sent in the same 8 ms. Its recent peak is subtracted from the samples of path windows,
+access pacers and heartbeats. We built it, saw no gain in the first row, and removed it; only the measured tunnel showed that the model was too mild.
+Slots of 17 ms with a smaller cap on the loss discount gave 86% in the last row. Not counting late packets as lost gained nothing.
+
+The price appears when the gateway's own link is the bottleneck: with 60% of the needed rate, goodput was the same (58% against 59%), but loss was 13.5% instead of 8.4%.

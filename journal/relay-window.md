@@ -46,6 +46,27 @@ The limit starts at 44 active users and grows while it binds on an underused rel
 and keeps the first that restores the rate. At 25 users a single cut gave 69%, repeated trials 48%, and rate hints that also divert
 uploads and acknowledgments 34%. A relay that is collapsed from its first second is never recognized, because its rate never falls.
 
+### After the fast relays die
+
+| Change, seed 1 | Goodput / offered, 5 to 30 s later | Late segments of the whole run |
+|---|---|---|
+| None | 0.853 | 26% |
+| The gateway offers spare relays to slow sessions, alone | 0.855 | 15% |
+| An equal queue for each backlogged session, alone | 0.875 | 15% |
+| Both | 0.875 | 8.9% |
+| Both, with offers after 1 s and up to 3 Mbit/s | 0.881 | 8.7% |
+| Both, and no repair symbols while all reachable relays are busy | Above 0.9 | 5.5% |
+
+We expected unused new relays to be the loss. But the reachable relays were already 94% utilized, so only fewer wire bytes could raise the goodput.
+That raises the run's probe p99 from 0.92 to 1.04 s. Offers shorten the recovery after the relays return. They count as lookups; `latency.toml` made none on that seed.
+
+### Weights that did not pay
+
+On `latency.toml`, seeds 1 and 2, none of these moved the mean probe by more than 4 ms: a higher weight for loaded or crowded relays, a tighter share of attachments,
+a lower weight for relays under 1 Mbit/s. Believing three times as much of a new relay's own rate gained 7 ms and was rejected, because liars report rates too.
+Bursts of 15 ms instead of 25 gained 4 to 5 ms and 3% of p99, which is within its noise, and need more system calls.
+Retiring all public relays that a start-up took out of order cost 15 ms. Retiring only those that a faster candidate preceded costs 0 to 3 ms.
+
 ## Rescue storms
 
 With real processes on a starved machine, a whole cell lost its paths at once and stayed at 2 of 737 Mbit/s. Each sender attached up to 24
