@@ -1,0 +1,73 @@
+# Bounds for stalls and evictions
+
+At [launch size](launch-size.md), 200 flows stalled for over 10 s and 10 evictions were late. Both promises depended on an event: the arrival of a reset,
+or a verdict on a path. Outages postpone both. [docs/guarantees.md](../docs/guarantees.md) describes the bounds that replaced them. Every figure is one run.
+
+## Reproductions
+
+| Run | Before | After |
+|---|---|---|
+| `eviction-stress`, scale 0.3, 3 gateways, no pooled state | 316 late evictions, up to 822 s; 87 stalls, up to 18.6 s; 3,872 broken flows | 0 of 43,228, up to 11.9 s; 0, up to 9.3 s; 4,754 |
+| The same with pooled state | 51, up to 594 s; 174, up to 19.5 s; 3,503 | 0 of 8,499, up to 8.9 s; 0, up to 9.3 s; 4,451 |
+| The same at scales 0.6 and 0.7, seeds 6 and 5, no pooled state | | 0 of 186,458, up to 12.3 s; 0, up to 9.3 s |
+| `promises`, scale 0.2; one of two gateways with 10 to 90% loss and 0.06 to 2.5 s of delay each way (a temporary filter) | 288 stalls, up to 28.8 s; 2,950 broken flows | 0, up to 9.3 s; 2,348 |
+| `gateway-starved`, scale 0.15, real sockets | Stall of 25.3 s; 651 broken flows (an invalid run) | 9.4 s; 2,523 |
+| `promises`, scale 0.25, real sockets; the gateway shares a core with 9 busy loops | Stall of 9.2 s; 49 Mbit/s | 5.0 s; 74 Mbit/s (an invalid run, with other changes) |
+| `TestDegradedGatewayKeepsThePromises` | 628 of 1,000 seeds stall | 0 of 11,000 |
+
+More flows break where a gateway is starved for 9 s, because a sender cannot tell an idle flow from one with a push pending.
+A short run never showed a late eviction, because nearly all need an outage within seconds of a drop, or a second visit to the same relay.
+
+## Causes of late evictions
+
+| Cause | Found by | Change |
+|---|---|---|
+| Each outage restarted the probe rounds, and each new path got new large probes | Incidents | One budget per relay, across paths and sessions |
+| One end knew of a drop while the other still had a healthy path | Incidents | Path notices and the data lease |
+| A dropped handshake request was not tracked; data followed 312 s later | Incidents, after the first fix | It is an unproven packet of the next path |
+| Echoes grew with their notices and were dropped beside the large probes | 15 of 3,000 seeds, after the first fix | Partial acknowledgments of at most 160 bytes |
+| Control frames used a last-resort path without the lease | One incident, after the second fix | They need the lease |
+| A lagging gateway suspended its path timers for as long as any path confirmed | Reading | Lag extends timeouts, up to 6 s |
+| A larger loss reset the age of a doubt; a 57-byte probe cleared a 160-byte one; the history held 512 relays | Reading | The oldest time, exact sizes, 8,192 relays |
+
+## Causes of stalls
+
+| Cause | Change |
+|---|---|
+| Any confirmation, however old, showed that the gateway was alive | Flow notices in every acknowledgment, which counts by its send time |
+| The receiver's timer started with the first out-of-order byte, not when the bytes became pending | It starts at the last attestation |
+| A paused gateway dated an origin's bytes to its own resumption | Socket events date from the start of the pause |
+| Data that ended at the credit limit was marked as a tail, so nobody timed a late credit | It is no tail |
+| A late confirmation, or that of a duplicate, restarted an upload's timer | Progress dates from the send time, and the gateway reports duplicates for 9.2 s (2.6 s failed 1 of 4,000 seeds) |
+
+The changes were not measured one at a time.
+
+## Rejected and wrong
+
+- Replacing all paths after an outage of 6 s is simpler than a budget. It would add two round trips to the recovery from a 5 s pause, so it was not built.
+- The first test for a failed local link was 2.5 s without a datagram. At one address request per second, a burst of loss imitated that. It now needs a whole outage without one.
+- Large probes 8.5 s apart left 0.3 s for delay variation, and failed 1 of 3,000 seeds.
+- Complete flows that broke under overload looked like false attestation timeouts. They had restored their last packet from repair symbols, which lacked the tail flag.
+  With the flag, three seeds of `overload` broke no flow, and no attestation was older than 6 s.
+- Seed 1162 of `TestRandomFaults` counted a datagram that the network replayed after 20 s as the user's. The check now skips what the network adds.
+- Seeds 900 and 1001 changed the user's address during a gateway pause. Relays that had answered at the old address outvoted the directory, and were not renewed for 8 s.
+
+## Cost
+
+`latency` at scale 0.3, seeds 1 and 2: probe p99 0.844 and 0.835 s before, 0.852 and 0.844 s after, which is one histogram bin; 1.144 wire bytes per byte in both.
+Idle overhead in the first 100 s of `idle-or-dead`, four seeds: 142 to 154 bytes/s (mean 148.1) before, and 142 to 159 (mean 149.6) after. At scale 1 it is 143.
+Disabling the path notices and the lease changed the p99 after a 5 s pause from 6.75 and 6.36 s to 6.55 and 5.99 s.
+
+## Remaining failures
+
+`TestDegradedGatewayWithBlackholes` passed seeds 30,000 to 35,999 and fails 42582, 42817 and 44912 of 5,000 more. In two, a relay with a threshold of 150 bytes gets a new session's
+first probe too soon; it also drops handshakes, which have no budget. In the third, the delay falls by 4.6 s, so a probe overtakes the packets that the relay drops first.
+With the lossy gateway filter, `eviction-stress` had an eviction of 20.7 s among 66,325, at a relay with a threshold of 100 bytes.
+
+## Overcounted bytes
+
+The suspect was the checker's drain timeout of 1 s. The recorded incidents refute that: their origins had read earlier bytes, so the timeout did not apply.
+No real socket implemented the origin's read after a reset, so bytes that arrived in one event with the reset were never read.
+
+A worker with a thirtieth of a core overcounts in another way, on connections whose first bytes the origin has not read. The timeout now excludes lag.
+That run still overcounts, probably because the run ends before the origin accepts them; this was not verified.
