@@ -62,3 +62,54 @@ had returned to the restarted gateway in the middle of their move. The count now
 
 With 80 relays on four gateways, the last one to restart ended with 12 of its 20: a fast restart keeps some relays, which put it just above the
 50% threshold. A cell that has just finished a drain now uses the 90% threshold.
+
+## Users who never stopped moving
+
+The remaining sections use the fleet simulator with real traffic, one run with seed 1 each. [gateway-faults.md](gateway-faults.md) has the faults.
+
+The launch-size run made 436,128 handshakes for 150,000 users, and the gateways' user count grew to 183,000. Our guess was that
+users bounced between a busy cell and a spare one. Counting lookups by cause showed a loop instead. A sender marked a session as redirected until it
+ended, and idle flows kept it open. The new cell sent the user home, the sender rejected that marked session and took the next gateway, which sent it home again.
+
+| Three cells, 900 relays, half rate, `e015ba1` | Users asked to leave a busy cell | Moves |
+|---|---|---|
+| Seconds 0 to 90 | 63 | 79 |
+| Seconds 90 to 210 | 0 | 1,017 |
+
+Changes:
+
+- A redirect is one event for the session that gets new flows, not a state. A failed move is abandoned.
+- A user who left a busy cell ignores redirects for 5 minutes. The new cell cannot know why a user came, so the sender enforces it.
+- Only users who opened a flow in the last 5 s are asked to leave. A stream cannot move. This rule, and the scaling by the number of spare cells, were not measured alone.
+- A session that has opened no flow since its redirect does not count as a user. It still exists: each displaced user with a persistent flow keeps a second session.
+
+Three cells with 960 relays at the full rate then had 3,600 handshakes for 3,600 users in 380 s, and 0.0017 to 0.0019 lookups per user and second. The
+run above had 0.0052. The two differ in rate, and no cell of the later one became busy.
+
+Rejected without a run: a smaller window for an old session. Its keepalive every 2 s is needed for the stall promise, and a batch of candidates
+expires by churn whatever the window's size.
+
+A budget of one refresh per 120 s for a busy sender gained nothing there (789 against 786 refreshes in 160 s). It stays as a bound for
+slow cells, where every busy sender refreshed each 35 to 45 s.
+
+## Load as demand
+
+Streams stay in the old cell, so a refilled cell with all its users has half the utilization of the others. Arriving relays now follow the mean of
+the shares of users and of load. With equal users and loads of 50, 18, 18 and 18 Mbit/s, the cell model ends with 50, 33, 33 and 34 relays instead of 37, 35, 39 and 39.
+A gain in latency was not measured.
+
+## How many users return
+
+The least used relays are also the slowest: a refilled cell had 219 relays with 159 Mbit/s, beside 256 to 285 with 326 to 414. Four cells, 1,000 relays, 30 s after a restart:
+
+| Option | Users, of 948 | Its utilization | Highest backlog / saturation | Probe p99 / ideal |
+|---|---|---|---|---|
+| Users return by capacity share | 664 | 0.54 | 0.09 | 1.20 |
+| Random relays move | 903 | 0.55 | 0.37 | 1.22 |
+| By relay share while the load is low | 948 | 0.75 | 0.11 | 1.23 |
+| By the mean of both while the load is low (chosen) | 852 | 0.72 | 0.09 | 1.19 |
+
+The differences in p99 are too small to rank the options. Random moves take capacity from the cells that keep the streams.
+
+Users now wait until the cell has half its share, and at most 8% of a cell return per second. That first failed the restart test with 124 of 150
+relays. We blamed the time constant, wrongly: displaced users count as demand in both cells, so the refill ended early. The 90% threshold now lasts 10 s longer, and recovery takes 27.7 s.

@@ -1,0 +1,96 @@
+# Gateway and directory faults
+
+## Problem
+
+After 9 of 90 gateways were killed at launch size, directory requests peaked at 28,300/s, or 1.9 per affected user. The target allows 0.33.
+A 5 s pause failed 0.19% of a run's requests.
+
+Unless stated, each figure is one run in virtual time with seed 1 and the traffic of `peak.toml`. "Requests" are directory requests per user of the
+fleet and second, and "p99" is the probes' p99 divided by the ideal. Differences in p99 below about 0.05 mean nothing.
+
+## Causes
+
+We expected lookups for the dead cell. Counting by cause showed otherwise:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Introductions to the dead cell's relays | 1,600 for 860 users in 4 s | No directory request while relays answer and none delivers |
+| Everyone fails over at once | 548 of 860 lookups in one second | Users without a pending open spread over 5 s |
+| A batch behind a symmetric NAT looked like a small cell, which is polled every 2 s | 440 such lookups in 30 s without any fault (half rate) | 12 public relays count as a sample |
+| A rescue attaches public relays, and the review then retired the old members | 597 of 600 members were public after a pause, against a quarter of the relays | Those relays are retired first |
+| A paused gateway took its queued input for overload | It refused the opens that had waited | The lag must last 1 s |
+| After a restart all paths start their probation at once | The capacity estimate of a cell of 308 relays fell from 417 to 305 Mbit/s; 408 without probation | Three paths at once, then one per second: 409 |
+| A dead second choice took 4 s to skip | By the code | 1.5 s without a handshake answer |
+| Every standby had a fresh lookup budget | 60 to 70 lookups in 2 minutes at a failing directory | One backoff per sender: at most 8 |
+
+The first pacing of probations was worse than none: capacity fell to 254 Mbit/s and 176 requests broke. An attachment that the gateway has never used
+expires after 10 s, so the delayed paths failed. Such members are now retired. That run also had stalls of up to 14.5 s, with the stall timers of `fb86231`.
+
+Retiring public relays has a price. Windows have more phones, and their churn raised an idle user's traffic from 143 to 156 bytes/s (`idle-or-dead.toml`, scale 0.32).
+A keepalive rotation of 19.5 s instead of 18 s gives 145. In the same scenario, offers after a burst peaked at 0.047 requests; a quota of 1% of a cell's users per table gives 0.023.
+
+Not built: cached candidates for the second gateway. They would need refreshing all the time, for a rare fault.
+
+## Before and after
+
+One of four gateways killed, or one of three paused or restarted, with 320 relays and 1,200 users each:
+
+| | `e015ba1` | `fb86231` |
+|---|---|---|
+| Peak requests after a kill | 0.343 | 0.056 |
+| After a 5 s pause | 0.415 | 0.074 |
+| After a restart within 1.5 s | 0.175 | 0.008 |
+
+With two of ten such gateways killed (`8cda495`) the peak was 0.041, or 0.21 per affected user. From 10 to 30 s after the kill, 0.02% of requests failed and the p99 was 1.20 to 1.22.
+Opens that are sent before the sender notices the outage still fail, because a transmitted open cannot move.
+
+## Gateway ablations
+
+`b3980de`, 1,000 relays, four gateways. One is killed at 20 s and restarts at 45 s. Each row removes only what it names. Balance is `cell_balance_ratio` from 70 to 80 s.
+
+| Removed | Edit | Failed, 30-45 s | p99, 30-45 s | Peak requests, 20-45 s | Balance |
+|---|---|---|---|---|---|
+| Nothing | | 0 | 1.16 | 0.058 | 0.77 |
+| Naive: the next three together | | 17.5% | infinite | 0.075 | 0.95 |
+| Senders' failover | `failoverDelay`, `connectDelay` = 1 h | 23.7% | infinite | 0.031 | 0.97 |
+| Relays' failover | `failoverTimeout` = 1 h | 0 | 1.25 | 0.058 | 0.95 |
+| Rebalancing | `starvedDuration` = 1 h, `balanceExponent` = 0, `spareUserCount >= 1` false | 0 | 1.19 | 0.051 | 0 |
+| Failover order | `connectAfter` sorts the ranking by ID after the first choice | 0 | 1.26 | 0.060 | 0.68 |
+| Spreading | `failoverSpread` = 1 ns | 0 | 1.17 | 0.150 | 0.74 |
+| Silence toward the directory | `gatewayFaultBackoff` = 0 | 0 | 1.19 | 0.282 | 0.72 |
+
+The balance of 0.77 missed the criterion of 0.8. It is 0.96 since [more users return](cell-placement.md#how-many-users-return).
+
+A 5 s pause at 20 s in the same fleet. No flow broke in any row.
+
+| Removed | Edit | Failed, 20-30 s | p99, 30-45 s | Longest stall |
+|---|---|---|---|---|
+| Nothing | | 0 | 1.16 | 6.5 s |
+| Onset of refusals | `overloadOnset` = 0 | 0.62% | 1.19 | 6.5 s |
+| The gateway's suspension of verdicts | `verdictSuspension`, `reconnectDuration` = 0; `cell.processPauseThreshold` infinite | 0 | 1.16 | 6.7 s |
+| A session's suspension of verdicts | `case s.outageSince == 0` true in `probePath` | 0 | 1.14 | 6.5 s |
+| Retiring public relays first | `isProvisional` false | 0 | 1.12 | 6.3 s |
+
+Three of the four gain nothing here. A 5 s pause is shorter than the 6 s after which a gateway removes a silent relay. Retiring public relays also showed no gain
+in latency with cells of 200 relays at half the rate (`1772b7b`); its only measured gain is the mix of a window. Unpaced probations (`!w.hasLostSession` true)
+changed nothing after a quick restart in this fleet either (p99 1.16), unlike the earlier run above, which had larger cells and predates the probe budgets.
+
+## Directory ablations
+
+`b3980de`, one cell of 1,000 relays at half the rate. The directory is down from 20 to 140 s and restarts empty. Lookups through the session count as requests.
+
+| Mechanism | Edit that removes it |
+|---|---|
+| Cached batch | `fill` drops the candidates once the window is full, and looks up whenever it is not |
+| Budget and jitter | `lookupJitter`, `minLookupInterval` = 0; `lookupLimit` refills 5 times as fast |
+| Candidates through the session | `err != nil && w.IsDelivering()` false |
+
+| Mechanisms present | Requests on broken flows | Failed in the outage | p99 | Mean requests in the outage | Peak after the restart |
+|---|---|---|---|---|---|
+| None (naive) | 36 | 0.18% | 1.38 | 0.865 | 0.800 |
+| Cached batch | 0 | 0 | 1.35 | 0.0043 | 0.006 |
+| Budget and jitter | 42 | 0.26% | 1.62 | 0.036 | 0.065 |
+| Candidates through the session | 0 | 0 | 1.20 | 0.835 | 0.314 |
+| All | 0 | 0 | 1.34 | 0.0034 | 0.005 |
+
+The cache alone covers two minutes, because the batches here are only 20 s old at the start. Always fresh candidates give the best p99, at 250 times the requests.
