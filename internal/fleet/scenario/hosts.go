@@ -102,9 +102,18 @@ func (s *Scenario) IsVictim(groupIndex, userIndex int) bool {
 	return s.NewRandom("victim", groupIndex, userIndex).Float64() < s.HostileGroups[groupIndex].VictimUserShare
 }
 
-// IsSelected reports whether user_share selects a user for a traffic class.
-// burstIndex is 0 unless the class is synchronized.
+// IsSelected reports whether user_share selects a user for a traffic class, and no other
+// class has that user exclusively. burstIndex is 0 unless the class is synchronized.
 func (s *Scenario) IsSelected(classIndex, burstIndex, userIndex int) bool {
+	for index := range s.TrafficClasses {
+		if index != classIndex && s.TrafficClasses[index].Exclusive && s.isInUserShare(index, 0, userIndex) {
+			return false
+		}
+	}
+	return s.isInUserShare(classIndex, burstIndex, userIndex)
+}
+
+func (s *Scenario) isInUserShare(classIndex, burstIndex, userIndex int) bool {
 	return s.NewRandom("selected", classIndex, burstIndex, userIndex).Float64() < s.TrafficClasses[classIndex].UserShare
 }
 

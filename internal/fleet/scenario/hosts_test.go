@@ -70,3 +70,12 @@ func TestPeakPopulationMatchesItsDeclaration(t *testing.T) {
 		t.Errorf("first hostile relay = %+v", relay)
 	}
 }
+
+func TestUsersOfAnExclusiveClassRunNoOther(t *testing.T) {
+	s := mustParse(t, readScenarioText(t, "hostile-users-held-flows"))
+	for userIndex := range s.Population.UserCount {
+		if runsProbes := s.IsSelected(0, 0, userIndex); runsProbes == s.IsSelected(len(s.TrafficClasses)-1, 0, userIndex) {
+			t.Fatalf("user %d: IsSelected = %t for both the probe and the exclusive class", userIndex, runsProbes)
+		}
+	}
+}

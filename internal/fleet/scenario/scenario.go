@@ -146,6 +146,7 @@ const (
 type TrafficClass struct {
 	Name              string       `key:"name"`
 	Arrival           string       `key:"arrival" enum:",poisson,persistent,synchronized"`
+	Exclusive         bool         `key:"exclusive"`
 	UserShare         float64      `key:"user_share" default:"1" max:"1"`
 	SessionsPerUserS  float64      `key:"sessions_per_user_s" max:"1e6"`
 	UseActivityWeight bool         `key:"use_activity_weight"`
