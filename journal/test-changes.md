@@ -1,0 +1,64 @@
+# Review of changes to fault tests
+
+A model that wrote neither the tests nor the changes checked that each changed test is as strict as before. Fleet figures are single runs in
+virtual time with seed 1, unless noted.
+
+| Change | Verdict |
+|---|---|
+| `herding.toml` gained small requests (`02e823b`) | Stricter, except for the utilization minimum |
+| Two gateways for an arrival surge (`29af4cf`) | **Weaker.** The one-gateway run is required again, and it fails |
+| The warm-up grows with the user count (`1b77ef5`) | **Weaker** for the start. `cold-start.toml` restores it, and passes |
+| Two transport tests run more steps (`266f682`) | As strict |
+
+## Small requests in `herding.toml`
+
+No limit, window, event or seed changed. The class is appended, so the other classes keep their schedules. It adds 6% to the offered bytes and many active users per relay.
+Both versions at `4a407a9`, scale 0.3:
+
+| Version | Collapsed (at most 1%) | Utilization (at least 40%) | Goodput after the loss (at least 90%) |
+|---|---|---|---|
+| Old | 0 | 75% | 94.6% |
+| New | 0 | 83% | 89.9%, failed |
+
+More load makes the utilization minimum easier, but the old version meets it too, so the change hides no failure. The old version did not fail with naive
+weights (`relay-window.md`), so it was a wrong test.
+
+## Two gateways for an arrival surge
+
+The scenario format lets the command choose the gateway count, and with two the relays are the bottleneck, which the overload target is about. But the change
+followed a failure, halved each gateway's load, and removed the only fleet run that reaches a gateway's flow limit. That failure is real:
+
+| `overload.toml` | Goodput / capacity (75%) | Starved users (5%) | Failed afterwards (0.1%) |
+|---|---|---|---|
+| One gateway, real sockets, scale 1, before `29af4cf` | 73.1% | 6.3% | 4.1% |
+| One gateway with 5,662 flows (0.3 times 18,872), `4a407a9`, scale 0.3 | 74.7% | 9.2% | 5.3% |
+| Two such gateways | 76.3% | 2.8% | 0.02% |
+
+At the flow limit a gateway refuses whoever comes next, and lingering flows keep the table full after the surge. The five promises hold in all three runs.
+`docs/scenarios.md` now lists the run with `--gateways 1` beside the default one, with the same criteria. It is an open failure. The flow limit of `simulate`
+is 200,000, so the simulated rows changed that default in `gateway/gateway.go`.
+
+## The warm-up
+
+Senders start during its second half. At scale 1 that is now 3.75 s instead of 2 s, and at scale 40 it is 30 s, so a cell gets 1,000 or 125 handshakes a second
+instead of 1,875. Senders also have more time to verify relays and exclude blackholes before any data. The measurement windows, faults and limits are unchanged, and the
+steady state is what they describe. But every run used to include a start storm followed at once by traffic. `cell-reconnect.toml` does not replace that, because its senders keep their candidates.
+
+`cold-start.toml` erases all senders and restarts them in one instant under traffic, whatever the warm-up. It has the promises and the failure, broken flow and goodput
+limits of `peak.toml`, from 30 s after the start as there. At `0c2082c` and scale 1 it passes: no broken flow, 0.00% failed requests, and a longest stall of 2.9 s.
+Virtual time charges no CPU time for handshakes, which was the reason for the change, so the scenario still needs a run on real sockets.
+
+## Steps in two transport tests
+
+`TestSteadyTransferDoesNotAllocate` went from 400 to 1,000 steps before it measures, and `TestImpossibleClaimsEndTheSession` from 200 to 700. No assertion changed.
+Both had failed for lack of traffic, not on the property that they test, and neither can pass without traffic.
+
+| Packets | At `2f918d7`, old steps | Before `266f682`, old steps | At `266f682`, new steps |
+|---|---|---|---|
+| Before allocations are counted | 112,489 | 525 | 63,701 |
+| While they are counted | 11,108 | 40 | 11,113 |
+| Before the impossible claim | 6,664 | 187, none skipped | 7,323 |
+
+The allocation test now allows fewer packets of warm-up and measures as many. The session must still end one step after the claim. A copy of each datagram in
+`transport/packet.go` fails the first test (529 allocations a step), and removing the check of `skippedNumber` fails the second.
+The old counts also bounded the start of a transfer, by accident: on a lossless 1 ms path, the first 6,664 packets took 200 ms and now take nearly 700.
