@@ -65,4 +65,4 @@ The shared delay is the least queueing delay of the packets that several session
 access pacers and heartbeats. We built it, saw no gain in the first row, and removed it; only the measured tunnel showed that the model was too mild.
 Slots of 17 ms with a smaller cap on the loss discount gave 86% in the last row. Not counting late packets as lost gained nothing.
 
-The price appears when the gateway's own link is the bottleneck: with 60% of the needed rate, goodput was the same (58% against 59%), but loss was 13.5% instead of 8.4%.
+The price appears when the gateway's own link is the bottleneck: goodput was 56% of the offered load against 59%, and loss 15.9% instead of 8.4%.

@@ -42,9 +42,12 @@ It now adds many small requests.
 | 50 users | | | 3.8% |
 | 25 users | 100% | 94% | 34% |
 
-The limit starts at 44 active users and grows while it binds on an underused relay. When a relay's rate falls, the gateway tries lower limits
+The table used a limit that starts at 44 active users and grows while it binds on a relay that is under 70% utilized. When a relay's rate falls, the gateway tries lower limits
 and keeps the first that restores the rate. At 25 users a single cut gave 69%, repeated trials 48%, and rate hints that also divert
 uploads and acknowledgments 34%. A relay that is collapsed from its first second is never recognized, because its rate never falls.
+
+A later build was collapsed 8.4% of the time at 50 users. Growing only below 55% utilization gave 3.0%, and starting at 32 as well gave 0.9%, for 3 ms on the mean probe.
+Each registration still has to collapse once to learn a lower threshold: 7.3% at 40 users.
 
 ### After the fast relays die
 

@@ -35,7 +35,8 @@ const (
 	sheddingPressure = 0.3
 	sheddingShare    = 0.06
 	// The share grows with the pressure, because a move costs less than the refusals that would follow.
-	maxSheddingShare = 0.5
+	maxSheddingShare    = 0.5
+	maxSheddingPressure = 1.6
 )
 
 // overloadController limits the rate of new flows in a saturated cell to what
@@ -82,7 +83,7 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 
 	rate := c.limit.PerSecond
 	switch {
-	case rate == 0 && c.excessCount > onsetUpdateCount && totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate*wire.Rate(backloggedCount):
+	case rate == 0 && c.excessCount > c.getOnsetCount() && totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate*wire.Rate(backloggedCount):
 		rate = c.admittedRate * math.Exp(-proportionalGain*(min(c.pressure, 1.2)-targetPressure))
 	case rate == 0 || c.pressure < targetPressure/3 || c.pressure < 1 && c.attemptRate < c.meanAttemptRate/2:
 		c.limit = machine.RateLimit{}
@@ -92,6 +93,14 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 	}
 	rate = max(min(rate, 2*c.admittedRate), minOpenRate)
 	c.limit = machine.RateLimit{PerSecond: rate, Burst: 2*rate + minOpenBurst}
+}
+
+// getOnsetCount postpones refusals while moves to other cells may make them unnecessary.
+func (c *overloadController) getOnsetCount() int {
+	if len(c.spareCells) > len(c.busierCells) && c.pressure < maxSheddingPressure {
+		return 8 * onsetUpdateCount
+	}
+	return onsetUpdateCount
 }
 
 func (c *overloadController) getPressure() float64 {

@@ -49,6 +49,19 @@ func TestOverloadControllerRefusesOnlySustainedExcess(t *testing.T) {
 	}
 }
 
+func TestSpareCellsPostponeRefusals(t *testing.T) {
+	for _, spareCells := range [][]wire.GatewayID{nil, {2}} {
+		model := &cellModel{now: machine.Time(time.Hour), backlog: 1000}
+		model.controller.spareCells = spareCells
+		if refusedCount := model.offerFlows(400, 20*time.Second); (refusedCount == 0) != (spareCells != nil) {
+			t.Errorf("%d early refusals with %d spare cells", refusedCount, len(spareCells))
+		}
+		if spareCells != nil && model.offerFlows(400, 20*time.Second) == 0 {
+			t.Error("a backlog that no move reduced caused no refusal")
+		}
+	}
+}
+
 func TestUsersMoveOnlyToCellsWithSpareCapacity(t *testing.T) {
 	controller, random := &overloadController{pressure: 0.6}, rand.New(rand.NewPCG(1, 1))
 	controller.setCells(1, []discovery.CellSummary{

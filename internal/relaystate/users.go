@@ -11,7 +11,7 @@ const (
 	activitySlotShift = 28 // 268 ms per slot
 	// activitySlotCount makes a user active for a little over one second after its last data.
 	activitySlotCount = 5
-	initialUserLimit  = 44
+	initialUserLimit  = 32
 	minUserLimit      = 10
 	// uploadBacklog is the backlog beyond which uploads yield to the other traffic.
 	uploadBacklog = 40 * time.Millisecond
@@ -123,7 +123,7 @@ func (r *Relay) updateUserLimit(now machine.Time) {
 		users.trial = limitTrial{previousLimit: users.limit, previousRate: users.peakRate}
 		users.limit = min(users.limit, users.peakCount)
 		users.lowerLimit(now)
-	case wasCrowded && r.load < rate.Scale(0.7):
+	case wasCrowded && max(r.load, r.meanLoad) < rate.Scale(0.55):
 		if users.hasCollapsed {
 			users.limit *= 1.0003
 		} else {
