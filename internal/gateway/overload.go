@@ -34,6 +34,8 @@ const (
 	// with less than half its pressure. sheddingShare of them are asked every adviceInterval.
 	sheddingPressure = 0.3
 	sheddingShare    = 0.06
+	// maxSparePressure stops moves while all cells are short of capacity.
+	maxSparePressure = 0.2
 	// The share grows with the pressure, because a move costs less than the refusals that would follow.
 	maxSheddingShare    = 0.5
 	maxSheddingPressure = 1.6
@@ -117,7 +119,7 @@ func (c *overloadController) setCells(own wire.GatewayID, cells []discovery.Cell
 	for _, cell := range cells {
 		switch {
 		case cell.Gateway == own || cell.Draining || cell.Capacity <= cell.Load:
-		case cell.Pressure < c.pressure/2:
+		case cell.Pressure < min(c.pressure/2, maxSparePressure):
 			c.spareCells = append(c.spareCells, cell.Gateway)
 		case cell.Pressure > sheddingPressure/3:
 			c.busierCells = append(c.busierCells, cell.Gateway)
