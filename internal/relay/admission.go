@@ -11,8 +11,8 @@ import (
 const MaxSenderLimit = 4096
 
 const (
-	baseSenderLimit         = 32
-	sendersPerMbit          = 48
+	baseSenderLimit         = 64
+	sendersPerMbit          = 96
 	unconfiguredSenderLimit = 1024
 	// maxEndpointAttachmentCount bounds the attachments of one IP address and
 	// port. A sender needs more than one only after a lost Detach.

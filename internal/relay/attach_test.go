@@ -66,7 +66,7 @@ func TestAttachmentsAndCookiesExpire(t *testing.T) {
 func TestDefaultAdmissionLimit(t *testing.T) {
 	f := newFixture(t, relay.Config{Rate: 10 * wire.Mbit}, link.Config{})
 	var senders []*testSender
-	for range 512 {
+	for range 1024 {
 		s := f.attachSender()
 		s.isForwarding()
 		senders = append(senders, s)

@@ -30,8 +30,8 @@ type Config struct {
 	Manifest *identity.Manifest
 	// Rate limits all sent bytes, IP and UDP headers included. Zero means no limit.
 	Rate wire.Rate
-	// MaxSenderCount limits the attachments, up to 4,096. Zero selects 32 plus
-	// 48 per Mbit/s of Rate, or 1,024 without a Rate.
+	// MaxSenderCount limits the attachments, up to 4,096. Zero selects 64 plus
+	// 96 per Mbit/s of Rate, or 1,024 without a Rate.
 	MaxSenderCount int
 	// OnFiltered, unless nil, is called once, when the gateway's unsolicited
 	// probes first fail to arrive. The classification then waits for
