@@ -7,7 +7,7 @@ virtual time with seed 1, unless noted.
 |---|---|
 | `herding.toml` gained small requests (`02e823b`) | Stricter, except for the utilization minimum |
 | Two gateways for an arrival surge (`29af4cf`) | **Weaker.** The one-gateway run is required again, and it fails |
-| The warm-up grows with the user count (`1b77ef5`) | **Weaker** for the start. `cold-start.toml` restores it, and passes |
+| The warm-up grows with the user count (`1b77ef5`) | **Weaker** for the start. `cold-start.toml` restores it. It passes in virtual time, and has no valid run on real sockets |
 | Two transport tests run more steps (`266f682`) | As strict |
 
 ## Small requests in `herding.toml`
@@ -46,7 +46,9 @@ steady state is what they describe. But every run used to include a start storm 
 
 `cold-start.toml` erases all senders and restarts them in one instant under traffic, whatever the warm-up. It has the promises and the failure, broken flow and goodput
 limits of `peak.toml`, from 30 s after the start as there. At `0c2082c` and scale 1 it passes: no broken flow, 0.00% failed requests, and a longest stall of 2.9 s.
-Virtual time charges no CPU time for handshakes, which was the reason for the change, so the scenario still needs a run on real sockets.
+Virtual time charges no CPU time for handshakes, which was the reason for the change. Our one run on real sockets (`021f45b`, scale 1) had four cores where
+about six are needed, and was invalid: 99.8% CPU and a link lag of 0.59 s. It never recovered: goodput was 5.5% of the offered load, 53% of flows broke, one stalled for 14.8 s
+and one eviction took 17.7 s. Only a run with enough cores can tell whether the product or the starved harness caused that.
 
 ## Steps in two transport tests
 
