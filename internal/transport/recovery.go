@@ -247,7 +247,7 @@ func (s *Session) sampleDelay(now machine.Time, path *Path, sent transmission, b
 		return queueDelay - sent.queueDelay
 	}
 	jitter := &s.Resources.Jitter
-	jitter.AddSample(now, sent.sendTime, s.ID, queueDelay-explained/2)
+	jitter.AddSample(now, sent.sendTime, s.ID, queueDelay)
 	return queueDelay - sent.queueDelay - jitter.Get(now)
 }
 
