@@ -126,10 +126,16 @@ func Start(config Config) *Population {
 	return p
 }
 
-// Finish records the final state at drain_end_s and stops all hosts. Call the recorder's Finish afterwards.
-func (p *Population) Finish(now machine.Time) {
+// HasPendingChecks reports whether Finish would compare a delivered count before the origin has read its connection.
+func (p *Population) HasPendingChecks() bool { return p.generator.HasPendingChecks() }
+
+// Finish completes the checks after Stop. Call the recorder's Finish afterwards.
+func (p *Population) Finish(now machine.Time) { p.generator.Finish(now) }
+
+// Stop records the final state at drain_end_s and stops all hosts.
+func (p *Population) Stop(now machine.Time) {
 	p.isFinished = true
-	p.generator.Finish(now)
+	p.generator.EndFlows(now)
 	for _, slot := range p.relays {
 		slot.stopRelay(now, true)
 	}

@@ -87,6 +87,7 @@ func Run(ctx context.Context, config Config) (*checker.Output, error) {
 	}
 	output := &checker.Output{}
 	for _, w := range f.workers {
+		w.population.Stop(w.process.Now())
 		w.population.Finish(w.process.Now())
 		output.Merge(w.recorder.Finish())
 	}

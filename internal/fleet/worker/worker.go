@@ -26,6 +26,8 @@ import (
 // progressPhaseS makes each progress report arrive shortly before the parent prints a line.
 const progressPhaseS = 0.9
 
+const checkPollInterval = 50 * time.Millisecond
+
 type worker struct {
 	Assignment
 	loop       *netio.Loop
@@ -112,11 +114,21 @@ func (w *worker) scheduleReports() {
 		w.scheduleAt(w.Scenario.Run.MeasureStartS, func(machine.Time) { go w.writeProfile() })
 	}
 	w.scheduleAt(w.Scenario.Run.DrainEndS, func(now machine.Time) {
-		w.population.Finish(now)
+		w.population.Stop(now)
 		population.VisitCounters("worker", w.loop.GetCounters(), w.recorder.AddDiagnostic)
 		pprof.StopCPUProfile()
-		w.sendReport(Report{Output: w.recorder.Finish()})
+		w.sendOutputWhenChecked(now)
 	})
+}
+
+// sendOutputWhenChecked lets a lagging origin read the connections that its kernel has acknowledged.
+func (w *worker) sendOutputWhenChecked(now machine.Time) {
+	if w.population.HasPendingChecks() {
+		w.loop.Schedule(checkPollInterval, w.sendOutputWhenChecked)
+		return
+	}
+	w.population.Finish(now)
+	w.sendReport(Report{Output: w.recorder.Finish()})
 }
 
 func (w *worker) scheduleProgress(seconds float64) {

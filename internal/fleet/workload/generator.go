@@ -51,7 +51,8 @@ type Generator struct {
 	idealPathRTT       time.Duration
 	meanActivityWeight float64
 	// zipfWeights holds the cumulative weights of the destinations.
-	zipfWeights []float64
+	zipfWeights       []float64
+	pendingCheckCount int
 }
 
 // New returns a generator that uses host for its timers.
@@ -92,19 +93,39 @@ func (g *Generator) Advance(now machine.Time) machine.Time {
 	return g.timers.GetNextDeadline()
 }
 
-// Finish evaluates the unfinished requests and aborts all flows. Call it once,
-// at drain_end_s, before closing the senders.
-func (g *Generator) Finish(now machine.Time) {
+// EndFlows evaluates the unfinished requests and aborts all flows. Call it at
+// drain_end_s, before closing the senders. Only delivery checks continue.
+func (g *Generator) EndFlows(now machine.Time) {
 	g.Advance(now)
 	for _, user := range g.users {
 		for _, flow := range user.listFlows() {
 			flow.finishRun(now)
 		}
 	}
+	for _, check := range g.takePendingChecks() {
+		g.timers.Schedule(&check.timer, check.pollTime)
+	}
+	g.host.Wake()
+}
+
+// takePendingChecks cancels all timers and returns the delivery checks among them.
+func (g *Generator) takePendingChecks() (checks []*deliveryCheck) {
 	for pending, found := g.timers.PopExpired(machine.Never); found; pending, found = g.timers.PopExpired(machine.Never) {
 		if check, isCheck := pending.(*deliveryCheck); isCheck {
-			check.compareCounts(now)
+			checks = append(checks, check)
 		}
+	}
+	return checks
+}
+
+// HasPendingChecks reports whether a delivery check is waiting for the origin to read a connection.
+func (g *Generator) HasPendingChecks() bool { return g.pendingCheckCount > 0 }
+
+// Finish ends all flows and completes the pending checks with what the origin has read. Call it once.
+func (g *Generator) Finish(now machine.Time) {
+	g.EndFlows(now)
+	for _, check := range g.takePendingChecks() {
+		check.compareCounts(now)
 	}
 	g.config.Origin.Finish(now)
 }

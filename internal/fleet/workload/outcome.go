@@ -97,15 +97,16 @@ type deliveryCheck struct {
 	deliveredBytes int64
 	endedCleanly   bool
 	generator      *Generator
-	// punctualSince is the end of the flow, or the last poll that ran late.
-	pollTime, punctualSince machine.Time
+	pollTime       machine.Time
+	// punctualDuration is the sum of the intervals before the polls that did not run late.
+	punctualDuration time.Duration
 }
 
 func (c *deliveryCheck) handleTimer(now machine.Time) {
-	if now.Sub(c.pollTime) > drainPollInterval {
-		c.punctualSince = now
+	if c.pollTime != 0 && now.Sub(c.pollTime) <= drainPollInterval {
+		c.punctualDuration += drainPollInterval
 	}
-	if c.deliveredBytes == 0 || c.exchange.Monitor.Upload.GetReceivedBytes() > 0 || now.Sub(c.punctualSince) >= originDrainTimeout {
+	if c.deliveredBytes == 0 || c.exchange.Monitor.Upload.GetReceivedBytes() > 0 || c.punctualDuration >= originDrainTimeout {
 		c.compareCounts(now)
 		return
 	}
@@ -114,6 +115,7 @@ func (c *deliveryCheck) handleTimer(now machine.Time) {
 }
 
 func (c *deliveryCheck) compareCounts(now machine.Time) {
+	c.generator.pendingCheckCount--
 	c.exchange.Release(now)
 	c.exchange.Monitor.CheckDelivered(c.endTime, c.deliveredBytes, c.endedCleanly)
 }
@@ -126,6 +128,7 @@ func (s *Socket) checkDelivered(now machine.Time, endedCleanly bool) {
 	}
 	check := &deliveryCheck{exchange: s.exchange, endTime: now, deliveredBytes: deliveredBytes, endedCleanly: endedCleanly}
 	check.timer.Owner, s.exchange = check, nil
-	check.generator, check.pollTime, check.punctualSince = s.flow.user.generator, now, now
+	check.generator = s.flow.user.generator
+	check.generator.pendingCheckCount++
 	check.handleTimer(now)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/fleet/result"
+	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/machine"
 )
 
@@ -162,5 +163,32 @@ func TestLagDoesNotCountTowardTheDrainTimeout(t *testing.T) {
 			system.process.Schedule(3*time.Second, func(machine.Time) { _, _ = system.connectOrigin(connection.source).Write([][]byte{upload}) })
 		}
 		expectNear(t, "overcounted bytes", system.computeResult(t).Summary.OvercountedBytesMax, expected, 0)
+	}
+}
+
+func TestDeliveryChecksContinueAfterTheEndOfTheRun(t *testing.T) {
+	for acceptDelay, expected := range map[time.Duration]float64{0: 0, 2 * originDrainTimeout: 500} {
+		system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
+		endTime := system.world.Now().Add(scenario.ConvertSeconds(system.scenario.Run.DrainEndS))
+		system.configure = func(connection *testConnection) {
+			var upload []byte
+			connection.deliveredError = 500
+			connection.alterUpload = func(_ int64, data []byte) []byte {
+				upload = append(upload, data...)
+				return nil
+			}
+			system.process.Schedule(endTime.Add(acceptDelay).Sub(system.world.Now()), func(machine.Time) {
+				_, _ = system.connectOrigin(connection.source).Write([][]byte{upload})
+			})
+		}
+		system.scenario.TrafficClasses[0].RequestTimeoutS = 0
+		system.world.RunFor(endTime.Sub(system.world.Now()))
+		for system.generator.EndFlows(endTime); system.generator.HasPendingChecks(); {
+			// Lag that recurs within originDrainTimeout must not postpone the check indefinitely.
+			system.process.Pause(3 * drainPollInterval)
+			system.world.RunFor(originDrainTimeout / 2)
+		}
+		system.generator.Finish(system.world.Now())
+		expectNear(t, "overcounted bytes", result.Evaluate(system.scenario, system.recorder.Finish(), result.RunInfo{}).Summary.OvercountedBytesMax, expected, 0)
 	}
 }
