@@ -94,7 +94,7 @@ func New(host machine.Host, config Config) *Sender {
 
 // Open starts a flow to target. The observer learns its outcome.
 func (s *Sender) Open(now machine.Time, target wire.Target, observer transport.FlowObserver) *transport.Flow {
-	flow := transport.NewFlow(target, &recordingObserver{observer, s}, &s.counters.Transport)
+	flow := transport.NewFlow(now, target, &recordingObserver{observer, s}, &s.counters.Transport)
 	region := s.findRegion(target.Host)
 	region.pending = append(region.pending, pendingFlow{flow, now.Add(pendingTimeout)})
 	s.host.Wake()

@@ -91,6 +91,12 @@ func (p *Process) Pause(duration time.Duration) {
 	})
 }
 
+// Suspend is Pause with a stopped clock, like a system suspend.
+func (p *Process) Suspend(duration time.Duration) {
+	p.Pause(duration)
+	p.clockOffset -= duration
+}
+
 // Kill ends the process, like SIGKILL: its TCP sockets are reset, its UDP
 // addresses become free, and none of its callbacks runs again.
 func (p *Process) Kill() {

@@ -185,9 +185,12 @@ func (s *Session) beginAckPacket(now machine.Time, path *Path, mode ackMode) []b
 		packet = path.appendAckBlock(now, packet, false)
 		packet[countIndex]++
 	}
-	notices := s.encodeNotices(now)
-	if int(getLinkSize(packet))+len(notices) >= smallPacketSize {
-		notices = s.encodePartialNotices(now, path)
+	notices, sizeLimit := s.encodeNotices(now), maxSmallUnsealedSize-1-len(packet)
+	if s.controlQueue.head != nil {
+		sizeLimit -= maxStateSize
+	}
+	if len(notices) > sizeLimit {
+		notices = s.encodePartialNotices(now, path, sizeLimit)
 	}
 	if len(notices) > 0 {
 		packet[countIndex] |= wire.AckHasNotices
@@ -228,6 +231,9 @@ func (p *Path) updateRateHint(now machine.Time) bool {
 // maxUnsealedSize is the size of a full packet before its tag is added.
 const maxUnsealedSize = wire.MaxDatagramSize - wire.TagSize
 
+// maxSmallUnsealedSize is the same for a packet of smallPacketSize on the link.
+const maxSmallUnsealedSize = smallPacketSize - wire.TagSize - wire.IPOverhead
+
 // transmitAck sends an acknowledgment on the fastest path that did not carry the previous one.
 func (s *Session) transmitAck(now machine.Time) {
 	path := s.lastReceivePath
@@ -259,7 +265,9 @@ func (s *Session) transmitAck(now machine.Time) {
 func (s *Session) sendEcho(now machine.Time, path *Path) {
 	packet := s.beginAckPacket(now, path, ackWithProbe)
 	var controls *controlList
-	if s.controlAt == machine.Never && !path.isLimitedToSmall(now) {
+	if path.isLimitedToSmall(now) {
+		packet, controls = s.appendStateCopies(now, packet)
+	} else if s.controlAt == machine.Never {
 		packet, controls = s.appendControls(packet, min(len(packet)+maxControlSize/2, maxUnsealedSize-1))
 	}
 	isProbe := path.doubt.probeAt <= now && !s.needsLargeProbe(path)

@@ -74,6 +74,18 @@ func (s *Session) appendControls(packet []byte, sizeLimit int) ([]byte, *control
 	return packet, list
 }
 
+// appendStateCopies appends the pending flow states that fit a small packet.
+// They stay pending, because a path that waits for a large probe detects no loss in time.
+func (s *Session) appendStateCopies(now machine.Time, packet []byte) ([]byte, *controlList) {
+	packet, list := s.appendControls(packet, maxSmallUnsealedSize-1)
+	if list != nil {
+		for _, item := range list.items {
+			s.resolveControl(now, item, false)
+		}
+	}
+	return packet, list
+}
+
 // transmitControl sends all pending control frames. Without a usable path they
 // wait until a path becomes healthy.
 func (s *Session) transmitControl(now machine.Time) {

@@ -31,6 +31,8 @@ type Flow struct {
 	socket   machine.Socket
 	// target is set at the sender until the gateway confirms the open.
 	target *wire.Target
+	// openDeadline is when a sender refuses the flow unless the gateway has answered.
+	openDeadline machine.Time
 
 	send    sendSide
 	receive receiveSide
@@ -60,9 +62,9 @@ func newFlow(counters *Counters) *Flow {
 }
 
 // NewFlow returns a sender's flow, which Session.AddFlow or Fail resolves.
-func NewFlow(target wire.Target, observer FlowObserver, counters *Counters) *Flow {
+func NewFlow(now machine.Time, target wire.Target, observer FlowObserver, counters *Counters) *Flow {
 	flow := newFlow(counters)
-	flow.target, flow.observer = &target, observer
+	flow.target, flow.observer, flow.openDeadline = &target, observer, now.Add(openTimeout)
 	return flow
 }
 

@@ -79,6 +79,8 @@ func (s *Session) handleFrame(now machine.Time, path *Path, reader *wire.Reader)
 	case wire.FrameProbation:
 		if path.received.rangeCount == 0 {
 			s.startProbation(now, path)
+			// The frame implies this notice, whose own acknowledgment may be overtaken and ignored.
+			s.markUnprovenAtPeer(now, now, path, wire.Notice{Age: maxUnprovenAge, Value: 1})
 		}
 		return responseEcho
 	case wire.FrameProbe:
@@ -135,5 +137,9 @@ func (s *Session) handleFlowState(now machine.Time, state wire.FlowState) {
 	} else if state.Reason != wire.ReasonNone {
 		// The reset overtook its open, which must not connect when it arrives.
 		s.retireFlowID(now, state.Flow)
+		if index, found := s.searchFlow(state.Flow); found && s.flows[index].isClosed {
+			// Both ends have ended the flow, so its notices are obsolete.
+			s.flows[index].confirmState(s.flows[index].stateVersion)
+		}
 	}
 }

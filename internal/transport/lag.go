@@ -20,7 +20,8 @@ const (
 )
 
 // inputLag estimates how long datagrams wait for a gateway's event loop. It is
-// the least queueing delay that any session's acknowledgments met, so no user can raise it for others.
+// the least queueing delay that any session's acknowledgments met. It needs samples
+// from more sessions than one user can have, so no user can raise it for others.
 type inputLag struct {
 	lag, minimum time.Duration
 	intervalEnd  machine.Time
@@ -29,7 +30,8 @@ type inputLag struct {
 	overloadedSince machine.Time
 }
 
-func (l *inputLag) add(now machine.Time, delay time.Duration) {
+// add records a session's delay. countedUntil holds the end of the last interval that counted the session.
+func (l *inputLag) add(now machine.Time, delay time.Duration, countedUntil *machine.Time) {
 	if now.Sub(l.intervalEnd) >= overloadLag {
 		l.overloadedSince = 0
 	}
@@ -41,7 +43,11 @@ func (l *inputLag) add(now machine.Time, delay time.Duration) {
 		l.minimum, l.intervalEnd, l.sampleCount = math.MaxInt64, now.Add(lagInterval), 0
 	}
 	l.minimum = min(l.minimum, delay)
-	if l.sampleCount++; l.sampleCount >= minLagSampleCount {
+	if *countedUntil != l.intervalEnd {
+		*countedUntil = l.intervalEnd
+		l.sampleCount++
+	}
+	if l.sampleCount >= minLagSampleCount {
 		if l.lag = l.minimum; l.lag <= overloadLag {
 			l.overloadedSince = 0
 		} else if l.overloadedSince == 0 {
@@ -65,7 +71,7 @@ func (l *inputLag) get(now machine.Time) time.Duration {
 func (s *Session) recordInputLag(now machine.Time, ackTime wire.Ticks) {
 	if s.isGateway() && s.hasClockOffset {
 		delay := convertToDuration(convertToTicks(now) - ackTime + s.clockOffset)
-		s.Resources.inputLag.add(now, s.returnDelay.Update(now, delay))
+		s.Resources.inputLag.add(now, s.returnDelay.Update(now, delay), &s.lagCountedUntil)
 	}
 }
 

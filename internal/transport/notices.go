@@ -62,10 +62,19 @@ func (s *Session) encodeNotices(now machine.Time) []byte {
 	return encoded
 }
 
-// encodePartialNotices is encodeNotices for a packet that has room only for the state of its own path.
-func (s *Session) encodePartialNotices(now machine.Time, path *Path) []byte {
-	s.Resources.notices = path.appendNotice(now, append(s.Resources.notices[:0], wire.Notice{Kind: wire.NoticePartial, Subject: uint64(path.ID)}))
-	return appendNotices(append(s.Resources.encodedNotices[:0], 0), s.Resources.notices...)
+// encodePartialNotices is encodeNotices for a packet that has no room for the state of other paths.
+// It includes the flow notices if the result stays within sizeLimit.
+func (s *Session) encodePartialNotices(now machine.Time, path *Path, sizeLimit int) []byte {
+	encodePathState := func(value uint64) []byte {
+		s.Resources.notices = path.appendNotice(now, append(s.Resources.notices[:0], wire.Notice{Kind: wire.NoticePartial, Subject: uint64(path.ID), Value: value}))
+		return appendNotices(append(s.Resources.encodedNotices[:0], 0), s.Resources.notices...)
+	}
+	if s.isGateway() {
+		if encoded := s.appendFlowNotices(now, encodePathState(wire.PartialCoversFlows)); len(encoded) <= sizeLimit {
+			return encoded
+		}
+	}
+	return encodePathState(0)
 }
 
 // appendNotices extends an encoded list, whose first byte is its count.
@@ -94,9 +103,10 @@ func (s *Session) handleNotices(now machine.Time, reader *wire.Reader, count uin
 			peer.ackTime, path.doubt.partialAckSentAt = ackTime, sentAt
 			s.applyPathNotice(now, sentAt, path, notices)
 		}
-		return
-	}
-	if isNewest {
+		if notices[0].Value != wire.PartialCoversFlows {
+			return
+		}
+	} else if isNewest {
 		if now.Sub(peer.ackSentAt) >= dataLease {
 			s.resumeTransmission(now)
 		}

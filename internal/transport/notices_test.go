@@ -97,3 +97,69 @@ func TestNoPathServesAsLastResortWithoutLease(t *testing.T) {
 		t.Errorf("%d paths may carry control frames, expected 0", count)
 	}
 }
+
+// newIdlePair returns a session with one open flow that has carried no data.
+func newIdlePair(t testing.TB) *testPair {
+	pair := newTestPair(t)
+	pair.gateway.socket.isSource = false
+	pair.runSteps(100, nil)
+	return pair
+}
+
+func buildNoticeAck(sendTime machine.Time, notices ...wire.Notice) []byte {
+	frame := appendAckHeader(sendTime, nil)
+	frame[len(frame)-1] = wire.AckHasNotices
+	return append(frame, appendNotices([]byte{0}, notices...)...)
+}
+
+func TestNewGapsInLongIdleFlowsAreNotOverdue(t *testing.T) {
+	pair := newIdlePair(t)
+	for range 2 * maxListedFlowCount {
+		pair.sender.session.AddFlow(pair.now, NewFlow(pair.now, wire.Target{Host: "origin.test", Port: 1}, &pair.sender, &Counters{}))
+	}
+	pair.runSteps(20_000, nil)
+	for _, flow := range pair.sender.session.flows {
+		pair.injectFrames(append(wire.AppendSegmentHeader(nil, wire.FrameStreamTail, flow.id, 1), 1))
+	}
+	gateway := pair.gateway.session
+	gateway.Advance(pair.now)
+	gateway.updateOverdueFlows(pair.now)
+	if age := pair.now.Sub(gateway.overdue.unlistedSince); age != 0 {
+		t.Errorf("the age of the unlisted flows is %v, expected 0", age)
+	}
+}
+
+func TestNoticeOnCompleteUploadCausesNoScanOfAllFlows(t *testing.T) {
+	pair := newIdlePair(t)
+	pair.runSteps(20_000, nil)
+	pair.injectFramesFrom(&pair.gateway, &pair.sender, buildNoticeAck(pair.now, wire.Notice{Kind: wire.NoticeDataAwaited, Age: stallTimeout}))
+	if stallAt := pair.sender.session.stallAt; stallAt <= pair.now {
+		t.Errorf("stallAt is %v in the past, expected a future time", pair.now.Sub(stallAt))
+	}
+}
+
+func TestPeerTimeFollowsClockDriftAcrossTickOverflow(t *testing.T) {
+	const oneWayDelay, duration = 50 * time.Millisecond, 14 * 24 * time.Hour
+	for _, driftDivisor := range []time.Duration{-2000, 2000} {
+		var peer peerState
+		for elapsed := time.Hour; elapsed < duration; elapsed += maxKeepaliveInterval {
+			echoAt := machine.Time(elapsed)
+			peerTime, now := convertToTicks(echoAt.Add(elapsed/driftDivisor)), echoAt.Add(oneWayDelay)
+			peer.addClockSample(now, peerTime-convertToTicks(echoAt.Add(-oneWayDelay)))
+			if difference := echoAt.Sub(peer.convertToLocalTime(now, peerTime)); difference < 0 || difference > 2*oneWayDelay {
+				t.Fatalf("after %v, the bound is %v before the send time, expected 0 to %v", elapsed, difference, 2*oneWayDelay)
+			}
+		}
+	}
+}
+
+func TestOpenTimeoutIncludesTheWaitForASession(t *testing.T) {
+	pair := newIdlePair(t)
+	openedAt := pair.now.Add(-9 * time.Second)
+	flow := NewFlow(openedAt, wire.Target{}, &pair.sender, &Counters{})
+	pair.sender.session.AddFlow(pair.now, flow)
+	flow.confirmState(1)
+	if timeout := flow.getStallDeadline().Sub(openedAt); timeout != openTimeout {
+		t.Errorf("timeout = %v, expected %v", timeout, openTimeout)
+	}
+}

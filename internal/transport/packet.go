@@ -80,6 +80,10 @@ func (s *Session) HandlePacket(now machine.Time, source netip.AddrPort, route wi
 	s.Counters.ReceivedPackets++
 	s.Counters.ReceivedBytes += uint64(len(datagram))
 	path.receivedBytes += uint64(len(datagram))
+	if s.isGateway() && now.Sub(s.lastReceiveAt) > dataLease {
+		// If a system suspend stopped the sender's clock, its acknowledgments renew no dataLease before the next clock sample.
+		s.keepaliveAt = now
+	}
 	s.lastReceiveAt, s.lastReceivePath = now, path
 	if path.isPooled() {
 		path.shared.Charge(now, len(datagram)+wire.IPOverhead)

@@ -227,6 +227,7 @@ func (s *Session) RemovePath(now machine.Time, path *Path) {
 	copy(s.shortPathIDs[index:], s.shortPathIDs[index+1:])
 	path.state = pathRemoved
 	s.discardOutstanding(now, path)
+	path.recordEnd()
 	if path.isPooled() {
 		path.shared.Detach()
 	}

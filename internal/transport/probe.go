@@ -61,6 +61,10 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 	s.discardOlderThan(now, path, now.Add(-probeRetention))
 	for packet := path.oldest; packet != nil && now >= path.getLateTime(packet); packet = packet.next {
 		s.resendContent(now, packet)
+		if packet.size <= smallPacketSize && path.isRestricted(now) {
+			// The relay may have begun to drop small packets too, which leaves no allowance for a large one.
+			path.doubt.isSmallConfirmed = false
+		}
 	}
 	round := path.doubt.probeCount
 	switch {
@@ -99,6 +103,8 @@ func (s *Session) probeRestrictedPath(now machine.Time, path *Path) {
 	switch age := now.Sub(path.doubt.since); {
 	case !path.isOnProbation && age >= minRefillAge && age < maxRefillAge:
 		s.restartProbes(path.doubt.since.Add(maxRefillAge), path)
+	case now < path.budget.refilledAt && now.Sub(path.budget.lostSince) >= minRefillAge:
+		s.restartProbes(path.budget.refilledAt, path)
 	case now < path.budget.largeProbeAt:
 		s.restartProbes(path.budget.largeProbeAt, path)
 	case s.isGateway() && (path.isUnprovenAtPeer || now.Sub(max(s.peer.ackSentAt, path.doubt.partialAckSentAt)) >= dataLease):
@@ -112,6 +118,19 @@ func (s *Session) probeRestrictedPath(now machine.Time, path *Path) {
 		} else {
 			path.doubt.probeCount = probeRoundCount - 1
 			s.countProbe(now, path)
+		}
+	}
+}
+
+// probeLimitedPaths requests an echo on each working path that waits for a large probe, and confirms the
+// previous echo. If all paths wait, only these packets carry the resets that keep Session.attestedAt old.
+func (s *Session) probeLimitedPaths(now machine.Time) {
+	for _, path := range s.paths {
+		if s.outageSince == 0 && path.isLimitedToSmall(now) && (path.IsHealthy() || path.doubt.isSmallConfirmed) && now >= path.getSmallPacketTime(now) {
+			packet, controls := s.appendStateCopies(now, s.beginAckPacket(now, path, ackWithProbe))
+			packet = path.appendProbe(packet, 0)
+			path.chargeSmallPacket(now, packet)
+			s.sendTracked(now, path, packet).attachControls(controls)
 		}
 	}
 }

@@ -186,6 +186,10 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 			s.Counters.LostPackets++
 			lostBytes += int(packet.size)
 			path.doubt.add(packet)
+			if packet.size > smallPacketSize {
+				path.doubt.hasRepeatedLoss = path.doubt.largeLossAt != 0
+				path.doubt.largeLossAt, s.lossRecheckAt = now, min(s.lossRecheckAt, now.Add(maxReorderDelay))
+			}
 			s.resendContent(now, packet)
 		}
 		s.releaseOldest(path)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -19,6 +20,8 @@ const (
 	maxUnprovenAge = 6 * time.Second
 	// dataLease is the age of the peer's newest acknowledgment up to which data may be sent.
 	dataLease = 5 * time.Second
+	// maxReorderDelay is the longest time by which a packet is assumed to overtake another on its path.
+	maxReorderDelay = 5 * time.Second
 
 	// A restricted path gets large probes only while it confirms small ones,
 	// so a relay drops one kind or the other. Each kind stays below 150 bytes/s,
@@ -31,6 +34,8 @@ const (
 	// 15 s and before the allowance has refilled from the peer's last data.
 	minRefillAge = 12 * time.Second
 	maxRefillAge = maxUnprovenAge + largeProbeInterval
+	// allowanceRate is the traffic that a dropping relay may get after those 15 s.
+	allowanceRate wire.Rate = 150
 )
 
 // ProbeBudget limits the traffic of restricted paths through one relay. The zero value is that of an unused relay.
@@ -38,15 +43,46 @@ type ProbeBudget struct {
 	largeProbeAt machine.Time
 	// smallPaidAt is when smallPacketRate has paid for all small packets so far.
 	smallPaidAt machine.Time
+	// lostSince is the send time of the oldest unproven packet with which a path ended, or zero.
+	// refilledAt is when the allowance has refilled from that path's data and later handshakes.
+	lostSince, refilledAt machine.Time
 	// handshakeSentAt is the send time of the oldest handshake that no path has taken over, or zero.
 	handshakeSentAt machine.Time
+	// handshakePaidAt is when smallPacketRate has paid for the last handshake.
+	handshakePaidAt machine.Time
 	handshakeSize   int32
 	isUsed          bool
 }
 
-// RecordHandshake makes a handshake request, which no acknowledgment covers, an unproven packet of the relay's next path.
-func (b *ProbeBudget) RecordHandshake(now machine.Time, datagramSize int) {
-	b.handshakeSentAt, b.handshakeSize = cmp.Or(b.handshakeSentAt, now), int32(datagramSize+wire.IPOverhead)
+// TakeHandshake reports whether the relay may get a handshake request now. No
+// acknowledgment covers the request, so it becomes an unproven packet of the relay's next path.
+func (b *ProbeBudget) TakeHandshake(now machine.Time, datagramSize int) bool {
+	size := datagramSize + wire.IPOverhead
+	if b.lostSince != 0 {
+		if now < b.handshakePaidAt && now.Sub(b.lostSince) >= minRefillAge {
+			return false
+		}
+		b.handshakePaidAt, b.refilledAt = now.Add(smallPacketRate.GetDuration(size)), b.refilledAt.Add(allowanceRate.GetDuration(size))
+	}
+	b.handshakeSentAt, b.handshakeSize = cmp.Or(b.handshakeSentAt, now), int32(size)
+	return true
+}
+
+// recordEnd passes the doubts of a removed path, at either end, to the relay's later paths.
+func (p *Path) recordEnd() {
+	budget, largeSince := p.budget, machine.Never
+	if p.doubt.size > smallPacketSize && !p.isOnProbation {
+		largeSince = p.doubt.since
+	}
+	if p.doubt.isLargeAtPeer {
+		largeSince = min(largeSince, p.doubt.peerSince)
+	}
+	if largeSince != machine.Never {
+		budget.refilledAt = max(budget.refilledAt, largeSince.Add(maxRefillAge))
+	}
+	if since := min(largeSince, p.getUnprovenSince()); since != machine.Never {
+		budget.lostSince = cmp.Or(budget.lostSince, since)
+	}
 }
 
 // closingPath is a path that ended with an unproven packet, and whose end the peer has not confirmed.
@@ -104,7 +140,30 @@ func (p *Path) chargeSmallPacket(now machine.Time, packet []byte) {
 // refundLargeProbe applies once both directions have confirmed their probes, which the relay therefore did not drop.
 func (p *Path) refundLargeProbe() {
 	if p.state == pathHealthy && !p.isUnprovenAtPeer {
-		p.budget.largeProbeAt = 0
+		p.budget.largeProbeAt, p.budget.lostSince, p.budget.refilledAt = 0, 0, 0
+	}
+}
+
+// recheckLosses probes each path maxReorderDelay after the last of several large losses. The packet
+// that resolved the doubt may have overtaken the lost ones, and passed before the relay began to drop.
+func (s *Session) recheckLosses(now machine.Time) {
+	s.lossRecheckAt = machine.Never
+	for _, path := range s.paths {
+		switch lossAt := path.doubt.largeLossAt; {
+		case lossAt == 0 || path.preference.IsTrusted():
+		case now.Sub(lossAt) < maxReorderDelay:
+			s.lossRecheckAt = min(s.lossRecheckAt, lossAt.Add(maxReorderDelay))
+			continue
+		case !path.doubt.hasRepeatedLoss:
+		case path.state == pathHealthy && s.isClearedByPeer(now, path) && now.Sub(lossAt) < maxUnprovenAge:
+			s.sendProbe(now, path, s.buildProbe(now, path, congestion.PacketSize))
+		default:
+			path.doubt.add(&sentPacket{transmission: transmission{number: path.nextNumber, sendTime: lossAt}, size: congestion.PacketSize})
+			if path.state == pathHealthy {
+				s.suspectPath(now, path)
+			}
+		}
+		path.doubt.largeLossAt = 0
 	}
 }
 

@@ -102,7 +102,8 @@ type Session struct {
 	ackAt, controlAt, transmitAt, pathTimerAt machine.Time
 	outageAt, keepaliveAt, pollAt, stallAt    machine.Time
 	// pathsCheckedAt is the last expiry of pathTimerAt that lag did not postpone.
-	pathsCheckedAt machine.Time
+	pathsCheckedAt                 machine.Time
+	lossRecheckAt, lagCountedUntil machine.Time
 
 	createdAt                      machine.Time
 	rationedOpens, priorityPackets machine.TokenBucket
@@ -121,7 +122,7 @@ func NewSession(now machine.Time, config Config) *Session {
 		shortQueue: flowQueue{kind: dataQueueKind}, bulkQueue: flowQueue{kind: dataQueueKind},
 		pollQueue: flowQueue{kind: pollQueueKind},
 		ackAt:     never, controlAt: never, transmitAt: never, pathTimerAt: never,
-		outageAt: never, keepaliveAt: never, pollAt: never, stallAt: never,
+		outageAt: never, keepaliveAt: never, pollAt: never, stallAt: never, lossRecheckAt: never,
 	}
 	session.access.SetRate(congestion.InitialDownlinkRate)
 	if !session.isGateway() {
@@ -162,7 +163,7 @@ func (s *Session) Advance(now machine.Time) machine.Time {
 	if s.serviceQueue.head != nil {
 		return now
 	}
-	return min(s.ackAt, s.controlAt, s.transmitAt, s.pathTimerAt, s.outageAt, s.getKeepaliveDeadline(), s.pollAt, s.stallAt, s.getAttestationDeadline())
+	return min(s.ackAt, s.controlAt, s.transmitAt, s.pathTimerAt, s.outageAt, s.getKeepaliveDeadline(), s.pollAt, s.stallAt, s.lossRecheckAt, s.getAttestationDeadline())
 }
 
 func (s *Session) serviceFlows(now machine.Time) {

@@ -117,7 +117,7 @@ func newTestPair(t testing.TB) *testPair {
 		end.session = NewSession(pair.now, config)
 	}
 	pair.sender.session.AddPath(pair.now, 1, relayAddress, 0, &ProbeBudget{})
-	pair.sender.session.AddFlow(pair.now, NewFlow(wire.Target{Host: "origin.test", Port: 1}, &pair.sender, &Counters{}))
+	pair.sender.session.AddFlow(pair.now, NewFlow(pair.now, wire.Target{Host: "origin.test", Port: 1}, &pair.sender, &Counters{}))
 	return pair
 }
 
@@ -145,10 +145,12 @@ func (p *testPair) deliver(source, destination *testEnd, observe func([]byte)) {
 }
 
 // injectFrames delivers frames to the gateway as a hostile sender with the session's keys would.
-func (p *testPair) injectFrames(frames []byte) {
-	session := p.sender.session
+func (p *testPair) injectFrames(frames []byte) { p.injectFramesFrom(&p.sender, &p.gateway, frames) }
+
+func (p *testPair) injectFramesFrom(source, destination *testEnd, frames []byte) {
+	session := source.session
 	session.sealPacket(p.now, session.paths[0], append(session.beginPacket(session.paths[0]), frames...))
-	p.deliver(&p.sender, &p.gateway, nil)
+	p.deliver(source, destination, nil)
 }
 
 func TestSteadyTransferDoesNotAllocate(t *testing.T) {
@@ -240,17 +242,35 @@ func FuzzAuthenticFrames(f *testing.F) {
 	f.Add(buildAck(wire.PacketRange{First: 2, Last: 3}), append(wire.AppendSegmentHeader(nil, wire.FrameStreamTail, 0, 9), 1))
 	f.Add(wire.Repair{End: 2000, Symbol: make([]byte, wire.MaxSegmentSize)}.Append(nil), wire.FlowState{Flags: wire.FlowFinished, CreditOffset: 1 << 63}.Append(nil))
 	f.Add(wire.Message{Kind: wire.MessagePreference, Subject: 1, Value: 3}.Append(nil), wire.Open{Flow: 9}.Append([]byte{byte(wire.FrameProbe)}))
+	for kind := range wire.NoticePartial + 2 {
+		for _, value := range []uint64{0, 1, 1<<64 - 1} {
+			notices := []wire.Notice{{Kind: kind, Age: time.Minute, Subject: 1, Value: value}, {Kind: kind, Age: time.Second, Value: value}}
+			f.Add(buildNoticeAck(machine.Time(time.Hour+time.Second), notices...), append(buildNoticeAck(0, notices...), byte(wire.FrameProbe)))
+		}
+	}
 	f.Fuzz(func(t *testing.T, first, second []byte) {
-		pair := newTestPair(t)
-		pair.runSteps(4, nil)
-		pair.injectFrames(first[:min(len(first), wire.MaxPayloadSize)])
-		pair.injectFrames(second[:min(len(second), wire.MaxPayloadSize)])
-		pair.runSteps(30, nil)
-		gateway := pair.gateway.session
-		gateway.Close(pair.now, wire.ReasonShutdown, false)
-		gateway.Advance(pair.now)
-		if gateway.Resources.GetBufferedBytes() != 0 || gateway.receiveBufferBytes != 0 {
-			t.Fatalf("a closed session holds %d bytes", gateway.Resources.GetBufferedBytes())
+		for _, isToSender := range []bool{false, true} {
+			pair := newTestPair(t)
+			source, destination := &pair.sender, &pair.gateway
+			if isToSender {
+				source, destination = destination, source
+			}
+			pair.runSteps(4, nil)
+			pair.injectFramesFrom(source, destination, first[:min(len(first), wire.MaxPayloadSize)])
+			pair.injectFramesFrom(source, destination, second[:min(len(second), wire.MaxPayloadSize)])
+			pair.runSteps(30, nil)
+			session := destination.session
+			for count, end := 0, pair.now.Add(openTimeout); pair.now < end; count++ {
+				if count > 10_000 {
+					t.Fatalf("the session advanced %d times within %v", count, openTimeout)
+				}
+				pair.now = min(max(pair.now, session.Advance(pair.now)), end)
+			}
+			session.Close(pair.now, wire.ReasonShutdown, false)
+			session.Advance(pair.now)
+			if session.Resources.GetBufferedBytes() != 0 || session.receiveBufferBytes != 0 {
+				t.Fatalf("a closed session holds %d bytes", session.Resources.GetBufferedBytes())
+			}
 		}
 	})
 }

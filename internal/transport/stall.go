@@ -28,8 +28,8 @@ const (
 	minSenderPause = 2 * time.Second
 	// RecoveryDelay is the time that a session gets after the sender's link returns or its process resumes.
 	RecoveryDelay = 4 * time.Second
-	// connectTimeout applies once the gateway has confirmed an open. It exceeds the gateway's own timeout.
-	connectTimeout     = 15 * time.Second
+	// openTimeout includes the wait for a session. It exceeds stallTimeout plus the gateway's connect timeout of 8 s.
+	openTimeout        = 19 * time.Second
 	stallCheckInterval = 100 * time.Millisecond
 
 	maxListedFlowCount = 8
@@ -87,7 +87,7 @@ func (f *Flow) getOverdueSince(now machine.Time) machine.Time {
 		since = min(since, cmp.Or(f.send.marks[0].since, now))
 	}
 	if f.receive.waitingSince != 0 {
-		since = min(since, f.receive.progressAt)
+		since = min(since, f.receive.waitingSince)
 	}
 	return since
 }
@@ -206,7 +206,7 @@ func (f *Flow) applyNotice(now, since machine.Time, notice wire.Notice) {
 			f.startWaiting(since)
 		}
 	case wire.NoticeDataAwaited:
-		if offset >= f.send.buffer.GetStart() {
+		if offset >= f.send.buffer.GetStart() && f.send.hasPendingBytes() {
 			f.progressAt = min(f.progressAt, max(f.send.pendingSince, since.Add(receiveStallTimeout-stallTimeout)))
 			f.session.stallAt = min(f.session.stallAt, f.progressAt.Add(stallTimeout))
 		}
@@ -246,7 +246,7 @@ func (f *Flow) getStallDeadline() machine.Time {
 	case f.target != nil || f.send.hasPendingBytes():
 		return min(deadline, f.progressAt.Add(stallTimeout))
 	case !f.isAccepted && !f.session.isGateway():
-		return f.progressAt.Add(connectTimeout)
+		return f.openDeadline
 	default:
 		return deadline
 	}
@@ -283,11 +283,12 @@ func (s *Session) checkAttestation(now machine.Time) {
 		s.attestedAt = max(s.attestedAt, now.Add(RecoveryDelay-attestationTimeout))
 	}
 	s.attestationCheckAt, s.keepaliveAt = now.Add(attestationCheckInterval), now
+	s.probeLimitedPaths(now)
 	for _, flow := range s.flows {
 		if deadline := flow.getUnattestedSince().Add(attestationTimeout); now >= deadline {
 			flow.Fail(now, wire.ReasonStalled)
 		} else {
-			s.attestationCheckAt = min(s.attestationCheckAt, deadline)
+			s.attestationCheckAt = min(s.attestationCheckAt, max(deadline, now.Add(stallCheckInterval)))
 		}
 	}
 }

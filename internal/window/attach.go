@@ -374,10 +374,9 @@ func (w *Window) addPath(now machine.Time, member *member) {
 func (w *Window) SendHandshake(now machine.Time, tag wire.SessionID, request []byte, count int) int {
 	sentCount := 0
 	for _, index := range w.Random.Perm(len(w.members)) {
-		if member := w.members[index]; member.isAttached && sentCount < count {
+		if member := w.members[index]; member.isAttached && sentCount < count && w.History.add(member.candidate.ID).TakeHandshake(now, wire.RouteSize+len(request)) {
 			route := wire.Route{Type: wire.TypeHandshakeRequest, Attachment: member.attachment, Session: tag}
 			w.Host.Send(member.address, append(route.Append(w.Host.GetSendBuffer()), request...))
-			w.History.add(member.candidate.ID).RecordHandshake(now, wire.RouteSize+len(request))
 			sentCount++
 		}
 	}

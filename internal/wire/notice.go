@@ -11,6 +11,8 @@ const (
 	AckHasNotices = 0x80
 	// ImpliedUnlistedAge applies to a gateway's acknowledgment without a NoticeUnlisted.
 	ImpliedUnlistedAge = 600 * time.Millisecond
+	// PartialCoversFlows as the Value of a NoticePartial means that the list has all flow notices.
+	PartialCoversFlows = 1
 	noticeAgeUnit      = 50 * time.Millisecond
 )
 
@@ -32,7 +34,7 @@ const (
 	NoticeReset
 	// NoticeUnlisted reports that no flow without a notice in this acknowledgment has waited for longer than Age.
 	NoticeUnlisted
-	// NoticePartial comes first in a list that covers only the path Subject, and implies nothing else.
+	// NoticePartial comes first in a list that covers only the path Subject, and no flow unless Value is PartialCoversFlows.
 	NoticePartial
 )
 

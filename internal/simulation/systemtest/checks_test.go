@@ -30,7 +30,7 @@ func (n *network) checkPeriodically(now machine.Time) {
 		case f.isResolved() || now < f.user.unavailableUntil:
 		case f.client.socket == nil:
 			f.openDuration += checkInterval
-			n.require(f.openDuration <= n.maxOpenDuration+f.plan.connectDelay, "unanswered open: %v", f)
+			n.require(f.openDuration <= maxOpenDuration+f.plan.connectDelay, "unanswered open: %v", f)
 		default:
 			f.checkDeliveredOffset(f.handle.GetDeliveredOffset())
 			f.client.checkStall()
@@ -146,6 +146,10 @@ func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []b
 	m := &n.monitor
 	m.digest = (m.digest ^ uint64(n.world.Now())) * fnvPrime
 	m.digest = (m.digest ^ uint64(crc32.ChecksumIEEE(datagram)) ^ uint64(source.Port())<<32 ^ uint64(destination.Port())<<48) * fnvPrime
+	if getRole(source) != roleRelay {
+		// A handshake is resent unchanged, and an earlier extra copy must not exempt it from the eviction check.
+		delete(m.extraCounts, crc32.ChecksumIEEE(datagram))
+	}
 	route, err := wire.ParseRoute(datagram)
 	switch sourceRole, destinationRole := getRole(source), getRole(destination); {
 	case destinationRole == roleBystander:

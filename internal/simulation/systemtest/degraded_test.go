@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"fmt"
 	"net/netip"
 	"testing"
 	"time"
@@ -24,6 +25,7 @@ func (n *network) drawDegradation() degradation {
 func (n *network) degradeGatewayLink(inbound, outbound degradation) {
 	n.logEvent("gateway link: inbound %+v, outbound %+v", inbound, outbound)
 	n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+		n.checkDatagram(source, destination, datagram)
 		applied := inbound
 		if getRole(source) == roleGateway {
 			applied = outbound
@@ -44,15 +46,25 @@ func TestDegradedGatewayKeepsThePromises(t *testing.T) {
 
 // Outages and lost sessions keep verdicts from being reached or delivered.
 func TestDegradedGatewayWithBlackholes(t *testing.T) {
-	runSeeds(t, 200, func(t *testing.T, seed uint64) {
-		n := newNetwork(t, networkConfig{seed: seed})
-		for range 8 {
-			behavior := n.drawBehavior()
-			behavior.Behavior, behavior.AffectedFraction, behavior.MinAffectedSize = dropEverything.Behavior, 1, drawOne(n, 0, 150, 300, 700)
-			n.addRelay(n.drawLink(wire.Mbit, 8*wire.Mbit), 0, behavior).isHostile = true
-		}
-		n.runDegradedGateway()
-	})
+	runSeeds(t, 200, runDegradedGatewayWithBlackholes)
+}
+
+// These seeds once had a late eviction: by a new session's handshakes or first probe, after reordering, or by both probe sizes together.
+func TestDegradedGatewayRegressions(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{42582, 42817, 44912, 50321, 54955, 59173, 61572, 64134} {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runDegradedGatewayWithBlackholes(t, seed) })
+	}
+}
+
+func runDegradedGatewayWithBlackholes(t *testing.T, seed uint64) {
+	n := newNetwork(t, networkConfig{seed: seed})
+	for range 8 {
+		behavior := n.drawBehavior()
+		behavior.Behavior, behavior.AffectedFraction, behavior.MinAffectedSize = dropEverything.Behavior, 1, drawOne(n, 0, 150, 300, 700)
+		n.addRelay(n.drawLink(wire.Mbit, 8*wire.Mbit), 0, behavior).isHostile = true
+	}
+	n.runDegradedGateway()
 }
 
 // The gateway has sent all that its credit allows, so only the sender can time the wait for the rest.
@@ -73,8 +85,6 @@ func TestLostCreditCountsTowardTheStall(t *testing.T) {
 // The network's checks fail if any flow stalls, or any eviction takes, for longer than promised.
 func (n *network) runDegradedGateway() {
 	const stepDuration, stepCount = 250 * time.Millisecond, 280
-	// An open waits up to 9 s for a session, and 15 s for an answer once the gateway has confirmed it.
-	n.maxOpenDuration = 25 * time.Second
 	n.addRandomRelays()
 	user := n.addUser(n.drawLink(4*wire.Mbit, 20*wire.Mbit))
 	flows := make([]*flow, drawOne(n, 1, 4, 30))

@@ -110,7 +110,7 @@ func (f *forger) HandlePathFailed(now machine.Time, path *transport.Path) {
 
 func (f *forger) openDownload(now machine.Time, byteCount int) {
 	opened := f.addFlow(planDownload(byteCount))
-	opened.handle = transport.NewFlow(opened.getTarget(), opened, &f.counters)
+	opened.handle = transport.NewFlow(f.process.Now(), opened.getTarget(), opened, &f.counters)
 	f.session.AddFlow(now, opened.handle)
 }
 

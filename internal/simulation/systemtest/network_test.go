@@ -48,15 +48,14 @@ type network struct {
 	random     *rand.Rand
 	deployment *operator.Deployment
 	// applications runs every application and origin. It is never paused or killed.
-	applications    *simulation.Process
-	relays          []*relayNode
-	users           []*userNode
-	flows           []*flow
-	addressCount    uint16
-	monitor         datagramMonitor
-	impairment      impairment
-	maxOpenDuration time.Duration
-	readBuffer      [transferSize]byte
+	applications *simulation.Process
+	relays       []*relayNode
+	users        []*userNode
+	flows        []*flow
+	addressCount uint16
+	monitor      datagramMonitor
+	impairment   impairment
+	readBuffer   [transferSize]byte
 }
 
 // newNetwork starts the operator's nodes. Odd seeds run without pooled relay
@@ -64,7 +63,7 @@ type network struct {
 func newNetwork(t testing.TB, config networkConfig) *network {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], config.seed)
-	n := &network{t: t, world: simulation.NewWorld(), entropy: rand.NewChaCha8(seed), monitor: newDatagramMonitor(), maxOpenDuration: maxOpenDuration}
+	n := &network{t: t, world: simulation.NewWorld(), entropy: rand.NewChaCha8(seed), monitor: newDatagramMonitor()}
 	n.random, n.applications, n.world.Filter = rand.New(n.entropy), n.world.NewProcess(0), n.filterDatagram
 	var err error
 	n.deployment, err = operator.Start(operator.Config{

@@ -1,0 +1,63 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/congestion"
+	"lirra.example/lirra/internal/machine"
+)
+
+// dropLargePacket sends a full-size packet from the sender that never arrives.
+func (p *testPair) dropLargePacket() {
+	session := p.sender.session
+	session.sendProbe(p.now, session.paths[0], session.buildProbe(p.now, session.paths[0], congestion.PacketSize))
+	p.sender.sent, p.sender.sentSizes = nil, nil
+}
+
+func (p *testPair) expectLargePackets(t *testing.T, duration time.Duration, expectedCount int) {
+	t.Helper()
+	count := 0
+	p.runSteps(int(duration.Milliseconds()), func(datagram []byte) {
+		if len(datagram) > smallPacketSize {
+			count++
+		}
+	})
+	if count != expectedCount {
+		t.Fatalf("the sender sent %d large packets in %v, expected %d", count, duration, expectedCount)
+	}
+}
+
+func TestRepeatedLargeLossIsRecheckedAfterTheReorderDelay(t *testing.T) {
+	pair := newIdlePair(t)
+	pair.dropLargePacket()
+	pair.dropLargePacket()
+	pair.expectLargePackets(t, maxReorderDelay, 1)
+	pair.expectLargePackets(t, time.Second, 1)
+	pair.expectLargePackets(t, time.Minute, 0)
+}
+
+func TestNextPathWaitsForTheAllowanceToRefill(t *testing.T) {
+	const handshakeSize, handshakeCost = 272, 2 * time.Second
+	for gap, expectedDelay := range map[time.Duration]time.Duration{time.Second: 0, minRefillAge: maxRefillAge + handshakeCost - minRefillAge - time.Millisecond} {
+		pair := newIdlePair(t)
+		pair.dropLargePacket()
+		sender, path := pair.sender.session, pair.sender.session.paths[0]
+		sender.RemovePath(pair.now, path)
+		path.budget.TakeHandshake(pair.now, handshakeSize)
+		pair.now = pair.now.Add(gap)
+		sender.AddPath(pair.now, 1, relayAddress, 0, path.budget)
+		pair.expectLargePackets(t, expectedDelay, 0)
+		pair.expectLargePackets(t, time.Second, 1)
+	}
+}
+
+func TestHandshakesAreLimitedOnlyLongAfterAnUnprovenPacket(t *testing.T) {
+	now := machine.Time(time.Hour)
+	for lostSince, expected := range map[machine.Time]bool{0: true, now.Add(-time.Second): true, now.Add(-minRefillAge): false} {
+		budget := ProbeBudget{lostSince: lostSince}
+		if first, second := budget.TakeHandshake(now, 200), budget.TakeHandshake(now.Add(time.Second), 200); !first || second != expected {
+			t.Errorf("lostSince = %d: the results are %t and %t, expected true and %t", lostSince, first, second, expected)
+		}
+	}
+}
