@@ -94,3 +94,21 @@ changed nothing after a quick restart in this fleet either (p99 1.16), unlike th
 | All | 0 | 0 | 1.34 | 0.0034 | 0.005 |
 
 The cache alone covers two minutes, because the batches here are only 20 s old at the start. Always fresh candidates give the best p99, at 250 times the requests.
+
+## Real sockets
+
+`lirra-fleet run scenarios/NAME.toml --scale 0.8 --workers 6 --gateway-loops 1 --warm-up 15s` on 6 cores of a shared machine. Two runs at scale 1 exhausted those cores and were invalid.
+
+| Scenario | Commit | CPU | Result | Longest stall | Other cells' p99 / before | Balance |
+|---|---|---|---|---|---|---|
+| `gateway-killed` | `2d33339` | 75% | Passed; the advisory p99 after the return missed, 1.65 | 7.9 s | 0.95 | 0.84 |
+| `gateway-restarted` | `2d33339` | 81% | Passed | 3.2 s | 1.07 | 0.96 |
+| `gateway-partitioned` | `2d33339` | 83% | Passed | 2.2 s | 0.97 | 0.96 |
+| `directory-outage` | `2d33339` | 79% | Passed | 2.5 s | | |
+| `gateway-paused` | `2d33339` | 86% | Invalid; 0.37% failed, starting before the pause | 7.8 s | 1.46 | 0.88 |
+| `gateway-paused` | `2d33339` | 83% | **Failed** on the other cells' p99; 0.04% of requests failed | 6.6 s | 1.68 | 0.95 |
+| `gateway-paused` | `483be7e` | 65% | Passed; no request failed; advisory lookups missed, 0.00334 | 6.1 s | 1.07 | 0.96 |
+| The same at scale 0.64 | `483be7e` | 57% | Passed; no request failed | 6.1 s | 0.94 | 0.95 |
+
+In virtual time the failed commit gives 1.02 at scale 0.8 and 0.96 at scale 1. All cells share the workers' cores, so their delay is the likely cause of the
+failure. That is not proven: both the code and the machine's load changed before the later runs.
