@@ -6,6 +6,7 @@ import (
 
 	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
 )
 
 // dropLargePacket sends a full-size packet from the sender that never arrives.
@@ -59,5 +60,13 @@ func TestHandshakesAreLimitedOnlyLongAfterAnUnprovenPacket(t *testing.T) {
 		if first, second := budget.TakeHandshake(now, 200), budget.TakeHandshake(now.Add(time.Second), 200); !first || second != expected {
 			t.Errorf("lostSince = %d: the results are %t and %t, expected true and %t", lostSince, first, second, expected)
 		}
+	}
+}
+
+func TestProbationFrameImpliesAPathNotice(t *testing.T) {
+	pair := newTestPair(t)
+	pair.injectFrames([]byte{byte(wire.FrameProbation)})
+	if !pair.gateway.session.paths[0].isUnprovenAtPeer {
+		t.Error("isUnprovenAtPeer = false, expected true")
 	}
 }

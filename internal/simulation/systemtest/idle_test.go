@@ -11,8 +11,8 @@ import (
 func TestIdleFlowSurvivesSystemSuspend(t *testing.T) {
 	cluster{nat: wire.ReachabilityCone}.runTest(t, func(n *network, user *userNode) {
 		idle := user.openIdleFlow()
-		for range 5 {
-			duration := drawBetween(n, 0, 50*time.Second)
+		for range 10 {
+			duration := drawBetween(n, 0, drawOne(n, 15*time.Second, 50*time.Second))
 			n.logEvent("suspend for %v", duration)
 			user.markUnavailable(duration)
 			user.process.Suspend(duration)
