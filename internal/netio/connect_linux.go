@@ -4,6 +4,7 @@ package netio
 
 import (
 	"errors"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -115,11 +116,13 @@ func (l *Loop) startListener(address netip.AddrPort, accept acceptFunc) (*Listen
 	if listener.descriptor, err = l.poller.register(fd, unix.EPOLLIN, listener); err != nil {
 		return nil, err
 	}
-	return &Listener{address, listener.release}, nil
+	return &Listener{address, listener.release, func() { listener.acceptConnections(math.MaxUint16) }}, nil
 }
 
-func (t *tcpListener) handleEvents(uint32) {
-	for count := 0; count < maxAcceptsPerEvent && !t.closed; count++ {
+func (t *tcpListener) handleEvents(uint32) { t.acceptConnections(maxAcceptsPerEvent) }
+
+func (t *tcpListener) acceptConnections(maxCount int) {
+	for count := 0; count < maxCount && !t.closed; count++ {
 		var remote socketAddress
 		size := uint32(len(remote))
 		fd, _, errno := unix.RawSyscall6(unix.SYS_ACCEPT4, uintptr(t.fd), uintptr(unsafe.Pointer(&remote)),

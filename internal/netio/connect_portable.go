@@ -61,7 +61,7 @@ func (l *Loop) startListener(address netip.AddrPort, accept acceptFunc) (*Listen
 	}
 	l.poller.releasers[listener] = release
 	go l.acceptConns(listener, accept)
-	return &Listener{unmapAddress(listener.Addr().(*net.TCPAddr).AddrPort()), release}, nil
+	return &Listener{unmapAddress(listener.Addr().(*net.TCPAddr).AddrPort()), release, func() {}}, nil
 }
 
 func (l *Loop) acceptConns(listener *net.TCPListener, accept acceptFunc) {

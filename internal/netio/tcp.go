@@ -87,9 +87,13 @@ func (d *tcpDial) cancel() {
 
 // Listener accepts TCP connections on a Loop.
 type Listener struct {
-	localAddress netip.AddrPort
-	release      func()
+	localAddress  netip.AddrPort
+	release       func()
+	acceptPending func()
 }
+
+// AcceptPending accepts the connections in the kernel's queue now. The portable implementation does nothing.
+func (l *Listener) AcceptPending() { l.acceptPending() }
 
 // ListenTCP calls accept on the loop for each connection to address.
 func (l *Loop) ListenTCP(address netip.AddrPort, accept func(now machine.Time, socket machine.Socket, remote netip.AddrPort)) (*Listener, error) {

@@ -53,6 +53,7 @@ func (c *connection) HandleSocketEvents(now machine.Time, events machine.SocketE
 func (c *connection) releaseSocket(release func()) {
 	if !c.isReleased {
 		c.isReleased = true
+		delete(c.server.untagged, c)
 		c.server.timers.Cancel(&c.timer)
 		release()
 	}
@@ -116,6 +117,7 @@ func (c *connection) receiveBytes(now machine.Time, data []byte) {
 			return
 		}
 		c.exchange.connection = c
+		delete(c.server.untagged, c)
 		c.exchange.Monitor.RecordSource(c.exchange.Session, c.source)
 		c.exchange.Monitor.Upload.RecordReceive(now, c.tag[:])
 		data = data[count:]

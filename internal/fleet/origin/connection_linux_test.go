@@ -16,6 +16,19 @@ import (
 
 // An origin whose loop lags gets a flow's last bytes and its reset in one event.
 func TestBytesBeforeResetCountAsRead(t *testing.T) {
+	checkResetConnectionIsRead(t, func(ctx context.Context, loop *netio.Loop, _ *Server) {
+		_ = loop.Run(ctx) // The byte count shows an early return.
+	})
+}
+
+func TestDrainReadsAConnectionInTheAcceptQueue(t *testing.T) {
+	checkResetConnectionIsRead(t, func(_ context.Context, loop *netio.Loop, server *Server) {
+		server.DrainUntagged(netio.Now(), 0)
+		loop.Close()
+	})
+}
+
+func checkResetConnectionIsRead(t *testing.T, runOrigin func(context.Context, *netio.Loop, *Server)) {
 	const byteCount = 500
 	loop, err := netio.NewLoop(netio.LoopConfig{})
 	if err != nil {
@@ -41,7 +54,8 @@ func TestBytesBeforeResetCountAsRead(t *testing.T) {
 		t.Fatal(err)
 	}
 	_, _ = peer.SetLinger(0), peer.Close()
-	_ = loop.Run(ctx) // The count below shows an early return.
+	server.AcceptPending = listener.AcceptPending
+	runOrigin(ctx, loop, server)
 	if actual := exchange.Monitor.Upload.GetReceivedBytes(); actual != byteCount {
 		t.Errorf("received bytes = %d, expected %d", actual, byteCount)
 	}

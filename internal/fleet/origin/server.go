@@ -25,11 +25,16 @@ const (
 type Server struct {
 	// SendsReferences means that all connections come from a Proxy.
 	SendsReferences bool
+	// AcceptPending, unless nil, passes the listener's queued connections to Accept.
+	AcceptPending func()
 
 	host      machine.Host
 	recorder  *checker.Recorder
 	timers    machine.TimerQueue[*connection]
 	exchanges map[uint32]*Exchange
+	// untagged holds the open connections whose tag has not been read. All were last read at drainTime.
+	untagged  map[*connection]bool
+	drainTime machine.Time
 	// hasConnected is indexed by serial number minus one, and outlives the exchanges.
 	hasConnected    []bool
 	connectionCount int
@@ -40,7 +45,7 @@ type Server struct {
 // NewServer returns a server that uses host for its timers.
 func NewServer(host machine.Host, recorder *checker.Recorder) *Server {
 	return &Server{
-		host: host, recorder: recorder, exchanges: map[uint32]*Exchange{},
+		host: host, recorder: recorder, exchanges: map[uint32]*Exchange{}, untagged: map[*connection]bool{},
 		readBuffers: [][]byte{make([]byte, readBufferSize)}, writeBuffers: make([][]byte, 1),
 	}
 }
@@ -95,7 +100,22 @@ func (s *Server) Accept(_ machine.Time, socket machine.Socket, remote netip.Addr
 	s.connectionCount++
 	accepted := &connection{server: s, socket: socket, source: remote.Addr()}
 	accepted.timer.Owner = accepted
+	s.untagged[accepted] = true
 	socket.SetHandler(accepted)
+}
+
+// DrainUntagged reads every connection whose flow is unknown, unless that has happened after minTime.
+// An event loop can be seconds behind its sockets while its timers are punctual.
+func (s *Server) DrainUntagged(now, minTime machine.Time) {
+	if s.drainTime > minTime {
+		return
+	}
+	if s.drainTime = now; s.AcceptPending != nil {
+		s.AcceptPending()
+	}
+	for untagged := range s.untagged {
+		untagged.HandleSocketEvents(now, machine.Readable)
+	}
 }
 
 // claimExchange returns the exchange that a connection's tag names, or nil if the connection must be reset.

@@ -81,6 +81,7 @@ func (w *worker) startPopulation() error {
 	if err != nil {
 		return fmt.Errorf("start the origin at %s: %w", w.MachineAddress, err)
 	}
+	server.AcceptPending = listener.AcceptPending
 	var addresses population.Addresses = population.LoopbackAddresses{Scenario: w.Scenario}
 	if w.SharesAddress {
 		addresses = population.SharedAddress(w.MachineAddress)

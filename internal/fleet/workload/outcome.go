@@ -106,7 +106,7 @@ func (c *deliveryCheck) handleTimer(now machine.Time) {
 	if c.pollTime != 0 && now.Sub(c.pollTime) <= drainPollInterval {
 		c.punctualDuration += drainPollInterval
 	}
-	if c.deliveredBytes == 0 || c.exchange.Monitor.Upload.GetReceivedBytes() > 0 || c.punctualDuration >= originDrainTimeout {
+	if !c.isUnread() || c.punctualDuration >= originDrainTimeout {
 		c.compareCounts(now)
 		return
 	}
@@ -114,8 +114,16 @@ func (c *deliveryCheck) handleTimer(now machine.Time) {
 	c.generator.timers.Schedule(&c.timer, c.pollTime)
 }
 
+// isUnread reports whether the origin has read none of the bytes that count as delivered.
+func (c *deliveryCheck) isUnread() bool {
+	return c.deliveredBytes > 0 && c.exchange.Monitor.Upload.GetReceivedBytes() == 0
+}
+
 func (c *deliveryCheck) compareCounts(now machine.Time) {
 	c.generator.pendingCheckCount--
+	if c.isUnread() {
+		c.generator.config.Origin.DrainUntagged(now, c.endTime)
+	}
 	c.exchange.Release(now)
 	c.exchange.Monitor.CheckDelivered(c.endTime, c.deliveredBytes, c.endedCleanly)
 }
