@@ -58,7 +58,7 @@ The changes were not measured one at a time.
 Idle overhead in the first 100 s of `idle-or-dead`, four seeds: 142 to 154 bytes/s (mean 148.1) before, and 142 to 159 (mean 149.6) after. At scale 1 it is 143.
 Disabling the path notices and the lease changed the p99 after a 5 s pause from 6.75 and 6.36 s to 6.55 and 5.99 s.
 
-## Remaining failures
+## Failures before the review
 
 `TestDegradedGatewayWithBlackholes` passed seeds 30,000 to 35,999 and fails 42582, 42817 and 44912 of 5,000 more. In two, a relay with a threshold of 150 bytes gets a new session's
 first probe too soon; it also drops handshakes, which have no budget. In the third, the delay falls by 4.6 s, so a probe overtakes the packets that the relay drops first.
@@ -70,4 +70,34 @@ The suspect was the checker's drain timeout of 1 s. The recorded incidents refut
 No real socket implemented the origin's read after a reset, so bytes that arrived in one event with the reset were never read.
 
 A worker with a thirtieth of a core overcounts in another way, on connections whose first bytes the origin has not read. The timeout now excludes lag.
-That run still overcounts, probably because the run ends before the origin accepts them; this was not verified.
+That run still overcounted. The guess that the run ends too early was insufficient: with the checks continuing after the end, 2 of 3 runs overcounted, by up to 951 bytes.
+A trace showed the checker at fault. The origin read both reported flows 0.1 and 2 s after their checks, because timers became punctual while the sockets were still behind.
+The origin now accepts and reads all unidentified connections before a check fails. Four of four runs then counted 0.
+
+## Independent review
+
+| Changed test | Verdict |
+|---|---|
+| The eviction check skips what the network adds | Right in principle, slightly weaker: an unused exemption could cover a real, identical handshake. A node's own send now cancels it |
+| 25 s for an open at a degraded gateway | Weaker. The product now answers within 19 s in total, and the limit is 20 s again. Those tests also skipped the nonce and routing checks, which now run |
+| The drain timeout excludes lag | Weaker: each late poll restarted it, so recurring lag excused any delay. It now accumulates punctual time |
+| `new-overload` offers 30,000/s | As strict. The criteria are unchanged and the load is higher; the case requires refusals, which 20,000/s no longer caused |
+
+| Fault | Found by | Change |
+|---|---|---|
+| A new session probed before the allowance had refilled | Seeds 42582, 42817, 50321 | The budget keeps the lost path's doubt |
+| Handshake retries had no budget | 64134 | 100 bytes/s, from 12 s after the unproven packet. Rotating them over the relays did not help |
+| A probe overtook the first dropped packets | 44912, 54955 | Another probe 5 s after repeated large losses |
+| Both ends sent a large probe on a new path | 61572; the cause is inferred | The probation frame implies the path notice |
+| A large probe followed dropped small ones | 59173, after the first changes | An overdue small packet cancels the earlier confirmation |
+| After a local outage of 12 to 16 s with 20 transfers, resets had no usable path, so idle flows broke | 9 of 600 runs of a new test | Small packets carry resets and flow notices. Echoes alone left 6 of 1,600, with confirming probes 4 of 2,000, and with repeated copies from both ends 0 of 2,000 |
+| One session could raise a gateway's input lag, which backdates other users' flows | Reading | A session counts once per interval |
+| A new gap in a long-idle upload counted as overdue since its last progress | Reading; three system workloads broke no flow | It counts from the gap |
+| A notice on a complete upload caused a scan of all flows per acknowledgment; staggered deadlines caused one per flow | Reading | The notice is ignored; scans are 0.1 s apart |
+| After a system suspend, the gateway sent no data until the next clock sample | A new test | It probes after 5 s of silence |
+
+Wire bytes per byte rose from 1.143 to 1.150 in `latency` with a probe after every large loss. With the final rule for probes, three seeds at scale 0.25 gave 1.158 to 1.163
+in `overload` (227 Mbit/s in both) and 1.151 to 1.155 in `gateway-paused`. Any protocol change alters a seed's trace, so most fixes also have a unit test.
+
+Three of 20,000 new seeds of `TestDegradedGatewayWithBlackholes` still fail; 2 of 6,000 did before. In 100035 and 103457, a sender got no datagram for over 4 s of an outage,
+took its link for down, and exceeded the stall limit. A later decision would break idle flows in short real outages, so it was not built. In 108557, a small probe exceeds the allowance at 17.1 s.
