@@ -7,7 +7,7 @@ virtual time with seed 1, unless noted.
 |---|---|
 | `herding.toml` gained small requests (`02e823b`) | Stricter, except for the utilization minimum |
 | Two gateways for an arrival surge (`29af4cf`) | **Weaker.** The one-gateway run is required again, and it fails |
-| The warm-up grows with the user count (`1b77ef5`) | **Weaker** for the start. `cold-start.toml` restores it. It passes in virtual time, and has no valid run on real sockets |
+| The warm-up grows with the user count (`1b77ef5`) | **Weaker** for the start. `cold-start.toml` restores it. It passes in virtual time, and on real sockets at `e8dbb53` |
 | Two transport tests run more steps (`266f682`) | As strict |
 
 ## Small requests in `herding.toml`
@@ -35,6 +35,8 @@ followed a failure, halved each gateway's load, and removed the only fleet run t
 | Two such gateways | 76.3% | 2.8% | 0.02% |
 
 At the flow limit a gateway refuses whoever comes next, and lingering flows keep the table full after the surge. The five promises hold in all three runs.
+A per-user limit of a sixteenth of the free flows fixed goodput and starvation at scale 0.32, but not the later failures (5.9%). It also refused 12.7% of
+honest users' page requests in `hostile-users-held-flows.toml`, so we dropped it.
 `docs/scenarios.md` now lists the run with `--gateways 1` beside the default one, with the same criteria. It is an open failure. The flow limit of `simulate`
 is 200,000, so the simulated rows changed that default in `gateway/gateway.go`.
 
