@@ -51,6 +51,12 @@ func (w *Window) Restart(relayRate wire.Rate, rtt time.Duration) {
 	w.limit = min(max(relayRate.GetByteCount(rtt+warmHeadroom), minLimit), maxWarmLimit)
 }
 
+// LimitWarmStart bounds a restarted limit to half of the provenPacketCount packets that
+// the relay is known to deliver, so that a new identity cannot drop more than it has forwarded.
+func (w *Window) LimitWarmStart(provenPacketCount int) {
+	w.limit = min(w.limit, max(provenPacketCount*PacketSize/2, initialLimit))
+}
+
 // RecordOutcome adds one confirmed or lost packet to LossFraction.
 func (w *Window) RecordOutcome(lost bool) {
 	w.LossFraction -= w.LossFraction / 64

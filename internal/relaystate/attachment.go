@@ -29,6 +29,10 @@ type Attachment struct {
 	reportedAt machine.Time
 	// Outcomes collects the packets that have not been reported.
 	Outcomes Outcomes
+	// confirmedCount sums the ConfirmedCount of all reported Outcomes.
+	confirmedCount int32
+	// Uploads covers the latest data packets from the sender.
+	Uploads UploadCounts
 }
 
 // Attach counts a new path of user through the relay.
@@ -51,6 +55,9 @@ func (a *Attachment) GetRateHint(now machine.Time) wire.Rate {
 	if !a.IsAdmitted(now) && a.hasLoweredLimit.Load() {
 		return congestion.MinRate / 4
 	}
+	if a.dropsUploads.Load() {
+		return min(a.GetUserShare(now), congestion.MinRate)
+	}
 	return a.GetUserShare(now)
 }
 
@@ -69,6 +76,7 @@ func (a *Attachment) ReportOutcomes(now machine.Time) {
 	if a.Outcomes.LostCount == 0 || !a.WasSilent(now) {
 		a.reportLoss(now, a.user.ID, a.Outcomes)
 	}
+	a.addConfirmedPackets(a.Outcomes.ConfirmedCount)
 	a.reportedAt, a.Outcomes = now, Outcomes{}
 }
 

@@ -35,12 +35,17 @@ type Relay struct {
 	// timeoutCount is the length of timeouts.
 	timeoutCount atomic.Int32
 
+	// provenPacketCount is the smallest count of largestTotals.
+	provenPacketCount atomic.Int32
+
 	hasLoweredLimit atomic.Bool
 	attachmentCount atomic.Int32
 	resumedAt       atomic.Int64
 	history         backlogHistory
 
 	isSilenceBudgetSpent atomic.Bool
+	// dropsUploads is set while most of uploadReports are lossy.
+	dropsUploads atomic.Bool
 
 	cell    *Cell
 	ceiling wire.Rate
@@ -53,6 +58,10 @@ type Relay struct {
 	isFull   bool
 	// timeouts holds the latest users whose data timed out since any user confirmed data.
 	timeouts []accusation
+	// largestTotals has distinct users, in ascending order of packetCount.
+	largestTotals [minAccuserCount]confirmedTotal
+	// uploadReports holds the latest report of each of the most recent uploaders.
+	uploadReports []uploadReport
 
 	silenceBudget machine.TokenBucket
 	// load averages over about one second, and meanLoad over ten.
@@ -149,6 +158,7 @@ func (r *Relay) update(now machine.Time) Snapshot {
 	r.meanLoad += (r.load - r.meanLoad) / 40
 	r.ageLoss(now)
 	r.ageTimeouts(now)
+	r.ageUploadReports(now)
 	r.chargeSilence(now)
 	r.updatedAt, r.updatedBytes = now, chargedBytes
 	r.updateUserLimit(now)

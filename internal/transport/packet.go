@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -87,11 +88,28 @@ func (s *Session) HandlePacket(now machine.Time, source netip.AddrPort, route wi
 	s.lastReceiveAt, s.lastReceivePath = now, path
 	if path.isPooled() {
 		path.shared.Charge(now, len(datagram)+wire.IPOverhead)
+		s.recordUpload(now, path, number, len(datagram))
 	} else {
 		path.reception.Record(now, len(datagram), false)
 	}
 	s.handleFrames(now, path, number, frames)
 	return true
+}
+
+// recordUpload pools the gap in packet numbers before a data packet of size bytes on a pooled path.
+func (s *Session) recordUpload(now machine.Time, path *Path, number wire.PacketNumber, size int) {
+	highest := path.received.ranges[0].Last
+	if size < wire.MaxDatagramSize/2 || number <= highest || !path.shared.RecordUpload(int(number-highest-1)) {
+		return
+	}
+	var otherPaths relaystate.UploadCounts
+	for _, other := range s.paths {
+		if other != path {
+			otherPaths.ReceivedCount += other.shared.Uploads.ReceivedCount
+			otherPaths.MissingCount += other.shared.Uploads.MissingCount
+		}
+	}
+	path.shared.ReportUploads(now, otherPaths)
 }
 
 // openPacket decrypts datagram in place. It returns a nil path for a rejected packet.

@@ -147,6 +147,9 @@ func (p *Path) buildOption(now machine.Time, allowance time.Duration) pathOption
 	relayRate := pacer.GetRate()
 	if now.Sub(p.lastDataAt) > time.Second+p.rtt.Smoothed && p.inFlightBytes < congestion.PacketSize {
 		p.window.Restart(relayRate, p.rtt.Smoothed)
+		if p.isPooled() {
+			p.window.LimitWarmStart(p.shared.GetProvenPacketCount())
+		}
 		p.lastDataAt = now - 1
 	}
 	limit := p.window.GetLimit()
