@@ -31,8 +31,7 @@ type Attachment struct {
 	Outcomes Outcomes
 	// confirmedCount sums the ConfirmedCount of all reported Outcomes.
 	confirmedCount int32
-	// Uploads covers the latest data packets from the sender.
-	Uploads UploadCounts
+	uploads        uploadCounts
 }
 
 // Attach counts a new path of user through the relay.
@@ -55,7 +54,7 @@ func (a *Attachment) GetRateHint(now machine.Time) wire.Rate {
 	if !a.IsAdmitted(now) && a.hasLoweredLimit.Load() {
 		return congestion.MinRate / 4
 	}
-	if a.dropsUploads.Load() {
+	if a.dropsUploads.Load() && !a.uploads.hasLowLossReport {
 		return min(a.GetUserShare(now), congestion.MinRate)
 	}
 	return a.GetUserShare(now)

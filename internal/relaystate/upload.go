@@ -11,17 +11,21 @@ import (
 const (
 	// uploadSamplePackets is the least that one upload report covers.
 	uploadSamplePackets = 24
+	// maxUploadPackets is the receivedCount at which uploadCounts are halved.
+	maxUploadPackets = 96
+	// maxCountedGap keeps one pause or queue overflow from counting as sustained loss.
+	maxCountedGap = 3
 	// uploadReportLifetime is long because few of a relay's users upload at any time.
 	uploadReportLifetime = time.Minute
-	// highUploadLoss is the loss, beyond that of the user's other paths, that counts against a relay.
-	highUploadLoss = 0.1
+	// highUploadLoss is the loss, beyond twice that of the user's other paths, that counts against a relay.
+	highUploadLoss = 0.08
 )
 
-// UploadCounts counts a sender's data packets that arrived, and the packet numbers missing before them.
-type UploadCounts struct{ ReceivedCount, MissingCount int32 }
-
-func (c UploadCounts) getLossFraction() float32 {
-	return float32(c.MissingCount) / float32(max(c.ReceivedCount+c.MissingCount, 1))
+// uploadCounts counts a path's latest data packets from the sender, and the packet numbers missing before them.
+type uploadCounts struct {
+	receivedCount, missingCount int16
+	// hasLowLossReport exempts the path from Relay.dropsUploads, so false reports limit it for one sample only.
+	hasLowLossReport bool
 }
 
 type uploadReport struct {
@@ -33,16 +37,25 @@ type uploadReport struct {
 // RecordUpload counts one data packet that follows missingCount missing packet
 // numbers, and reports whether ReportUploads is due.
 func (a *Attachment) RecordUpload(missingCount int) bool {
-	a.Uploads.ReceivedCount++
-	a.Uploads.MissingCount += int32(min(missingCount, 3))
-	return a.Uploads.ReceivedCount%uploadSamplePackets == 0
+	a.uploads.receivedCount++
+	a.uploads.missingCount += int16(min(missingCount, maxCountedGap))
+	return a.uploads.receivedCount%uploadSamplePackets == 0
 }
 
-// ReportUploads replaces the user's upload report. otherPaths sums the Uploads of the session's other paths.
-func (a *Attachment) ReportUploads(now machine.Time, otherPaths UploadCounts) {
-	isLossy := a.Uploads.getLossFraction() > highUploadLoss+2*otherPaths.getLossFraction()
-	if a.Uploads.ReceivedCount >= 4*uploadSamplePackets {
-		a.Uploads = UploadCounts{a.Uploads.ReceivedCount / 2, a.Uploads.MissingCount / 2}
+// GetUploadLoss returns the path's recent upload loss fraction, and whether any data packet has arrived.
+func (a *Attachment) GetUploadLoss() (loss float32, isMeasured bool) {
+	counts := a.uploads
+	return float32(counts.missingCount) / float32(max(counts.receivedCount+counts.missingCount, 1)), counts.receivedCount > 0
+}
+
+// ReportUploads replaces the user's upload report. baselineLoss is the mean upload loss of the session's other paths.
+func (a *Attachment) ReportUploads(now machine.Time, baselineLoss float32) {
+	loss, _ := a.GetUploadLoss()
+	isLossy := loss > highUploadLoss+2*baselineLoss
+	a.uploads.hasLowLossReport = !isLossy
+	if a.uploads.receivedCount >= maxUploadPackets {
+		a.uploads.receivedCount /= 2
+		a.uploads.missingCount /= 2
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

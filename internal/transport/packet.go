@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -102,14 +101,18 @@ func (s *Session) recordUpload(now machine.Time, path *Path, number wire.PacketN
 	if size < wire.MaxDatagramSize/2 || number <= highest || !path.shared.RecordUpload(int(number-highest-1)) {
 		return
 	}
-	var otherPaths relaystate.UploadCounts
+	var lossSum, pathCount float32
 	for _, other := range s.paths {
-		if other != path {
-			otherPaths.ReceivedCount += other.shared.Uploads.ReceivedCount
-			otherPaths.MissingCount += other.shared.Uploads.MissingCount
+		if loss, isMeasured := other.shared.GetUploadLoss(); isMeasured && other != path {
+			lossSum += loss
+			pathCount++
 		}
 	}
-	path.shared.ReportUploads(now, otherPaths)
+	baselineLoss := float32(1) // Without other paths, any loss may be that of the user's uplink.
+	if pathCount > 0 {
+		baselineLoss = lossSum / pathCount
+	}
+	path.shared.ReportUploads(now, baselineLoss)
 }
 
 // openPacket decrypts datagram in place. It returns a nil path for a rejected packet.
