@@ -163,3 +163,13 @@ func TestOpenTimeoutIncludesTheWaitForASession(t *testing.T) {
 		t.Errorf("timeout = %v, expected %v", timeout, openTimeout)
 	}
 }
+
+func TestSessionWithoutPathsAssumesNoLocalOutage(t *testing.T) {
+	pair := newIdlePair(t)
+	sender := pair.sender.session
+	sender.RemovePath(pair.now, sender.paths[0])
+	pair.runSteps(10_000, nil)
+	if !pair.sender.socket.isReset {
+		t.Error("the flow is open 10 s after the removal of the last path, expected a reset")
+	}
+}

@@ -278,7 +278,8 @@ func (s *Session) getAttestationDeadline() machine.Time {
 
 // checkAttestation breaks a sender's flows that may have stalled without its knowledge.
 func (s *Session) checkAttestation(now machine.Time) {
-	isLinkDown := s.outageSince != 0 && max(s.lastReceiveAt, s.localLinkAt) < s.outageSince && now.Sub(s.outageSince) > linkSilenceTimeout
+	// A session without paths sends no probes, so silence is no evidence of a local outage.
+	isLinkDown := len(s.paths) > 0 && s.outageSince != 0 && max(s.lastReceiveAt, s.localLinkAt) < s.outageSince && now.Sub(s.outageSince) > linkSilenceTimeout
 	if isLinkDown || now.Sub(s.attestationCheckAt) > minSenderPause {
 		s.attestedAt = max(s.attestedAt, now.Add(RecoveryDelay-attestationTimeout))
 	}
