@@ -51,7 +51,8 @@ func (a *Attachment) GetUploadLoss() (loss float32, isMeasured bool) {
 // ReportUploads replaces the user's upload report. baselineLoss is the mean upload loss of the session's other paths.
 func (a *Attachment) ReportUploads(now machine.Time, baselineLoss float32) {
 	loss, _ := a.GetUploadLoss()
-	isLossy := loss > highUploadLoss+2*baselineLoss
+	// Loss that downloads share is congestion, which reportLoss handles.
+	isLossy := loss > highUploadLoss+2*max(baselineLoss, a.GetLossFraction())
 	a.uploads.hasLowLossReport = !isLossy
 	if a.uploads.receivedCount >= maxUploadPackets {
 		a.uploads.receivedCount /= 2

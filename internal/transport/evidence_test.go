@@ -79,3 +79,20 @@ func TestPooledUploadLossLimitsRateHints(t *testing.T) {
 		})
 	}
 }
+
+func TestLossInBothDirectionsDoesNotLimitRateHints(t *testing.T) {
+	now := machine.Time(time.Hour)
+	relay := relaystate.NewCell().AddRelay(now, 8*wire.Mbit)
+	for userID := range wire.UserID(8) {
+		attachment := relay.Attach(&relaystate.User{ID: userID})
+		attachment.Outcomes = relaystate.Outcomes{ConfirmedCount: 90, LostCount: 10}
+		attachment.ReportOutcomes(now)
+	}
+	for userID := range wire.UserID(3) {
+		uploadPackets(t, relay, userID, 1)
+	}
+	attachment := relay.Attach(&relaystate.User{ID: 100})
+	if hint := attachment.GetRateHint(now.Add(2 * time.Second)); hint <= congestion.MinRate {
+		t.Errorf("rate hint is %d, expected more than %d", hint, congestion.MinRate)
+	}
+}
