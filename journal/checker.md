@@ -50,3 +50,23 @@ A cancel at offset 0 of a pipelined request did not wake its flow, because the s
 request stayed pending until the next timer and counted as a stall, which on a flow with 45 s between requests
 would have been reported as a broken promise. The tests of a correct system therefore bound `stall_s` by one
 RTT instead of 10 s.
+
+## Review of `51c178b` and `1e25ee0`
+
+`1e25ee0` is as strict as before: it reads, without waiting, only bytes that the origin's kernel already holds, which is the definition's "after draining its socket".
+`51c178b` is stricter during the run (a late poll no longer restarts the 1 s drain timeout) and more lenient in one case: a flow open at `drain_end_s` of which the origin has read nothing now gets that same 1 s instead of none, so bytes counted up to 1 s early pass there, while bytes that never arrive still fail.
+
+## Measuring at the origin proxy
+
+The launch-size run with `--origin-proxy` reported upload stalls of 10 to 54 s and overcounts of up to 1.9 MB. All sampled ones coincided with 5 to 60% loss, or round trips over 3 s,
+between the gateway's and the worker's machine. The checker observed uploads at the worker, behind a TCP hop of the harness, after the proxy had acknowledged them to the gateway.
+
+The proxy now sends timestamped reports (data, EOF, receipt of a reference, close), and the checker matches each wait with the time from which its byte was pending. Options that were not built:
+
+- Subtracting the hop's measured delay from a stall would hide a real stall that overlaps a delay.
+- Comparing the delivered count at the proxy's EOF alone would pass bytes that were counted early and arrived later. Bytes read over 1 s after the flow's end are therefore excluded.
+- Waiting for every connection's last report would let one idle connection invalidate a run. Only flows with pending upload bytes or unmatched download waits are deferred.
+
+Two details were necessary: the proxy reads before its dial to the origin completes, and it outlives `drain_end_s` until its reports are acknowledged.
+`TestPromisesAreMeasuredAtTheProxy` has a hop of 20 s each way: a correct system measures 0, and real stalls and overcounts keep their exact values.
+Lag of the proxy's own event loop still counts against the system.

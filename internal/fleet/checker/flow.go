@@ -31,6 +31,11 @@ type FlowMonitor struct {
 	scopes     []scopeID
 	openTime   machine.Time
 	acceptTime machine.Time
+	// endTime is machine.Never until endEvent has ended the flow.
+	endTime  machine.Time
+	endEvent string
+	// proxy is nil without Recorder.UsesOriginProxy.
+	proxy *proxyState
 	// source is the gateway's address as the origin sees it.
 	source netip.Addr
 	// stalls holds the longest stall so far for each query of StallSeconds.
@@ -47,9 +52,12 @@ type longestStall struct {
 
 // NewFlow starts observing a flow that the application opens now. Its upload starts with tag.
 func (u *UserMonitor) NewFlow(now machine.Time, classIndex int, payloadSeed uint64, tag uint32) *FlowMonitor {
-	f := &FlowMonitor{user: u, classIndex: classIndex, scopes: u.classScopes[classIndex], openTime: now}
+	f := &FlowMonitor{user: u, classIndex: classIndex, scopes: u.classScopes[classIndex], openTime: now, endTime: machine.Never}
 	f.Upload = StreamMonitor{flow: f, Payload: newTaggedPayload(uint32(payloadSeed), tag)}
 	f.Download = StreamMonitor{flow: f, Payload: NewPayload(uint32(payloadSeed >> 32))}
+	if u.recorder.UsesOriginProxy {
+		f.proxy = &proxyState{upload: waitQueue{stream: &f.Upload}, download: waitQueue{stream: &f.Download}}
+	}
 	return f
 }
 
@@ -88,16 +96,17 @@ func (f *FlowMonitor) RecordEnd(now machine.Time, brokenReason string) {
 	event := cmp.Or(brokenReason, "close by the application")
 	f.Upload.restartWait(now, event)
 	f.Download.restartWait(now, event)
-	f.isOpen = false
+	f.isOpen, f.endTime, f.endEvent = false, now, event
 	r := f.user.recorder
 	r.progress.OpenFlowCount--
-	lifetime := scenario.Window{r.getSecondsInRun(f.acceptTime), r.getSecondsInRun(now)}
+	lifetime := f.getLifetime()
 	r.addInterval(OpenFlowMilliseconds, f.scopes, lifetime, 1000, 0)
 	r.addInterval(AcceptedFlows, f.scopes, lifetime, 0, 1)
-	for _, stall := range f.stalls {
-		if stall.target.overlaps(lifetime) {
-			stall.target.histogram.Add(stall.seconds)
-		}
+	if f.proxy == nil {
+		f.addStallSamples()
+	} else {
+		f.proxy.isEndDeferred = true
+		f.resumeEnd()
 	}
 	if brokenReason != "" {
 		f.addCount(BrokenFlows, lifetime[1])
@@ -105,10 +114,32 @@ func (f *FlowMonitor) RecordEnd(now machine.Time, brokenReason string) {
 	}
 }
 
+func (f *FlowMonitor) getLifetime() scenario.Window {
+	return scenario.Window{f.user.recorder.getSecondsInRun(f.acceptTime), f.user.recorder.getSecondsInRun(f.endTime)}
+}
+
+func (f *FlowMonitor) addStallSamples() {
+	for _, stall := range f.stalls {
+		if stall.target.overlaps(f.getLifetime()) {
+			stall.target.histogram.Add(stall.seconds)
+		}
+	}
+}
+
 // CheckDelivered compares the system's count of delivered upload bytes with
 // what the origin has read. Call it after the origin has drained its socket.
+// While IsEndDeferred, the comparison is deferred too.
 func (f *FlowMonitor) CheckDelivered(endTime machine.Time, deliveredBytes int64, endedCleanly bool) {
-	difference := max(deliveredBytes-f.Upload.receivedBytes, 0)
+	if f.IsEndDeferred() {
+		f.proxy.deliveredBytes = deliveredBytes
+		f.proxy.checkDelivered = func() { f.CheckDelivered(endTime, deliveredBytes, endedCleanly) }
+		return
+	}
+	readBytes := f.Upload.receivedBytes
+	if f.proxy != nil {
+		readBytes -= f.proxy.lateBytes
+	}
+	difference := max(deliveredBytes-readBytes, 0)
 	if endedCleanly {
 		difference = max(difference, f.Upload.sentBytes-deliveredBytes, deliveredBytes-f.Upload.sentBytes)
 	}
@@ -169,10 +200,8 @@ type StreamMonitor struct {
 	flow          *FlowMonitor
 	sentBytes     int64
 	receivedBytes int64
-	// waitTime is the start of the current wait for progress, and
-	// waitDownDuration is the user's total link outage at that time.
-	waitTime         machine.Time
-	waitDownDuration time.Duration
+	// waitTime is the start of the current wait for progress.
+	waitTime machine.Time
 	// unacknowledgedTime is the last time at which the writer's TCP peer lacked the reader's next byte.
 	unacknowledgedTime machine.Time
 	isReaderBlocked    bool
@@ -192,11 +221,12 @@ func (s *StreamMonitor) HasPendingBytes() bool { return s.receivedBytes < s.sent
 func (s *StreamMonitor) HasEOF() bool { return s.hasEOF }
 
 // GetStall returns how long pending bytes have waited with a ready reader and a working access link.
+// Unlike stall_s, it includes the time between an origin proxy and the origin.
 func (s *StreamMonitor) GetStall(now machine.Time) time.Duration {
 	if !s.flow.isOpen || s.isReaderBlocked || !s.HasPendingBytes() {
 		return 0
 	}
-	return now.Sub(s.waitTime) - (s.flow.user.getDownDuration(now) - s.waitDownDuration)
+	return s.flow.user.getUpDuration(s.waitTime, now)
 }
 
 // RecordAcknowledged records how many bytes the writer's TCP peer has acknowledged. It does not
@@ -220,21 +250,38 @@ func (s *StreamMonitor) recordStallIncident(now machine.Time, stall time.Duratio
 	s.flow.recordIncident(now, kind, detail)
 }
 
-// restartWait ends the current wait for progress because of event.
-func (s *StreamMonitor) restartWait(now machine.Time, event string) {
+// recordStall records a wait for pending bytes from start until event at end.
+func (s *StreamMonitor) recordStall(start, end machine.Time, event string) {
 	f := s.flow
-	if stall := s.GetStall(now); stall > 0 {
-		interval := scenario.Window{f.user.recorder.getSeconds(s.waitTime), f.user.recorder.getSeconds(now)}
-		for index := range f.stalls {
-			if longest := &f.stalls[index]; longest.target.overlaps(interval) {
-				longest.seconds = max(longest.seconds, stall.Seconds())
-			}
-		}
-		if stall > PromisedStall {
-			s.recordStallIncident(now, stall, event)
+	stall := f.user.getUpDuration(start, end)
+	if stall <= 0 {
+		return
+	}
+	interval := scenario.Window{f.user.recorder.getSeconds(start), f.user.recorder.getSeconds(end)}
+	for index := range f.stalls {
+		if longest := &f.stalls[index]; longest.target.overlaps(interval) {
+			longest.seconds = max(longest.seconds, stall.Seconds())
 		}
 	}
-	s.waitTime, s.waitDownDuration = now, f.user.getDownDuration(now)
+	if stall > PromisedStall {
+		s.recordStallIncident(end, stall, event)
+	}
+}
+
+// restartWait ends the current wait for progress because of event.
+func (s *StreamMonitor) restartWait(now machine.Time, event string) {
+	f, stall := s.flow, s.GetStall(now)
+	switch {
+	case stall <= 0:
+	case f.proxy == nil:
+		s.recordStall(s.waitTime, now, event)
+	case s == &f.Download:
+		f.proxy.download.addWait(progressWait{s.receivedBytes, s.waitTime, now, event})
+	}
+	if f.proxy != nil && stall > PromisedStall {
+		f.user.recorder.AddDiagnostic("fleet.stall_count_including_proxy_hop", 1)
+	}
+	s.waitTime = now
 }
 
 // RecordSend records that the writer has byteCount more bytes to send. They are
@@ -244,6 +291,9 @@ func (s *StreamMonitor) RecordSend(now machine.Time, byteCount int64) {
 		s.restartWait(now, "write")
 	}
 	s.sentBytes += byteCount
+	if f := s.flow; f.proxy != nil && s == &f.Upload {
+		f.proxy.upload.addRange(pendingRange{s.sentBytes, now})
+	}
 	if s.hasEOF {
 		s.flow.RecordTruncation(now)
 	}

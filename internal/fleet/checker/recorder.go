@@ -49,6 +49,9 @@ func (a *accumulator) overlaps(interval scenario.Window) bool {
 // Recorder collects the observations of one event loop. It is not safe for
 // concurrent use. A user argument is an index in the scenario, or -1 if unknown.
 type Recorder struct {
+	// UsesOriginProxy measures stalls and delivered bytes at the origin proxy. Set it before the first flow.
+	UsesOriginProxy bool
+
 	scenario *scenario.Scenario
 	start    machine.Time
 	// accumulators is indexed by Quantity and scopeID.

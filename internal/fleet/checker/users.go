@@ -58,11 +58,12 @@ type UserMonitor struct {
 	scenario.User
 	recorder *Recorder
 	// classScopes is indexed by traffic class. Each list ends with the user's cell scope.
-	classScopes  [][]scopeID
-	isLinkDown   bool
-	linkDownTime machine.Time
-	downDuration time.Duration
+	classScopes [][]scopeID
+	outages     []linkOutage
 }
+
+// linkOutage is an outage of a user's own link. Its end is machine.Never while it lasts.
+type linkOutage struct{ start, end machine.Time }
 
 // AddUser registers a user whose applications run on this recorder's loop.
 func (r *Recorder) AddUser(index int) *UserMonitor {
@@ -78,15 +79,21 @@ func (r *Recorder) AddUser(index int) *UserMonitor {
 
 // SetLinkDown starts or ends an outage of the user's own link, which stall_s excludes.
 func (u *UserMonitor) SetLinkDown(now machine.Time, down bool) {
-	u.downDuration = u.getDownDuration(now)
-	u.isLinkDown, u.linkDownTime = down, now
+	if count := len(u.outages); count > 0 {
+		u.outages[count-1].end = min(u.outages[count-1].end, now)
+	}
+	if down {
+		u.outages = append(u.outages, linkOutage{now, machine.Never})
+	}
 }
 
-func (u *UserMonitor) getDownDuration(now machine.Time) time.Duration {
-	if u.isLinkDown {
-		return u.downDuration + now.Sub(u.linkDownTime)
+// getUpDuration returns the time from start to end without the outages of the user's own link.
+func (u *UserMonitor) getUpDuration(start, end machine.Time) time.Duration {
+	duration := end.Sub(start)
+	for _, outage := range u.outages {
+		duration -= max(min(outage.end, end).Sub(max(outage.start, start)), 0)
 	}
-	return u.downDuration
+	return duration
 }
 
 // RecordOffered records application bytes of the generated schedule.

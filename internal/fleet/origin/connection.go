@@ -22,6 +22,7 @@ type connection struct {
 	exchange  *Exchange
 	tag       [checker.TagSize]byte
 	tagLength int
+	report    reportDecoder
 
 	// unsentReference is the part of a reference that the socket has not accepted.
 	unsentReference  []byte
@@ -56,6 +57,10 @@ func (c *connection) releaseSocket(release func()) {
 		delete(c.server.untagged, c)
 		c.server.timers.Cancel(&c.timer)
 		release()
+		if c.server.usesProxy() && c.exchange != nil {
+			c.exchange.Monitor.RecordProxyClose()
+			c.exchange.deleteIfEvaluated()
+		}
 	}
 }
 
@@ -84,11 +89,14 @@ func (c *connection) handleFailure(now machine.Time) {
 			return
 		}
 	}
+	if c.server.usesProxy() {
+		c.server.recorder.RecordInvalid("a connection from the origin proxy ended before its last report")
+	}
 	c.releaseSocket(c.socket.Reset)
 }
 
 func (c *connection) drainSocket(now machine.Time) {
-	for !c.isReleased && !c.hasEOF {
+	for !c.isReleased && (!c.hasEOF || c.server.usesProxy()) {
 		count, err := c.socket.Read(c.server.readBuffers)
 		switch {
 		case err == nil:
@@ -98,7 +106,7 @@ func (c *connection) drainSocket(now machine.Time) {
 			}
 		case errors.Is(err, machine.ErrWouldBlock):
 			return
-		case errors.Is(err, io.EOF):
+		case errors.Is(err, io.EOF) && !c.server.usesProxy():
 			c.receiveEOF(now)
 		default:
 			c.handleFailure(now)
@@ -107,6 +115,22 @@ func (c *connection) drainSocket(now machine.Time) {
 }
 
 func (c *connection) receiveBytes(now machine.Time, data []byte) {
+	if c.server.usesProxy() {
+		c.receiveReports(now, data)
+	} else {
+		c.receiveUpload(now, data)
+	}
+}
+
+func (c *connection) recordUpload(now machine.Time, data []byte) {
+	if c.server.usesProxy() {
+		c.exchange.Monitor.RecordProxyRead(now, c.report.time, data)
+	} else {
+		c.exchange.Monitor.Upload.RecordReceive(now, data)
+	}
+}
+
+func (c *connection) receiveUpload(now machine.Time, data []byte) {
 	if c.exchange == nil {
 		count := copy(c.tag[c.tagLength:], data)
 		if c.tagLength += count; c.tagLength < checker.TagSize {
@@ -119,10 +143,10 @@ func (c *connection) receiveBytes(now machine.Time, data []byte) {
 		c.exchange.connection = c
 		delete(c.server.untagged, c)
 		c.exchange.Monitor.RecordSource(c.exchange.Session, c.source)
-		c.exchange.Monitor.Upload.RecordReceive(now, c.tag[:])
+		c.recordUpload(now, c.tag[:])
 		data = data[count:]
 	}
-	c.exchange.Monitor.Upload.RecordReceive(now, data)
+	c.recordUpload(now, data)
 }
 
 func (c *connection) receiveEOF(now machine.Time) {
@@ -181,7 +205,7 @@ const stallSampleInterval = 500 * time.Millisecond
 // sampleAcknowledged tells the checker whether the bytes of a stalled download have reached the gateway.
 func (c *connection) sampleAcknowledged(now machine.Time) {
 	download := &c.exchange.Monitor.Download
-	if c.isReleased || !download.HasPendingBytes() {
+	if c.isReleased || c.server.usesProxy() || !download.HasPendingBytes() {
 		return
 	}
 	if download.GetStall(now) >= stallSampleInterval {
@@ -196,7 +220,7 @@ func (c *connection) sampleAcknowledged(now machine.Time) {
 func (c *connection) prepareOutput() []byte {
 	download := &c.exchange.Monitor.Download
 	pendingBytes := download.GetSentBytes() - c.writtenBytes
-	if !c.server.SendsReferences {
+	if !c.server.usesProxy() {
 		return download.Payload.GetBytes(c.writtenBytes, pendingBytes)
 	}
 	if len(c.unsentReference) == 0 {
@@ -218,16 +242,17 @@ func (c *connection) writePendingBytes() error {
 		if err != nil && !errors.Is(err, machine.ErrWouldBlock) {
 			return err
 		}
-		if c.server.SendsReferences {
+		if c.server.usesProxy() {
 			c.unsentReference = data[count:]
 		} else {
 			c.writtenBytes += int64(count)
 		}
 		c.isWriteBlocked = count < len(data)
 	}
-	if c.hasEOF && len(c.exchange.requests) == 0 {
+	// A proxy still has reports to send after the last response.
+	if isComplete := c.hasEOF && len(c.exchange.requests) == 0; isComplete && !c.server.usesProxy() {
 		c.releaseSocket(c.socket.Close)
-	} else if c.shouldCloseWrite && !c.isWriteClosed {
+	} else if (isComplete || c.shouldCloseWrite) && !c.isWriteClosed {
 		c.isWriteClosed = true
 		return c.socket.CloseWrite()
 	}

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/netip"
-	"syscall"
 	"time"
 
 	"lirra.example/lirra/internal/fleet/checker"
@@ -18,78 +17,110 @@ const (
 	// A reference replaces response bytes between a Server and a Proxy: a 32-bit payload seed, then a 64-bit length.
 	referenceSize       = 12
 	proxyConnectTimeout = 30 * time.Second
-	// resetPollInterval is the period of the check whether the server has acknowledged an aborted upload.
-	resetPollInterval = 20 * time.Millisecond
+	// resetPollInterval is the period of the check whether the server has acknowledged the last report.
+	resetPollInterval = 500 * time.Millisecond
 )
 
 func appendReference(buffer []byte, seed uint32, length int64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(buffer, seed), uint64(length))
 }
 
+func getReferenceLength(reference []byte) int64 { return int64(binary.BigEndian.Uint64(reference[4:])) }
+
 // Proxy terminates a gateway's origin connections on the gateway's machine. It
-// forwards uploads, EOFs and resets unchanged, and expands the references of a
-// Server with SendsReferences, so response bytes do not cross the network.
+// forwards uploads, EOFs and resets as timestamped reports, and expands the
+// references of a Server, so response bytes do not cross the network.
 type Proxy struct {
 	// DialFailureCount counts the connections that were reset because the dial to their server failed.
 	DialFailureCount int
-	// ResourceError is the last of those failures that a lack of descriptors or ports caused.
-	ResourceError error
+	// DialError is the last of those failures. The reports of such a connection are lost.
+	DialError error
 
-	loop                      *netio.Loop
+	loop     *netio.Loop
+	schedule func(delay time.Duration, callback func(machine.Time))
+	flows    map[*proxiedFlow]bool
+	// handleDrained is nil before Shutdown.
+	handleDrained             func()
 	readBuffers, writeBuffers [][]byte
 }
 
 // NewProxy returns a proxy whose calls are all made on loop.
 func NewProxy(loop *netio.Loop) *Proxy {
-	return &Proxy{loop: loop, readBuffers: [][]byte{make([]byte, readBufferSize)}, writeBuffers: make([][]byte, 1)}
+	return &Proxy{
+		loop: loop, schedule: func(delay time.Duration, callback func(machine.Time)) { loop.Schedule(delay, callback) },
+		flows: map[*proxiedFlow]bool{}, readBuffers: [][]byte{make([]byte, readBufferSize)}, writeBuffers: make([][]byte, 1),
+	}
 }
 
 // ForwardPort forwards each connection to listenAddress over a new connection to serverAddress.
 func (p *Proxy) ForwardPort(listenAddress, serverAddress netip.AddrPort) (*netio.Listener, error) {
 	return p.loop.ListenTCP(listenAddress, func(_ machine.Time, accepted machine.Socket, _ netip.AddrPort) {
-		p.loop.DialTCP(serverAddress, netip.Addr{}, proxyConnectTimeout, func(_ machine.Time, dialed machine.Socket, err error) {
-			if err != nil {
-				p.recordDialFailure(err)
-				accepted.Reset()
-				return
-			}
-			flow := &proxiedFlow{proxy: p}
-			flow.gateway, flow.server = proxySocket{Socket: accepted, flow: flow}, proxySocket{Socket: dialed, flow: flow}
-			accepted.SetHandler(&flow.gateway)
-			dialed.SetHandler(&flow.server)
-		})
+		flow := p.addFlow(accepted)
+		p.loop.DialTCP(serverAddress, netip.Addr{}, proxyConnectTimeout, flow.handleDial)
 	})
 }
 
-func (p *Proxy) recordDialFailure(err error) {
-	p.DialFailureCount++
-	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
-		p.ResourceError = err
+// addFlow starts reading accepted at once, so that the read times exclude the dial to the server.
+func (p *Proxy) addFlow(accepted machine.Socket) *proxiedFlow {
+	flow := &proxiedFlow{proxy: p}
+	flow.gateway, flow.server = proxySocket{Socket: accepted, flow: flow}, proxySocket{flow: flow}
+	p.flows[flow] = true
+	accepted.SetHandler(&flow.gateway)
+	return flow
+}
+
+// Shutdown reads and resets the gateways' connections, and calls handleDrained when no report is in transit.
+func (p *Proxy) Shutdown(now machine.Time, handleDrained func()) {
+	p.handleDrained = handleDrained
+	for flow := range p.flows {
+		flow.gateway.HandleSocketEvents(now, machine.Readable|machine.Failed)
+	}
+	p.notifyIfDrained()
+}
+
+func (p *Proxy) notifyIfDrained() {
+	if p.handleDrained != nil && len(p.flows) == 0 {
+		p.handleDrained()
 	}
 }
 
 // proxySocket is one of the two sockets of a proxiedFlow.
 type proxySocket struct {
+	// Socket is nil before the dial has completed and after the release.
 	machine.Socket
 	flow *proxiedFlow
-	// input holds the bytes that were read and not yet forwarded. Like a Server, the proxy always reads.
+	// input holds the reports or references that are not yet forwarded. Like a Server, the proxy always reads.
 	input                                            bytes.Buffer
 	hasEOF, hasFailed, isWriteBlocked, isWriteClosed bool
 }
 
 // HandleSocketEvents implements machine.SocketHandler.
-func (s *proxySocket) HandleSocketEvents(_ machine.Time, events machine.SocketEvents) {
+func (s *proxySocket) HandleSocketEvents(now machine.Time, events machine.SocketEvents) {
+	if s.Socket == nil {
+		return
+	}
 	s.isWriteBlocked = s.isWriteBlocked && events&machine.Writable == 0
 	s.hasFailed = s.hasFailed || events&machine.Failed != 0
-	for buffers := s.flow.proxy.readBuffers; events&machine.Readable != 0 && !s.hasEOF; {
+	for buffers := s.flow.proxy.readBuffers; events&(machine.Readable|machine.Failed) != 0 && !s.hasEOF; {
 		count, err := s.Read(buffers)
-		s.input.Write(buffers[0][:count])
 		s.recordError(err)
+		if s == &s.flow.gateway {
+			s.flow.receiveUpload(now, buffers[0][:count], s.hasEOF)
+		} else {
+			s.flow.receiveReferences(now, buffers[0][:count])
+		}
 		if err != nil {
 			break
 		}
 	}
-	s.flow.forwardInput()
+	s.flow.forwardInput(now)
+}
+
+func (s *proxySocket) releaseSocket(release func(machine.Socket)) {
+	if s.Socket != nil {
+		release(s.Socket)
+		s.Socket = nil
+	}
 }
 
 func (s *proxySocket) recordError(err error) {
@@ -101,7 +132,7 @@ func (s *proxySocket) recordError(err error) {
 	}
 }
 
-func (s *proxySocket) canWrite() bool { return !s.isWriteBlocked && !s.hasFailed }
+func (s *proxySocket) canWrite() bool { return s.Socket != nil && !s.isWriteBlocked && !s.hasFailed }
 
 func (s *proxySocket) writeBytes(data []byte) int {
 	buffers := s.flow.proxy.writeBuffers
@@ -112,51 +143,96 @@ func (s *proxySocket) writeBytes(data []byte) int {
 	return count
 }
 
-// forwardEOF sends a FIN once source has seen EOF and has no input left.
-func (s *proxySocket) forwardEOF(source *proxySocket) {
-	if source.hasEOF && source.input.Len() == 0 && !s.isWriteClosed {
-		s.isWriteClosed = true
-		s.recordError(s.CloseWrite())
-	}
-}
-
 type proxiedFlow struct {
 	proxy           *Proxy
 	gateway, server proxySocket
+	// partialReference holds the received prefix of the next reference.
+	partialReference []byte
+	// referencedBytes is the total length of the received references.
+	referencedBytes int64
 	// expandedBytes of the first reference in server.input have been written.
-	expandedBytes         int64
-	isPolling, isReleased bool
+	expandedBytes int64
+	isPolling     bool
 }
 
-func (f *proxiedFlow) forwardInput() {
-	if f.isReleased {
+func (f *proxiedFlow) handleDial(now machine.Time, dialed machine.Socket, err error) {
+	if err != nil {
+		f.proxy.DialFailureCount++
+		f.proxy.DialError = err
+		f.resetSockets()
 		return
 	}
+	f.server.Socket = dialed
+	dialed.SetHandler(&f.server)
+	f.forwardInput(now)
+}
+
+func (f *proxiedFlow) addReport(kind byte, now machine.Time, value int64) {
+	f.gateway.input.Write(appendReportHeader(f.gateway.input.AvailableBuffer(), kind, now, value))
+}
+
+func (f *proxiedFlow) receiveUpload(now machine.Time, data []byte, isEOF bool) {
+	if len(data) > 0 {
+		f.addReport(reportData, now, int64(len(data)))
+		f.gateway.input.Write(data)
+	}
+	if isEOF {
+		f.addReport(reportEOF, now, 0)
+	}
+}
+
+func (f *proxiedFlow) receiveReferences(now machine.Time, data []byte) {
+	if f.gateway.Socket == nil {
+		return
+	}
+	for data = append(f.partialReference, data...); len(data) >= referenceSize; data = data[referenceSize:] {
+		f.server.input.Write(data[:referenceSize])
+		f.referencedBytes += getReferenceLength(data)
+		f.addReport(reportReceipt, now, f.referencedBytes)
+	}
+	f.partialReference = data
+}
+
+func (f *proxiedFlow) forwardInput(now machine.Time) {
+	if f.gateway.Socket != nil {
+		f.updateGateway(now)
+	}
+	if reports := &f.gateway.input; reports.Len() > 0 && f.server.canWrite() {
+		reports.Next(f.server.writeBytes(reports.Bytes()))
+	}
+	if f.server.hasFailed {
+		f.resetSockets()
+	} else if f.gateway.Socket == nil && f.server.Socket != nil {
+		f.resetWhenAcknowledged()
+	}
+}
+
+// updateGateway writes the responses and their EOF, and releases the gateway's socket at its end.
+func (f *proxiedFlow) updateGateway(now machine.Time) {
+	gateway := &f.gateway
 	f.expandReferences()
-	f.gateway.forwardEOF(&f.server)
-	if f.gateway.hasFailed {
-		for data := range readResidualBytes(f.gateway.Socket, f.proxy.readBuffers[0]) {
-			f.gateway.input.Write(data)
-		}
+	if f.server.hasEOF && f.server.input.Len() == 0 && !gateway.isWriteClosed {
+		gateway.isWriteClosed = true
+		gateway.recordError(gateway.CloseWrite())
 	}
-	if upload := &f.gateway.input; upload.Len() > 0 && f.server.canWrite() {
-		upload.Next(f.server.writeBytes(upload.Bytes()))
-	}
-	f.server.forwardEOF(&f.gateway)
 	switch {
-	case f.server.hasFailed:
-		f.releaseSockets(machine.Socket.Reset)
-	case f.gateway.hasFailed:
-		f.forwardReset()
-	case f.gateway.isWriteClosed && f.server.isWriteClosed:
-		f.releaseSockets(machine.Socket.Close)
+	case gateway.hasFailed:
+		for data := range readResidualBytes(gateway.Socket, f.proxy.readBuffers[0]) {
+			f.receiveUpload(now, data, false)
+		}
+		gateway.releaseSocket(machine.Socket.Reset)
+	case gateway.hasEOF && gateway.isWriteClosed:
+		gateway.releaseSocket(machine.Socket.Close)
+	default:
+		return
 	}
+	f.addReport(reportClose, now, 0)
 }
 
 func (f *proxiedFlow) expandReferences() {
 	for references := &f.server.input; references.Len() >= referenceSize && f.gateway.canWrite(); {
 		payload := checker.NewPayload(binary.BigEndian.Uint32(references.Bytes()))
-		length := int64(binary.BigEndian.Uint64(references.Bytes()[4:]))
+		length := getReferenceLength(references.Bytes())
 		if f.expandedBytes += int64(f.gateway.writeBytes(payload.GetBytes(f.expandedBytes, length-f.expandedBytes))); f.expandedBytes == length {
 			references.Next(referenceSize)
 			f.expandedBytes = 0
@@ -164,21 +240,22 @@ func (f *proxiedFlow) expandReferences() {
 	}
 }
 
-// forwardReset first delivers the upload bytes that the gateway may have counted as delivered.
-func (f *proxiedFlow) forwardReset() {
+// resetWhenAcknowledged releases the server's socket once its TCP has acknowledged all reports.
+func (f *proxiedFlow) resetWhenAcknowledged() {
 	if count, err := f.server.GetUnacknowledgedBytes(); err != nil || count+f.gateway.input.Len() == 0 {
-		f.releaseSockets(machine.Socket.Reset)
+		f.resetSockets()
 	} else if !f.isPolling {
 		f.isPolling = true
-		f.proxy.loop.Schedule(resetPollInterval, func(machine.Time) {
+		f.proxy.schedule(resetPollInterval, func(now machine.Time) {
 			f.isPolling = false
-			f.forwardInput()
+			f.forwardInput(now)
 		})
 	}
 }
 
-func (f *proxiedFlow) releaseSockets(release func(machine.Socket)) {
-	f.isReleased = true
-	release(f.gateway.Socket)
-	release(f.server.Socket)
+func (f *proxiedFlow) resetSockets() {
+	f.gateway.releaseSocket(machine.Socket.Reset)
+	f.server.releaseSocket(machine.Socket.Reset)
+	delete(f.proxy.flows, f)
+	f.proxy.notifyIfDrained()
 }

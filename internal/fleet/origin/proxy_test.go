@@ -2,11 +2,11 @@ package origin
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io"
 	"net"
 	"net/netip"
-	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -60,16 +60,35 @@ func expectStream(t *testing.T, conn net.Conn, expected []byte, expectedError er
 	}
 }
 
+// readUpload returns the bytes of the data reports before a report of expectedKind.
+func readUpload(t *testing.T, server io.Reader, expectedKind byte) []byte {
+	t.Helper()
+	var upload bytes.Buffer
+	for header := make([]byte, reportHeaderSize); ; {
+		_, err := io.ReadFull(server, header)
+		requireNoError(t, err)
+		if header[0] == expectedKind {
+			return upload.Bytes()
+		} else if header[0] != reportData {
+			t.Fatalf("report kind = %d, expected %d", header[0], expectedKind)
+		}
+		_, err = io.CopyN(&upload, server, int64(binary.BigEndian.Uint64(header[9:])))
+		requireNoError(t, err)
+	}
+}
+
 func TestProxyExpandsReferencesAfterHalfClose(t *testing.T) {
 	gateway, server := connectThroughProxy(t)
 	upload := buildPayload(1, 10<<20)
 	_, err := gateway.Write(upload)
 	requireNoError(t, errors.Join(err, gateway.CloseWrite()))
-	expectStream(t, server, upload, nil)
+	if received := readUpload(t, server, reportEOF); !bytes.Equal(received, upload) {
+		t.Errorf("read %d bytes, expected the %d sent bytes", len(received), len(upload))
+	}
 
 	download := checker.NewPayload(2)
 	_, err = server.Write(appendReference(appendReference(nil, 2, 20<<20), download.GetSeedAt(20<<20), 1))
-	requireNoError(t, errors.Join(err, server.Close()))
+	requireNoError(t, errors.Join(err, server.CloseWrite()))
 	expectStream(t, gateway, buildPayload(2, 20<<20+1), nil)
 }
 
@@ -81,8 +100,8 @@ func TestProxyDeliversUploadBeforeReset(t *testing.T) {
 	upload := buildPayload(1, confirmedBytes+1<<20)
 	_, err := gateway.Write(upload)
 	requireNoError(t, errors.Join(err, gateway.SetLinger(0), gateway.Close()))
-	if received, err := io.ReadAll(server); len(received) < confirmedBytes || !bytes.HasPrefix(upload, received) || !errors.Is(err, syscall.ECONNRESET) {
-		t.Errorf("read %d bytes and error %v, expected a prefix of at least %d bytes and a reset", len(received), err, confirmedBytes)
+	if received := readUpload(t, server, reportClose); len(received) < confirmedBytes || !bytes.HasPrefix(upload, received) {
+		t.Errorf("read %d bytes, expected a prefix of at least %d bytes", len(received), confirmedBytes)
 	}
 }
 
@@ -90,13 +109,4 @@ func TestProxyForwardsServerReset(t *testing.T) {
 	gateway, server := connectThroughProxy(t)
 	requireNoError(t, errors.Join(server.SetLinger(0), server.Close()))
 	expectStream(t, gateway, nil, syscall.ECONNRESET)
-}
-
-func TestProxyDistinguishesResourceErrors(t *testing.T) {
-	for errno, expected := range map[syscall.Errno]bool{syscall.EMFILE: true, syscall.EADDRNOTAVAIL: true, syscall.ECONNREFUSED: false} {
-		var proxy Proxy
-		if proxy.recordDialFailure(os.NewSyscallError("connect", errno)); (proxy.ResourceError != nil) != expected {
-			t.Errorf("ResourceError after %q = %v", errno, proxy.ResourceError)
-		}
-	}
 }

@@ -23,8 +23,6 @@ const (
 
 // Server answers the requests of one loop's flows. It is a machine.Machine without datagrams.
 type Server struct {
-	// SendsReferences means that all connections come from a Proxy.
-	SendsReferences bool
 	// AcceptPending, unless nil, passes the listener's queued connections to Accept.
 	AcceptPending func()
 
@@ -43,12 +41,15 @@ type Server struct {
 }
 
 // NewServer returns a server that uses host for its timers.
+// With recorder.UsesOriginProxy, all connections must come from a Proxy.
 func NewServer(host machine.Host, recorder *checker.Recorder) *Server {
 	return &Server{
 		host: host, recorder: recorder, exchanges: map[uint32]*Exchange{}, untagged: map[*connection]bool{},
 		readBuffers: [][]byte{make([]byte, readBufferSize)}, writeBuffers: make([][]byte, 1),
 	}
 }
+
+func (s *Server) usesProxy() bool { return s.recorder.UsesOriginProxy }
 
 // Request tells the origin how to answer a part of the upload.
 type Request struct {
@@ -74,12 +75,14 @@ type Exchange struct {
 	server     *Server
 	requests   []Request
 	connection *connection
+	// releaseTime is machine.Never before Release.
+	releaseTime machine.Time
 }
 
 // NewExchange announces one flow.
 func (s *Server) NewExchange() *Exchange {
 	s.hasConnected = append(s.hasConnected, false)
-	exchange := &Exchange{Tag: uint32(len(s.hasConnected)) * tagMultiplier, server: s}
+	exchange := &Exchange{Tag: uint32(len(s.hasConnected)) * tagMultiplier, server: s, releaseTime: machine.Never}
 	s.exchanges[exchange.Tag] = exchange
 	return exchange
 }
@@ -87,12 +90,20 @@ func (s *Server) NewExchange() *Exchange {
 // AddRequest announces a request before its bytes are sent.
 func (e *Exchange) AddRequest(request Request) { e.requests = append(e.requests, request) }
 
-// Release reads what has arrived for the flow, then stops accepting a connection for it.
+// Release reads what has arrived for the flow, then stops accepting a connection for it
+// unless its evaluation waits for the reports of a Proxy.
 func (e *Exchange) Release(now machine.Time) {
 	if e.connection != nil && e.Monitor.Upload.HasPendingBytes() {
 		e.connection.HandleSocketEvents(now, machine.Readable)
 	}
-	delete(e.server.exchanges, e.Tag)
+	e.releaseTime = now
+	e.deleteIfEvaluated()
+}
+
+func (e *Exchange) deleteIfEvaluated() {
+	if e.releaseTime != machine.Never && !e.Monitor.IsEndDeferred() {
+		delete(e.server.exchanges, e.Tag)
+	}
 }
 
 // Accept takes ownership of a connection from remote.
@@ -136,9 +147,12 @@ func (s *Server) claimExchange(now machine.Time, tag uint32) *Exchange {
 	return nil
 }
 
-// Finish counts the connections in excess of the opened flows. They are second
+// Finish evaluates deferred flows, and counts the connections in excess of the opened flows. They are second
 // connects that carried no bytes and so named no flow.
 func (s *Server) Finish(now machine.Time) {
+	if s.usesProxy() {
+		s.finishReports(now)
+	}
 	for range s.connectionCount - len(s.hasConnected) {
 		detail := fmt.Sprintf("%d connections for %d flows", s.connectionCount, len(s.hasConnected))
 		s.recorder.RecordUnattributedViolation(now, checker.IntegrityErrors, detail)

@@ -6,13 +6,19 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"time"
 
 	"lirra.example/lirra/internal/fleet/origin"
+	"lirra.example/lirra/internal/fleet/scenario"
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 )
 
 // originProxyPrefix holds one address for each worker machine.
 const originProxyPrefix = "127.252.0.0/16"
+
+// originProxyShutdownDelay lets the workers end their flows at drain_end_s before the proxy resets them.
+const originProxyShutdownDelay = 2 * time.Second
 
 // getOriginProxyAddress returns where each gateway machine accepts the flows of one
 // worker. The worker's origin listens at the same port of its own machine.
@@ -37,6 +43,7 @@ func (r *machineRun) validateOriginProxy() error {
 }
 
 // startOriginProxy runs the proxy, if this machine needs one, until stop is called.
+// After a complete run, stop waits up to origin.ReportTimeout for the reports in transit.
 func (r *machineRun) startOriginProxy(ctx context.Context) (stop func(), err error) {
 	if !r.UsesOriginProxy || !slices.ContainsFunc(r.layout.gateways, func(gateway nodePlacement) bool { return gateway.hostIndex == r.HostIndex }) {
 		return func() {}, nil
@@ -56,12 +63,17 @@ func (r *machineRun) startOriginProxy(ctx context.Context) (stop func(), err err
 		}
 	}
 	ctx, cancel := context.WithCancel(ctx)
+	endTime := r.StartTime.Add(scenario.ConvertSeconds(r.scenario.Run.DrainEndS))
+	loop.Schedule(time.Until(endTime)+originProxyShutdownDelay, func(now machine.Time) { proxy.Shutdown(now, cancel) })
+	loop.Schedule(time.Until(endTime)+origin.ReportTimeout+originProxyShutdownDelay, func(machine.Time) { cancel() })
 	loopResult := make(chan error)
 	go func() { loopResult <- loop.Run(ctx) }()
 	return func() {
-		cancel()
+		if time.Now().Before(endTime) {
+			cancel()
+		}
 		loopError := <-loopResult
-		if err := errors.Join(loopError, proxy.ResourceError); err != nil {
+		if err := errors.Join(loopError, proxy.DialError); err != nil {
 			r.recorder.RecordInvalid("the origin proxy failed: " + err.Error())
 		}
 		r.recorder.AddDiagnostic("fleet.origin_proxy_dial_failure_count", float64(proxy.DialFailureCount))

@@ -75,7 +75,7 @@ func (w *worker) startPopulation() error {
 	w.recorder = checker.NewRecorder(w.Scenario, w.startTime)
 	originEndpoint := w.loop.NewEndpoint()
 	server := origin.NewServer(originEndpoint, w.recorder)
-	server.SendsReferences = w.OriginProxyAddress.IsValid()
+	w.recorder.UsesOriginProxy = w.OriginProxyAddress.IsValid()
 	originEndpoint.Start(server)
 	listener, err := w.loop.ListenTCP(netip.AddrPortFrom(w.MachineAddress, w.OriginProxyAddress.Port()), server.Accept)
 	if err != nil {

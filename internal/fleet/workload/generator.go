@@ -118,8 +118,11 @@ func (g *Generator) takePendingChecks() (checks []*deliveryCheck) {
 	return checks
 }
 
-// HasPendingChecks reports whether a delivery check is waiting for the origin to read a connection.
-func (g *Generator) HasPendingChecks() bool { return g.pendingCheckCount > 0 }
+// HasPendingChecks reports whether a check is waiting for the origin to read a connection or a proxy's reports.
+func (g *Generator) HasPendingChecks() bool {
+	now, deadline := g.config.Now(), g.getTime(g.config.Scenario.Run.DrainEndS).Add(origin.ReportTimeout)
+	return g.pendingCheckCount > 0 || (now < deadline && g.config.Origin.IsAwaitingReports(now))
+}
 
 // Finish ends all flows and completes the pending checks with what the origin has read. Call it once.
 func (g *Generator) Finish(now machine.Time) {

@@ -1,0 +1,96 @@
+package origin
+
+import (
+	"encoding/binary"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+// A Proxy sends a Server a sequence of reports: a kind byte, the proxy's 64-bit time and a 64-bit value.
+const (
+	// reportData precedes as many upload bytes as its value.
+	reportData byte = iota
+	// reportEOF ends the upload.
+	reportEOF
+	// reportReceipt holds the total length of the references that the proxy has received.
+	reportReceipt
+	// reportClose is the last report. The gateway's connection was closed or reset.
+	reportClose
+
+	reportHeaderSize = 17
+)
+
+// ReportTimeout bounds the wait for a Proxy's reports after drain_end_s.
+const ReportTimeout = 45 * time.Second
+
+func appendReportHeader(buffer []byte, kind byte, now machine.Time, value int64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(buffer, kind), uint64(now)), uint64(value))
+}
+
+// reportDecoder holds the report that a connection is reading.
+type reportDecoder struct {
+	header       [reportHeaderSize]byte
+	headerLength int
+	time         machine.Time
+	// unreadBytes of a reportData precede the next header.
+	unreadBytes int
+}
+
+func (c *connection) receiveReports(now machine.Time, data []byte) {
+	for report := &c.report; len(data) > 0 && !c.isReleased; {
+		count := min(report.unreadBytes, len(data))
+		if count > 0 {
+			report.unreadBytes -= count
+			c.receiveUpload(now, data[:count])
+		} else {
+			count = copy(report.header[report.headerLength:], data)
+			if report.headerLength = (report.headerLength + count) % reportHeaderSize; report.headerLength == 0 {
+				c.handleReport(now)
+			}
+		}
+		data = data[count:]
+	}
+}
+
+func (c *connection) handleReport(now machine.Time) {
+	report := &c.report
+	report.time = min(machine.Time(binary.BigEndian.Uint64(report.header[1:])), now)
+	switch value := int64(binary.BigEndian.Uint64(report.header[9:])); report.header[0] {
+	case reportData:
+		report.unreadBytes = int(value)
+	case reportEOF:
+		c.receiveEOF(now)
+	case reportReceipt:
+		c.exchange.Monitor.RecordProxyReceipt(report.time, value)
+	case reportClose:
+		c.releaseSocket(c.socket.Reset)
+	}
+}
+
+// IsAwaitingReports reports whether the evaluation of an ended flow depends on reports that may be in transit.
+func (s *Server) IsAwaitingReports(now machine.Time) bool {
+	for _, exchange := range s.exchanges {
+		if !exchange.Monitor.IsEndDeferred() {
+			continue
+		}
+		// A flow's first bytes can be in any untagged connection, or in one that the proxy is still dialing.
+		mayConnect := len(s.untagged) > 0 || now.Sub(exchange.releaseTime) < proxyConnectTimeout
+		if exchange.connection != nil || (mayConnect && exchange.Monitor.HasSuspectUpload()) {
+			return true
+		}
+	}
+	return false
+}
+
+// finishReports evaluates the deferred flows as if the proxy had read nothing more.
+func (s *Server) finishReports(now machine.Time) {
+	if s.IsAwaitingReports(now) {
+		s.recorder.RecordInvalid("the origin proxy's reports of an ended flow did not arrive")
+	}
+	for index := range s.hasConnected { // The order of serial numbers keeps the incidents reproducible.
+		if exchange := s.exchanges[uint32(index+1)*tagMultiplier]; exchange != nil {
+			exchange.Monitor.RecordProxyClose()
+		}
+	}
+}
