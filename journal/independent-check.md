@@ -59,3 +59,21 @@ did connect in time. We rejected excusing every wait after a later fault: that w
 
 The 14 stored records were checked with both versions. Only this report differs; the 10 reports from before the failover fixes (five records) remain.
 `TestFailoverWithConsecutiveGatewayFaults` has the false case, which fails with the old rule, and four true ones.
+
+### Review of the changed rule
+
+A reviewer who did not write `a698b17` found the new rule as strict as the promise requires.
+
+- The conditions for a waiting flow and the 10 s deadline are the same. The only records that newly pass have a flow of the same client that
+  started at least 1 s after the fault and connected by the deadline, which is what the rule demands. No limit, workload or fault schedule changed.
+- Both versions were run again on the 14 records: 11 reports with the old rule, 10 with the new one. Only the record of `e0530b8` differs.
+- With the old rule, two cases of the new test fail, each through a report against the timely first failover.
+
+Both versions share two limits. One timely connection clears a client, whose other opens only `resolution` bounds, at 20 s. A waiting flow that
+never reaches the origin has no known gateway, so any other gateway's outage before the deadline excuses it.
+
+## Promises that the audit does not check
+
+The same review compared the rules with the brief, `README.md` and `docs/guarantees.md`. Each of the five promises has a rule. The audit's list of
+exceptions was incomplete, and `docs/audit.md` now has all that we found. Four rules are weaker than the documents: `resolution` (20 s against 19 s),
+`stall` after a gateway's restart, `survival` for idle flows during a link outage, and `eviction`, which ignores small packets and sums over relays and users.
