@@ -82,12 +82,73 @@ That alone gives 0.17% instead of 0.29% (scale 0.3). The pooled timeouts alone g
 Their cost, as probe p99 in seconds without and with both changes, in single shortened runs at scale 0.3: `hostile/none` 0.878 and 0.869, `relay-loss` 0.932 and 0.942,
 `second-fleet` 1.616 and 1.553, `load-80-no-nat` 0.961 and 1.010. Goodput was equal within 2%. We did not repeat them to separate the last pair from noise.
 
-Two misses remain:
+Two misses remained, which the next section fixes:
 
 - **`mixed-blackhole`.** We guessed that users run out of accusations. That was wrong: at scale 0.3 with 60 colluders it swallows 0.69%, and 0.66% without the budget.
   An identity meets only a few active users in its 20 s, and each loses a warm-started window before any evidence exists. With 375 colluders it is 1.87%, and 0.34% if
   identities are kept. Untried: a smaller first window on a new relay, or a cost per identity.
 - **`mixed-lossy`.** Pooled loss covers only what the gateway sends, so each uploader has to measure a loss of 20% alone, against an eviction threshold of 17%.
+
+## Bounded warm starts and pooled upload loss
+
+All figures are single runs in virtual time, one per seed from seed 1 on. The baseline is `e8dbb53`. Excess is the probes' mean time above the ideal in `latency.toml`, and may grow by 3 ms.
+
+| Scale 1 | Baseline | `4bcc1c3` | Before the download discount |
+|---|---|---|---|
+| `mixed-blackhole`, swallowed | 0.82% | 0.19% | 0.19%, 0.22% |
+| `mixed-lossy`, swallowed | 0.50% | 0.08% | 0.08%, 0.07% |
+| `start-time`, swallowed | **0.31%** | | **0.31%** |
+| Excess (ms) | 56, 59 | | 56, 59 |
+| `latency.toml`, longest eviction (s) | 2.5, 3.2 | | 4.2, 3.4 |
+
+`start-time` now misses with or without these changes, which do not apply to relays that have earned their traffic.
+
+### Warm start
+
+In `mixed-blackhole`, 95% of the swallowed bytes were large packets to users, about 100 kB per user and identity. Only the gateway's window is therefore bounded.
+
+| Bound on the first window, alone, scale 0.3 | Swallowed | Excess (ms) |
+|---|---|---|
+| None | 2.85%, 1.71% | 56, 61 |
+| Half of the packets confirmed on the path | 0.31% | 81, 86 |
+| **Kept:** the same, or half of the third-largest such count among the relay's users | 0.52%, 0.20% | 56, 62 |
+
+Seed 1 still misses at scale 0.3. We did not try a sum over users, because a relay that forwards 10 kB for each of many users would reach any sum.
+Three colluders whose data the relay forwards lift the bound. The scenario's colluders lose their data like other users, so it does not measure that.
+
+### Upload loss
+
+The gateway counts missing packet numbers before each large packet, and reports every 24 packets whether the path is lossy.
+Three lossy users who are a majority of the reporters limit the relay's rate hints to 48 kbit/s.
+
+| Variant, scale 0.3 | Swallowed in `mixed-lossy` | Excess (ms) |
+|---|---|---|
+| None | 0.53%, 0.46%, 0.43% | 56, 61 |
+| A: lossy above 10% plus twice the loss of all packets on the session's other paths (`97f57d5`) | 0.29%, 0.08% | |
+| A without pooling: a lossy path limits only its own hint | 0.41%, 0.33% | 56, 63 |
+| A, limiting only paths that have lost 5% themselves | 0.50%, 0.29% | 56, 61 |
+| B: lossy above 8% plus twice the unweighted mean of the other paths; a path with a low-loss report is exempt | 0.07%, 0.07%, 0.07% | 56, 62 |
+| B with reports every 12 packets | 0.14%, 0.11%, 0.20% | |
+| **Kept:** B, with the relay's download loss instead of that mean if it is higher | 0.07%, 0.07% | 56, 62 |
+
+The rows from B on include the warm-start bound. A's likely weakness is that other hostile relays carry most of a session's packets, and so raise its threshold.
+With the exemption, false reports limit an honest user's path for 24 packets.
+
+**B harmed `second-fleet.toml`**, which `latency.toml` did not show. Congested honest relays lose packets in both directions, and B limited them too.
+
+| `second-fleet`, scale 0.3, seeds 1 to 4 | Goodput (Mbit/s) | Failed requests (%) | Broken flows |
+|---|---|---|---|
+| Baseline | 165, 169, 156, 157 | 0.37, 0.29, 1.97, 8.34 | 0, 0, 0, 0 |
+| B | 160, 168, 153, 148 | 1.15, 0.14, 2.92, 12.10 | 0, 0, 0, 1 |
+| Kept | 166, 170, 155, 156 | 0.45, 0.24, 2.34, 7.14 | 0, 0, 0, 3 |
+
+The warm-start bound alone also breaks those three flows of the overloaded seed 4. We did not separate that from noise.
+By construction, and unmeasured, a relay escapes the count if it also drops 6% of downloads, or drops in long bursts, because one gap counts as at most three packets.
+
+### A stall that these changes exposed
+
+Seed 38 of `TestDegradedGatewayKeepsThePromises` stalled for 10 s, although 8,000 seeds passed without the changes. The sender had evicted its last relay and heard from no other for 7 s.
+It took that for an outage of its own link, and extended its attestation by 3 s. A session without paths now assumes no such outage (`cc442b7`). 4,000 seeds then passed.
 
 ## Hostile users
 
