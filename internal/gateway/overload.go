@@ -138,8 +138,9 @@ func (c *overloadController) isBusier(cell wire.GatewayID) bool {
 func (c *overloadController) pickSpareCell(random *rand.Rand) wire.GatewayID {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	severity := c.pressure / sheddingPressure
 	// Many busy cells must not flood a few spare ones.
-	share := min(sheddingShare*math.Pow(c.pressure/sheddingPressure, 2), maxSheddingShare) * min(float64(len(c.spareCells))/float64(1+len(c.busierCells)), 1)
+	share := min(sheddingShare*severity*severity, maxSheddingShare) * min(float64(len(c.spareCells))/float64(1+len(c.busierCells)), 1)
 	if c.pressure < sheddingPressure || share == 0 || random.Float64() >= share {
 		return 0
 	}
