@@ -29,9 +29,11 @@ type Cell struct {
 	// exclusionQuota is the number of further relays that evidence may exclude.
 	exclusionQuota atomic.Int64
 	// settledAt is when failures count as evidence again after a pause or outage of the gateway itself.
-	settledAt          atomic.Int64
-	updatedAt          machine.Time
-	commonDelay        commonDelay
+	settledAt   atomic.Int64
+	updatedAt   machine.Time
+	commonDelay commonDelay
+	// surchargePercent slows all relays while the gateway's own link is congested.
+	surchargePercent   atomic.Int32
 	commonLossPermille atomic.Int32
 	jitter             atomic.Int64
 }

@@ -45,6 +45,16 @@ func (c *Cell) updateCommonLoss() {
 		remainingLoad -= loadByLoss[median]
 	}
 	c.commonLossPermille.Store(max(median, c.commonLossPermille.Load()*15/16))
+	c.updateSurcharge(median)
+}
+
+// updateSurcharge is the cell's congestion control. Unlike a lower rate for
+// each relay, which takes a minute to recover, it ends within seconds of the loss.
+func (c *Cell) updateSurcharge(lossPermille int32) {
+	// Pooled loss omits the worst reports, so the target is well above the random loss of volunteers' links.
+	const targetLossPermille, permillePerStep, maxStep, maxSurchargePercent = 32, 5, 8, 200
+	step := min((lossPermille-targetLossPermille)/permillePerStep, maxStep)
+	c.surchargePercent.Store(min(max(c.surchargePercent.Load()+step, 0), maxSurchargePercent))
 }
 
 // getCommonLoss returns the loss that says nothing about a single relay. Samples scatter widely around the median.

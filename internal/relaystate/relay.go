@@ -98,7 +98,7 @@ func newRelay(now machine.Time, cell *Cell, configuredRate wire.Rate) *Relay {
 // Charge accounts for a datagram through the relay and returns its predicted queueing delay.
 func (r *Relay) Charge(now machine.Time, byteCount int) time.Duration {
 	r.chargedBytes.Add(int64(byteCount))
-	backlog := r.Pacer.Charge(now, byteCount)
+	backlog := r.Pacer.Charge(now, byteCount+byteCount*int(r.cell.surchargePercent.Load())/100)
 	r.history.record(now, backlog)
 	return backlog
 }
