@@ -12,6 +12,11 @@
 | `launch.toml`, scale 40 | 120, 4, 295 | `27a9dbe` | Stopped after 150 s: goodput fell from 27.2 to 24.9 Gbit/s |
 | `launch-half-rate.toml`, scale 40 | 90, 4, 223 | `27a9dbe` | Valid, 15 minutes at 14.9 Gbit/s. The stall and eviction promises failed |
 | Its first 120 s at scale 2 | 4, 1, 11 | `27a9dbe` | The reference for the steady period. A start with the full 450 s was cancelled for lack of time |
+| `launch.toml` compressed to 440 s, scale 3.25, with the origin proxy | 10 of 3 cores, 1, 10 of 5 | `4a407a9` | Promises held. One slow cell refused 2% of all steady requests |
+| The same | 10, 1, 10 of 6 cores | `dad8f12` | Promises held, 0.39% failed. The loss of the fiber relays broke 0.8% of the flows |
+| `launch.toml`, scale 40 | 123, 4, 123 | `e8dbb53` | Valid, 15 minutes at 29.8 Gbit/s. The checks of stalls and overcounts failed |
+| Scales 10 and 2 | 31, 1, 31 and 6, 1, 6 | `e8dbb53` | Upload stalls of 15 and 28 s |
+| Scale 2 | 6, 1, 6 | `757a619` | Promises held, with tunnels at least as bad |
 
 ## Why scale 10 was slower
 
@@ -58,10 +63,10 @@ These are projections from the runs and the code, not measurements.
 
 | Order | Limit | Evidence | At ten times |
 |---|---|---|---|
-| 1 | A slow gateway keeps its users | One of 90 caused nearly all sampled violations of the steady period | Several are slow at any time |
-| 2 | Lookups after a gateway loss | 28,300 in one second for 15,000 users. A replica used 1.3 cores at 1,250 first lookups/s, with pushes | About 280,000/s unless senders spread them |
-| 3 | Every push returns every cell's summary | Each replica sent 48 Mbit/s to 120 gateways before any user had started | Quadratic: 0.5 Gbit/s with 400 gateways and 4.8 with 1,200. More replicas do not divide it |
-| 4 | Sessions of moved users | The gateways' user count grew from 150,000 to 183,000 in 15 minutes, without levelling off | Memory and keepalives grow with the time since the start, at any size |
+| 1 | A gateway with a slow machine or link keeps its long flows, and is given more relays | A few cells caused most failed requests of the steady period | Several are slow at any time |
+| 2 | Every replica receives every table twice a second | With 1,200 gateways: 1.25 Gbit/s per replica, and a lookup p99 of 9 to 20 ms | More replicas do not divide it |
+| 3 | Summaries are rationed | With 1,200 gateways one is up to 10 s old | Balancing has not been run with such ages |
+| 4 | Lookups after a gateway loss | 4,000/s for 150,000 users | 40,000/s on new connections need three replicas of 8 cores |
 | 5 | Ranking gateways for a redirect | One SHA-256 per gateway for each session every 5 s, under one mutex | 300,000 hashes/s per gateway with 400 cells |
 
 ## After the run
@@ -72,3 +77,16 @@ answered probes but sent no control frames. Since `e0530b8` it sends them with i
 Scale 10 again at `e0530b8`, against `9f05a29`: failed requests fell from 0.088% to 0.028% and the longest stall from 7.7 to 3.7 s. The probe p99 did not move
 (1.52 against 1.55 times the ideal), lookups rose from 0.0019 to 0.0033, and fiber utilization fell from 0.83 to 0.69. Something other than common heartbeat delay
 still holds back the fast relays across tunnels; bursts that the tunnels compress into their 60 ms queues are our next suspect.
+
+## The full rate on 1,123 cores
+
+[fleet-harness.md](fleet-harness.md) explains how two of three tunnel crossings were removed, and [promise-bounds.md](promise-bounds.md) the fixes for the earlier violations.
+
+In the second rehearsal, goodput kept falling after the fiber relays died, although the tunnels were healthy. We first blamed moves between equally busy cells; forbidding
+them changed nothing in virtual time. But 15% of all attaches had been refused, because public relays were at their limit of attachments. On one machine with shared addresses,
+doubling that limit cut the refusals from 98,205 to 3,580. Both of those runs were invalid for their CPU use. In the launch run, 2.3% were refused.
+
+The launch run's upload stalls were probably our own doing. An hour earlier we had made the gateway discount loss that a whole cell shares
+([pooled-relay-state.md](pooled-relay-state.md)). Where the tunnel was a real bottleneck, the gateway then drove it to about 20% loss, and the TCP connections from the origin proxy
+backed off for up to a minute. The model with a bottleneck had shown 16% loss, and we had accepted that because goodput was unchanged. The same stalls appeared at scales 10 and 2,
+and not in one run at scale 2 with the cell's congestion control. The machine time did not allow a second run at launch size.

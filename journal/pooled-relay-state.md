@@ -66,3 +66,16 @@ access pacers and heartbeats. We built it, saw no gain in the first row, and rem
 Slots of 17 ms with a smaller cap on the loss discount gave 86% in the last row. Not counting late packets as lost gained nothing.
 
 The price appears when the gateway's own link is the bottleneck: goodput was 56% of the offered load against 59%, and loss 15.9% instead of 8.4%.
+
+That loss starved the TCP connections that shared the link in the launch run. A cell now charges every relay more per byte while its median loss is above a target.
+
+| Rule | Bottleneck: loss | Stalls of 60 ms: offered bytes delivered |
+|---|---|---|
+| No surcharge | 15.9% | 94% |
+| No loss discount | 8.9% | 66% |
+| Target 1.6% | 6.6% | Not run |
+| Target 1.6%, only with shared delay | 12.0% | 64% |
+| Target 3.2% (kept) | 9.0% | 73% |
+
+The low target would throttle a fleet with ordinary random loss. Requiring shared delay failed, because one uncongested route hides it. With 3% loss on every relay link,
+the kept rule raises late segments from 0.1% to 2.3%.
