@@ -70,3 +70,7 @@ The proxy now sends timestamped reports (data, EOF, receipt of a reference, clos
 Two details were necessary: the proxy reads before its dial to the origin completes, and it outlives `drain_end_s` until its reports are acknowledged.
 `TestPromisesAreMeasuredAtTheProxy` has a hop of 20 s each way: a correct system measures 0, and real stalls and overcounts keep their exact values.
 Lag of the proxy's own event loop still counts against the system.
+
+With loss on the hop alone (one machine, nftables, peak.toml at scale 0.06, 25% each way from 40 to 80 s and 60% from 100 to 130 s, one run each), the old checker failed with a stall of 75.5 s although the system lost no extra packet.
+The new one (`4f1f68f`) counted 435 waits over 10 s with the hop included, reported no stall before 131 s, and declared the run invalid because 8 of the proxy's dials failed.
+It still printed a maximum of 29.9 s: the three listed flows never reached the origin, and a flow without reports is charged in full. An invalid run's `stall_s` is therefore not exact.
