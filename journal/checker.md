@@ -74,3 +74,17 @@ Lag of the proxy's own event loop still counts against the system.
 With loss on the hop alone (one machine, nftables, peak.toml at scale 0.06, 25% each way from 40 to 80 s and 60% from 100 to 130 s, one run each), the old checker failed with a stall of 75.5 s although the system lost no extra packet.
 The new one (`4f1f68f`) counted 435 waits over 10 s with the hop included, reported no stall before 131 s, and declared the run invalid because 8 of the proxy's dials failed.
 It still printed a maximum of 29.9 s: the three listed flows never reached the origin, and a flow without reports is charged in full. An invalid run's `stall_s` is therefore not exact.
+
+On separate gateway, directory and worker machines (peak.toml at scale 0.3, product of `27fd8da`, MTU 1500), the condition applied to all traffic between the gateway's and the worker's machine from 69 to 119 s and from 169 s on.
+One run each, side by side:
+
+| Condition | Checker | `stall_s` max | `overcounted_bytes` max | Waits over 10 s with the hop | Failed requests | Broken flows |
+|---|---|---|---|---|---|---|
+| 22% loss each way | old | 30.0 | 0 | | 31% | 1 of 15,428 |
+| | new | 7.25 | 0 | 65 | 31% | 0 of 15,494 |
+| 3.5 s round trip | old | 20.7 | 428,088 | | 46% | 1,270 of 15,014 |
+| | new | 9.28 | 0 | 19 | 43% | 917 of 15,019 |
+
+The old checker reproduced all three symptoms: upload stalls that end in progress, overcounts, and download stalls of 10.1 to 10.9 s that end in a break. The new one found all five promises held, and lost no report.
+Both runs with the delay are invalid for another reason: the link emulator's p99 lag was 69 and 51 ms, above 50 ms.
+The hop is thus sufficient to cause the launch-size run's violations. That run was not repeated, so a real violation among them is not excluded.
