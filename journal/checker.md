@@ -88,3 +88,9 @@ One run each, side by side:
 The old checker reproduced all three symptoms: upload stalls that end in progress, overcounts, and download stalls of 10.1 to 10.9 s that end in a break. The new one found all five promises held, and lost no report.
 Both runs with the delay are invalid for another reason: the link emulator's p99 lag was 69 and 51 ms, above 50 ms.
 The hop is thus sufficient to cause the launch-size run's violations. That run was not repeated, so a real violation among them is not excluded.
+
+## Review of `4f1f68f`
+
+By code review and virtual-time tests, runs without the proxy are unchanged, and with it truncations and stalls are still detected (stalls up to the clock offset between machines, which is not checked), but the commit is more lenient in two reproduced cases, neither fixed.
+First, every flow now gets the 1 s drain timeout that applied only if the origin had read nothing, so an overcount is hidden if its bytes reach the proxy within 1 s of the flow's end (40 bytes read, 100 counted, 60 read 0.9 s later: `overcounted_bytes` is 0).
+Second, a response whose reference reaches the proxy after the gateway's reset is never pending, so an application that then waits 30 s for an error measures a `stall_s` of 0, as with a direct origin that is reset before it responds, whereas the old checker counted that wait if the origin responded before the reset reached it.
