@@ -77,3 +77,15 @@ never reaches the origin has no known gateway, so any other gateway's outage bef
 The same review compared the rules with the brief, `README.md` and `docs/guarantees.md`. Each of the five promises has a rule. The audit's list of
 exceptions was incomplete, and `docs/audit.md` now has all that we found. Four rules are weaker than the documents: `resolution` (20 s against 19 s),
 `stall` after a gateway's restart, `survival` for idle flows during a link outage, and `eviction`, which ignores small packets and sums over relays and users.
+
+## Repeat at `757a619`
+
+Two consecutive runs, the only ones at this commit, had no violation in 5,298 and 5,238 flows. The longest stalls were 8.70 and 8.68 s, and the
+blackholes got no data packet after 15 s.
+
+The longest opens, 16.1 s in both, revealed a regression that `availability` misses because it reports only refusals. After a sender's 12 s partition,
+its first flow connected 7.57 and 7.53 s after the link returned. In four earlier records, that of `e0530b8` included, it took 0.12 to 0.32 s.
+After an outage of one direction it still takes less than 1 s. In the first run the sender reported itself connected after 0.7 s.
+
+The likely cause is the eviction budget: paths become restricted 6 s into the outage, and a large probe follows 13.5 s later, which is 7.5 s after
+the link returns. Only this timing supports it. The regression is not fixed, and the rule is unchanged.
