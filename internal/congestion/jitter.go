@@ -36,12 +36,12 @@ type jitterSlot struct {
 	sessions uint64
 }
 
-// AddSample records the queueing delay of a packet that session sent at sendTime.
+// AddSample records the unpredicted delay of a packet that session sent at sendTime.
 func (j *CommonJitter) AddSample(now, sendTime machine.Time, session wire.SessionID, queueDelay time.Duration) {
 	number := sendTime >> jitterSlotShift
 	slot := &j.slots[number%jitterSlotCount]
 	if number > slot.number {
-		if bits.OnesCount64(slot.sessions) >= minJitterSessionCount && slot.minDelay > j.Get(now) {
+		if bits.OnesCount64(slot.sessions) >= minJitterSessionCount && slot.minDelay > max(j.Get(now), ExcessThreshold) {
 			j.peak, j.peakAt = min(slot.minDelay, maxJitter), now
 		}
 		*slot = jitterSlot{number: number, minDelay: queueDelay}

@@ -251,7 +251,7 @@ func (s *Session) sampleDelay(now machine.Time, path *Path, sent transmission, b
 		return queueDelay - sent.queueDelay
 	}
 	jitter := &s.Resources.Jitter
-	jitter.AddSample(now, sent.sendTime, s.ID, queueDelay)
+	jitter.AddSample(now, sent.sendTime, s.ID, queueDelay-explained)
 	return queueDelay - sent.queueDelay - jitter.Get(now)
 }
 
