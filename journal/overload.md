@@ -45,7 +45,8 @@ We first blamed the streams' backlog, and that was only the first of three cause
 outlast the overload by up to 9 s kept it refusing. The last failures belonged to users with 100 downloads, who could open no flow even at 9.5 Mbit/s.
 
 Without the equal queue per session, 33% of the segments were late, and 5.4 to 5.6% of the users starved in two of four runs (limit 5%). It has a cost:
-during the overload, the slowest admitted probes took 3 to 4 s beyond their ideal instead of 1.4 s. With 9,000 bytes instead of 5,000, flows broke.
+during the overload, the slowest admitted probes took 3 to 4 s beyond their ideal instead of 1.4 s. On `second-fleet.toml` (seed 21) it raises the probe p99 from 1.7 to 2.8 s and failed requests from 0.6% to 1.3%.
+With 9,000 bytes instead of 5,000, flows broke.
 
 Those broken flows exposed an older fault. After a path timeout the gateway resent a whole burst, one forced packet at a time, although the receiver had all of it.
 The application saw nothing for 9 s. A shorter wait for forced resends did not help (longest stalls 5.2 to 9.2 s). The receiver now answers such a duplicate with its

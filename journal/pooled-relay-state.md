@@ -79,3 +79,6 @@ That loss starved the TCP connections that shared the link in the launch run. A 
 
 The low target would throttle a fleet with ordinary random loss. Requiring shared delay failed, because one uncongested route hides it. With 3% loss on every relay link,
 the kept rule raises late segments from 0.1% to 2.3%.
+
+Taking the shared delay from raw samples looked equivalent on peak traffic. But when all 40 users of `own-bulk.toml` download at once, their own queues pass for shared delay:
+small requests took 0.32 s at p95 instead of 0.21 s. Subtracting the predicted queue gave 0.225 s, and ignoring peaks under 16 ms as well gave 0.208 s.
