@@ -48,7 +48,7 @@ func (j *CommonJitter) AddSample(now, sendTime machine.Time, session wire.Sessio
 	}
 	if number == slot.number {
 		slot.minDelay = min(slot.minDelay, queueDelay)
-		slot.sessions |= 1 << (uint64(session) * 0x9e3779b97f4a7c15 >> 58)
+		slot.sessions |= HashToBit(uint64(session))
 	}
 }
 

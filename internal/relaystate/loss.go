@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -72,7 +73,7 @@ func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if outcomes.getLossFraction() < 0.5 {
-		r.evidence.witnesses |= 1 << (uint64(user) * 0x9e3779b97f4a7c15 >> 58)
+		r.evidence.witnesses |= congestion.HashToBit(uint64(user))
 	}
 	e := &r.loss
 	e.reports = slices.DeleteFunc(e.reports, func(report lossReport) bool { return report.user == user })
