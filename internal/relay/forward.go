@@ -65,10 +65,10 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 func (r *Relay) drainShaper(now machine.Time) machine.Time {
 	for !r.shaper.isEmpty() {
 		queue := r.shaper.selectQueue()
-		if !r.shaper.takeTokens(now, queue.head.linkSize) {
-			return max(r.shaper.getSendTime(queue.head.linkSize), now.Add(minDrainInterval))
+		if !r.shaper.takeTokens(now, queue.GetHead().linkSize) {
+			return max(r.shaper.getSendTime(queue.GetHead().linkSize), now.Add(minDrainInterval))
 		}
-		r.sendForwarded(queue.destination, queue.head.getDatagram())
+		r.sendForwarded(queue.destination, queue.GetHead().getDatagram())
 		r.shaper.dequeue(queue)
 	}
 	return machine.Never

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"lirra.example/lirra/internal/fifo"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -36,32 +37,17 @@ var packetPool = sync.Pool{New: func() any { return new(packet) }}
 
 // packetQueue is the FIFO queue of one direction of an attachment.
 type packetQueue struct {
+	fifo.Queue[packet]
 	destination netip.AddrPort
-	head, tail  *packet
-	// next links the queue into a queueList while isActive.
+	// next links the queue into newQueues or oldQueues while isActive.
 	next               *packetQueue
 	byteCount, deficit int32
 	isActive           bool
 }
 
-type queueList struct{ head, tail *packetQueue }
+func getPacketLink(p *packet) **packet { return &p.next }
 
-func (l *queueList) pushBack(queue *packetQueue) {
-	if l.head == nil {
-		l.head = queue
-	} else {
-		l.tail.next = queue
-	}
-	l.tail = queue
-}
-
-func (l *queueList) popFront() *packetQueue {
-	queue := l.head
-	if l.head, queue.next = queue.next, nil; l.head == nil {
-		l.tail = nil
-	}
-	return queue
-}
+func getQueueLink(queue *packetQueue) **packetQueue { return &queue.next }
 
 // shaper is a token bucket in front of a deficit round robin scheduler. A queue
 // that has just become active is served before the backlogged ones, for one quantum.
@@ -70,7 +56,7 @@ type shaper struct {
 	limit  machine.RateLimit
 	bucket machine.TokenBucket
 
-	newQueues, oldQueues                     queueList
+	newQueues, oldQueues                     fifo.Queue[packetQueue]
 	queuedBytes, maxQueuedBytes, packetCount int
 }
 
@@ -106,18 +92,13 @@ func (s *shaper) getSendTime(linkSize int) machine.Time {
 func (s *shaper) enqueue(queue *packetQueue, datagram []byte) (droppedCount int) {
 	added, _ := packetPool.Get().(*packet)
 	added.length, added.linkSize = copy(added.data[:], datagram), getLinkSize(queue.destination, datagram)
-	if queue.head == nil {
-		queue.head = added
-	} else {
-		queue.tail.next = added
-	}
-	queue.tail = added
+	queue.Push(added, getPacketLink)
 	queue.byteCount += int32(added.linkSize)
 	s.queuedBytes += added.linkSize
 	s.packetCount++
 	if !queue.isActive {
 		queue.isActive, queue.deficit = true, wire.MaxDatagramSize
-		s.newQueues.pushBack(queue)
+		s.newQueues.Push(queue, getQueueLink)
 	}
 	for ; s.queuedBytes > s.maxQueuedBytes || s.packetCount > maxQueuePacketCount; droppedCount++ {
 		s.removeHead(s.findLongestQueue())
@@ -127,7 +108,7 @@ func (s *shaper) enqueue(queue *packetQueue, datagram []byte) (droppedCount int)
 
 func (s *shaper) findLongestQueue() *packetQueue {
 	var longest *packetQueue
-	for _, queue := range [...]*packetQueue{s.oldQueues.head, s.newQueues.head} {
+	for _, queue := range [...]*packetQueue{s.oldQueues.GetHead(), s.newQueues.GetHead()} {
 		for ; queue != nil; queue = queue.next {
 			if longest == nil || queue.byteCount > longest.byteCount {
 				longest = queue
@@ -141,43 +122,40 @@ func (s *shaper) findLongestQueue() *packetQueue {
 func (s *shaper) selectQueue() *packetQueue {
 	for {
 		list := &s.newQueues
-		if list.head == nil {
+		if list.IsEmpty() {
 			list = &s.oldQueues
 		}
-		switch queue := list.head; {
+		switch queue := list.GetHead(); {
 		case queue.deficit <= 0:
 			queue.deficit += wire.MaxDatagramSize
-			s.oldQueues.pushBack(list.popFront())
-		case queue.head != nil:
+			s.oldQueues.Push(list.Pop(getQueueLink), getQueueLink)
+		case !queue.IsEmpty():
 			return queue
 		case list == &s.newQueues:
 			// An emptied queue passes through the old list, so that a sender
 			// cannot keep the priority by pacing its packets.
-			s.oldQueues.pushBack(list.popFront())
+			s.oldQueues.Push(list.Pop(getQueueLink), getQueueLink)
 		default:
-			list.popFront().isActive = false
+			list.Pop(getQueueLink).isActive = false
 		}
 	}
 }
 
 // dequeue removes the head of the selected queue after its transmission.
 func (s *shaper) dequeue(queue *packetQueue) {
-	queue.deficit -= int32(queue.head.linkSize)
+	queue.deficit -= int32(queue.GetHead().linkSize)
 	if s.removeHead(queue); !s.isEmpty() {
 		return
 	}
-	for _, list := range [...]*queueList{&s.newQueues, &s.oldQueues} {
-		for list.head != nil {
-			list.popFront().isActive = false
+	for _, list := range [...]*fifo.Queue[packetQueue]{&s.newQueues, &s.oldQueues} {
+		for !list.IsEmpty() {
+			list.Pop(getQueueLink).isActive = false
 		}
 	}
 }
 
 func (s *shaper) removeHead(queue *packetQueue) {
-	removed := queue.head
-	if queue.head, removed.next = removed.next, nil; queue.head == nil {
-		queue.tail = nil
-	}
+	removed := queue.Pop(getPacketLink)
 	queue.byteCount -= int32(removed.linkSize)
 	s.queuedBytes -= removed.linkSize
 	s.packetCount--

@@ -186,7 +186,7 @@ func (s *Session) beginAckPacket(now machine.Time, path *Path, mode ackMode) []b
 		packet[countIndex]++
 	}
 	notices, sizeLimit := s.encodeNotices(now), maxSmallUnsealedSize-1-len(packet)
-	if s.controlQueue.head != nil {
+	if !s.controlQueue.IsEmpty() {
 		sizeLimit -= maxStateSize
 	}
 	if len(notices) > sizeLimit {

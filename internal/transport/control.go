@@ -41,7 +41,7 @@ func (s *Session) SendMessage(now machine.Time, message wire.Message) {
 	}
 }
 
-func (s *Session) hasPendingControl() bool { return s.controlQueue.head != nil || len(s.messages) > 0 }
+func (s *Session) hasPendingControl() bool { return !s.controlQueue.IsEmpty() || len(s.messages) > 0 }
 
 // appendControls appends pending control frames while packet stays within
 // sizeLimit. It returns their list, or nil if there are none.
@@ -50,7 +50,7 @@ func (s *Session) appendControls(packet []byte, sizeLimit int) ([]byte, *control
 		return packet, nil
 	}
 	list := s.Resources.controls.get()
-	for flow := s.controlQueue.head; flow != nil; flow = s.controlQueue.head {
+	for flow := s.controlQueue.GetHead(); flow != nil; flow = s.controlQueue.GetHead() {
 		if len(packet)+maxStateSize > sizeLimit || flow.target != nil && len(packet)+maxControlSize > sizeLimit {
 			break
 		}

@@ -167,7 +167,7 @@ func (s *Session) suspectPath(now machine.Time, path *Path) {
 		}
 	}
 	if path.preference.IsTrusted() {
-		s.discardOutstanding(now, path)
+		s.discardOlderThan(now, path, machine.Never)
 		return
 	}
 	if path.getUntrackedAge(now) >= unprovenNoticeAge {

@@ -226,7 +226,7 @@ func (s *Session) RemovePath(now machine.Time, path *Path) {
 	s.paths = slices.Delete(s.paths, index, index+1)
 	copy(s.shortPathIDs[index:], s.shortPathIDs[index+1:])
 	path.state = pathRemoved
-	s.discardOutstanding(now, path)
+	s.discardOlderThan(now, path, machine.Never)
 	path.recordEnd()
 	if path.isPooled() {
 		path.shared.Detach()

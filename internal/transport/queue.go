@@ -1,5 +1,7 @@
 package transport
 
+import "lirra.example/lirra/internal/fifo"
+
 // queueKind selects one of a flow's queue links. A flow is in at most one queue of each kind.
 type queueKind uint8
 
@@ -11,12 +13,14 @@ const (
 	queueKindCount
 )
 
-// flowQueue is an intrusive FIFO queue of flows.
+// flowQueue is a FIFO queue of flows. Only push and pop may modify it, because they maintain length and Flow.isQueued.
 type flowQueue struct {
-	head, tail *Flow
-	length     int32
-	kind       queueKind
+	fifo.Queue[Flow]
+	length int32
+	kind   queueKind
 }
+
+func (q *flowQueue) getLink(flow *Flow) **Flow { return &flow.next[q.kind] }
 
 // push appends flow unless it is already in a queue of this kind.
 func (q *flowQueue) push(flow *Flow) {
@@ -24,23 +28,14 @@ func (q *flowQueue) push(flow *Flow) {
 		return
 	}
 	flow.isQueued[q.kind] = true
-	if q.tail == nil {
-		q.head = flow
-	} else {
-		q.tail.next[q.kind] = flow
-	}
-	q.tail = flow
+	q.Push(flow, q.getLink)
 	q.length++
 }
 
 // pop removes and returns the head of a non-empty queue.
 func (q *flowQueue) pop() *Flow {
-	flow := q.head
-	q.head = flow.next[q.kind]
-	if q.head == nil {
-		q.tail = nil
-	}
-	flow.next[q.kind], flow.isQueued[q.kind] = nil, false
+	flow := q.Pop(q.getLink)
+	flow.isQueued[q.kind] = false
 	q.length--
 	return flow
 }

@@ -277,10 +277,6 @@ func (s *Session) releaseOldest(path *Path) {
 	s.Resources.packets.put(packet)
 }
 
-func (s *Session) discardOutstanding(now machine.Time, path *Path) {
-	s.discardOlderThan(now, path, machine.Never)
-}
-
 func (s *Session) discardOlderThan(now machine.Time, path *Path, sendTime machine.Time) {
 	for path.oldest != nil && path.oldest.sendTime < sendTime {
 		path.doubt.add(path.oldest)

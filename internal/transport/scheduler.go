@@ -68,21 +68,21 @@ func (s *Session) queueData(now machine.Time, flow *Flow) {
 // isBulkOverdue reports whether a bulk flow goes before the waiting short flows.
 // When both queues are slow they alternate, so that neither starves.
 func (s *Session) isBulkOverdue(now machine.Time) bool {
-	if s.bulkQueue.head == nil {
+	if s.bulkQueue.IsEmpty() {
 		return false
 	}
-	excess := now.Sub(s.bulkQueue.head.send.queuedAt) - maxBulkWait
-	return excess > 2*now.Sub(s.shortQueue.head.send.queuedAt) || excess > maxBulkWait/2 && !s.wasBulkTurn
+	excess := now.Sub(s.bulkQueue.GetHead().send.queuedAt) - maxBulkWait
+	return excess > 2*now.Sub(s.shortQueue.GetHead().send.queuedAt) || excess > maxBulkWait/2 && !s.wasBulkTurn
 }
 
 // transmitData gives flows turns until one is blocked or none has data.
 func (s *Session) transmitData(now machine.Time) {
 	for packetCount := 0; packetCount < maxAdvancePackets; {
 		queue := &s.shortQueue
-		if queue.head == nil || s.isBulkOverdue(now) {
+		if queue.IsEmpty() || s.isBulkOverdue(now) {
 			queue = &s.bulkQueue
 		}
-		flow := queue.head
+		flow := queue.GetHead()
 		if flow == nil {
 			s.transmitAt, s.backloggedSince = machine.Never, 0
 			return
@@ -223,7 +223,7 @@ func (s *sendSide) getMaxWait() time.Duration {
 
 // forceTurns sends one packet of every flow in queue that has waited for too long.
 func (s *Session) forceTurns(now machine.Time, queue *flowQueue) {
-	for queue.head != nil && now.Sub(queue.head.send.queuedAt) > queue.head.send.getMaxWait() {
+	for !queue.IsEmpty() && now.Sub(queue.GetHead().send.queuedAt) > queue.GetHead().send.getMaxWait() {
 		path := s.findFastestOpenPath(now)
 		if path == nil {
 			return

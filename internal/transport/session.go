@@ -160,14 +160,14 @@ func (s *Session) Advance(now machine.Time) machine.Time {
 	if now >= s.ackAt {
 		s.transmitAck(now)
 	}
-	if s.serviceQueue.head != nil {
+	if !s.serviceQueue.IsEmpty() {
 		return now
 	}
 	return min(s.ackAt, s.controlAt, s.transmitAt, s.pathTimerAt, s.outageAt, s.getKeepaliveDeadline(), s.pollAt, s.stallAt, s.lossRecheckAt, s.getAttestationDeadline())
 }
 
 func (s *Session) serviceFlows(now machine.Time) {
-	for s.serviceQueue.head != nil {
+	for !s.serviceQueue.IsEmpty() {
 		s.serviceQueue.pop().service(now)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"lirra.example/lirra/internal/fifo"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -35,6 +36,10 @@ type packet struct {
 	payload                    [wire.MaxDatagramSize]byte
 }
 
+func getDelayLink(p *packet) **packet { return &p.next }
+
+func getTransmitLink(p *packet) **packet { return &p.nextQueued }
+
 func (p *packet) getWireSize() int { return p.size + wire.IPOverhead }
 
 // packetPool is a LIFO free list. The queue limits bound its size.
@@ -62,28 +67,13 @@ func (p *packetPool) release(released *packet) {
 
 // delayLine is a FIFO of packets that are delivered extraDelay after their arrival time.
 type delayLine struct {
-	head, tail *packet
+	fifo.Queue[packet]
 	extraDelay time.Duration
 }
 
-func (l *delayLine) push(pushed *packet) {
-	if l.head == nil {
-		l.head = pushed
-	} else {
-		l.tail.next = pushed
-	}
-	l.tail = pushed
-}
-
-func (l *delayLine) pop() *packet {
-	popped := l.head
-	l.head = popped.next
-	return popped
-}
-
 func (l *delayLine) getDeadline() machine.Time {
-	if l.head == nil {
+	if l.IsEmpty() {
 		return machine.Never
 	}
-	return l.head.arrivalTime.Add(l.extraDelay)
+	return l.GetHead().arrivalTime.Add(l.extraDelay)
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"lirra.example/lirra/internal/fifo"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -40,7 +41,7 @@ type pipe struct {
 	nominalRate, rate float64
 	resumeTime        machine.Time
 
-	queueHead, queueTail       *packet
+	queue                      fifo.Queue[packet]
 	queuedBytes, queuedPackets int
 	// lastArrivalTime belongs to the last packet that has left the queue.
 	lastArrivalTime  machine.Time
@@ -82,14 +83,12 @@ func (p *pipe) enqueue(now machine.Time, peer peerKey, isOperator bool, datagram
 	added := p.pool.take()
 	added.peer, added.size, added.isLost = peer, copy(added.payload[:], datagram), p.loss.drawLoss(p.random)
 	added.jitter = time.Duration(p.random.Float64() * float64(p.config.Jitter))
-	if p.queueHead == nil {
+	if previous := p.queue.GetTail(); previous == nil {
 		p.setTimes(added, float64(wireSize), max(now, p.resumeTime), p.lastArrivalTime)
-		p.queueHead = added
 	} else {
-		p.setTimes(added, float64(wireSize), p.queueTail.departureTime, p.queueTail.arrivalTime)
-		p.queueTail.nextQueued = added
+		p.setTimes(added, float64(wireSize), previous.departureTime, previous.arrivalTime)
 	}
-	p.queueTail = added
+	p.queue.Push(added, getTransmitLink)
 	p.queuedBytes += wireSize
 	p.queuedPackets++
 
@@ -97,7 +96,7 @@ func (p *pipe) enqueue(now machine.Time, peer peerKey, isOperator bool, datagram
 	if isOperator {
 		line = &p.operator
 	}
-	line.push(added)
+	line.Push(added, getDelayLink)
 	return added.arrivalTime.Add(line.extraDelay)
 }
 
@@ -107,9 +106,9 @@ func (p *pipe) setTimes(queued *packet, remainingBytes float64, startTime, previ
 }
 
 func (p *pipe) removeDeparted(now machine.Time) {
-	for p.queueHead != nil && p.queueHead.departureTime <= now {
-		departed := p.queueHead
-		p.queueHead, p.lastArrivalTime = departed.nextQueued, departed.arrivalTime
+	for !p.queue.IsEmpty() && p.queue.GetHead().departureTime <= now {
+		departed := p.queue.Pop(getTransmitLink)
+		p.lastArrivalTime = departed.arrivalTime
 		p.queuedBytes -= departed.getWireSize()
 		p.queuedPackets--
 		p.counters.TransmittedBytes += uint64(departed.getWireSize())
@@ -129,17 +128,17 @@ func (p *pipe) reschedule(now machine.Time, rateFactor float64, resumeTime machi
 	p.updateCounters(now)
 	remainingBytes := 0.0
 	if !math.IsInf(p.rate, 1) {
-		if p.queueHead != nil {
-			remainingBytes = p.queueHead.departureTime.Sub(max(now, p.resumeTime)).Seconds() * p.rate
+		if !p.queue.IsEmpty() {
+			remainingBytes = p.queue.GetHead().departureTime.Sub(max(now, p.resumeTime)).Seconds() * p.rate
 		}
 		p.rate = max(p.nominalRate*rateFactor, minRate)
 	}
 	p.resumeTime = resumeTime
-	if p.queueHead == nil {
+	if p.queue.IsEmpty() {
 		return
 	}
-	p.setTimes(p.queueHead, remainingBytes, max(now, resumeTime), p.lastArrivalTime)
-	for previous := p.queueHead; previous.nextQueued != nil; previous = previous.nextQueued {
+	p.setTimes(p.queue.GetHead(), remainingBytes, max(now, resumeTime), p.lastArrivalTime)
+	for previous := p.queue.GetHead(); previous.nextQueued != nil; previous = previous.nextQueued {
 		queued := previous.nextQueued
 		p.setTimes(queued, float64(queued.getWireSize()), previous.departureTime, previous.arrivalTime)
 	}
@@ -162,7 +161,7 @@ func (p *pipe) popDue(now machine.Time) (*packet, machine.Time) {
 			return nil, 0
 		}
 		p.removeDeparted(now)
-		due := line.pop()
+		due := line.Pop(getDelayLink)
 		if !due.isLost {
 			return due, deliveryTime
 		}
@@ -172,10 +171,10 @@ func (p *pipe) popDue(now machine.Time) (*packet, machine.Time) {
 }
 
 func (p *pipe) discardPackets() {
-	p.queueHead, p.queuedBytes, p.queuedPackets = nil, 0, 0
+	p.queue, p.queuedBytes, p.queuedPackets = fifo.Queue[packet]{}, 0, 0
 	for _, line := range [...]*delayLine{&p.direct, &p.operator} {
-		for line.head != nil {
-			p.pool.release(line.pop())
+		for !line.IsEmpty() {
+			p.pool.release(line.Pop(getDelayLink))
 		}
 	}
 }
