@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -25,7 +26,11 @@ func newRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Run the whole audit in network namespaces, as root", Args: cobra.NoArgs}
 	outputDirectory := addRequiredFlag(command, "output-dir", "new directory for records and logs")
 	phases := command.Flags().StringSlice("phases", lab.PhaseNames, "phases to run")
+	lossPerMille := command.Flags().Uint("loss-per-mille", 0, "packets in 1,000 that the router drops at random, except the origin's; a path crosses it twice")
 	command.RunE = func(*cobra.Command, []string) error {
+		if *lossPerMille >= 1000 {
+			return fmt.Errorf("--loss-per-mille is %d, expected less than 1000", *lossPerMille)
+		}
 		if err := os.Mkdir(*outputDirectory, 0o700); err != nil {
 			return err
 		}
@@ -34,7 +39,7 @@ func newRunCommand() *cobra.Command {
 			return err
 		}
 		defer faultLog.Close()
-		config := lab.Config{OutputDirectory: *outputDirectory, Phases: *phases, FaultLog: io.MultiWriter(faultLog, os.Stderr)}
+		config := lab.Config{OutputDirectory: *outputDirectory, Phases: *phases, LossPerMille: *lossPerMille, FaultLog: io.MultiWriter(faultLog, os.Stderr)}
 		if config.Audit, err = os.Executable(); err != nil {
 			return err
 		}
@@ -97,9 +102,16 @@ func newClientCommand() *cobra.Command {
 	proxyAddress, originAddress := addRequiredFlag(command, "proxy", "HOST:PORT of the sender"), addRequiredFlag(command, "origin", "HOST:PORT of the origin")
 	rate := command.Flags().Uint("rate", 6, "new flows per second, about 100 kB each")
 	duration := command.Flags().Duration("duration", time.Hour, "time after which no flow starts, as after SIGTERM")
+	plansJSON := command.Flags().String("plans", "", `flows to run at once instead of random ones, such as [{"DownloadBytes":1000}]`)
 	command.RunE = func(*cobra.Command, []string) error {
 		if *rate == 0 || *name == "" {
 			return errors.New("--rate must be positive and --name must not be empty")
+		}
+		var plans []audit.Plan
+		if *plansJSON != "" {
+			if err := json.Unmarshal([]byte(*plansJSON), &plans); err != nil {
+				return fmt.Errorf("--plans: %w", err)
+			}
 		}
 		proxy, proxyError := resolveAddress(*proxyAddress)
 		origin, originError := resolveAddress(*originAddress)
@@ -109,7 +121,12 @@ func newClientCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *duration)
 		defer cancel()
-		audit.Client{Name: *name, Proxy: proxy, Origin: origin, FlowsPerSecond: float64(*rate), Recorder: recorder}.Run(ctx)
+		client := audit.Client{Name: *name, Proxy: proxy, Origin: origin, FlowsPerSecond: float64(*rate), Recorder: recorder}
+		if plans != nil {
+			client.RunPlans(plans)
+		} else {
+			client.Run(ctx)
+		}
 		return recorder.Close()
 	}
 	return command

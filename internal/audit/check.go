@@ -22,6 +22,9 @@ func (f flow) isBroken() bool {
 	return !isPlanned && (f.client.Outcome == OutcomeReset || f.client.Outcome == OutcomeEOF && f.client.Error != "")
 }
 
+// getAnswerTime returns when the open was accepted or refused.
+func (f flow) getAnswerTime() Seconds { return cmp.Or(f.client.ConnectTime, f.client.EndTime) }
+
 func joinRecords(records []Record) []flow {
 	flows := map[FlowID]flow{}
 	for _, record := range records {
@@ -59,7 +62,7 @@ func Check(records []Record, faults []Fault) *Report {
 		report.addViolation(RuleCoverage, "no flow is complete")
 	}
 	for _, fault := range faults {
-		if len(report.selectFlows(fault)) == 0 || fault.Action == ActionBlackhole && fault.EarlyBytes == 0 {
+		if len(report.selectFlows(fault)) == 0 || fault.hasByteCounts() && fault.EarlyBytes == 0 {
 			report.addViolation(RuleCoverage, "no traffic met the fault %v", fault)
 		}
 		if fault.Role == RoleGateway && fault.Host != AllHosts {

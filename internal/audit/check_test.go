@@ -38,6 +38,17 @@ func (r *testRun) refuseFlow(reply byte) {
 	r.origin = r.client
 }
 
+// delayOpen moves the connection to connectTime.
+func (r *testRun) delayOpen(connectTime Seconds) {
+	r.client.ConnectTime, r.origin.StartTime, r.origin.ConnectTime = connectTime, connectTime, connectTime
+}
+
+// breakIdleFlow resets a flow whose upload ends at 100 s and whose response starts at responseTime.
+func (r *testRun) breakIdleFlow(responseTime Seconds) {
+	r.origin.ReadEndTime, r.origin.FirstWriteTime = 100, responseTime
+	r.breakFlow()
+}
+
 func TestEveryRuleFindsItsViolation(t *testing.T) {
 	for name, test := range map[string]struct {
 		expected Rule
@@ -68,7 +79,8 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 		"directory breaks":   {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleDirectory, AllHosts, ActionKill).breakFlow() }},
 		"short pause breaks": {RuleSurvival, func(r *testRun) { r.addFault(101, 106, RoleGateway, testGateway, ActionPause).breakFlow() }},
 		"other gateway":      {RuleSurvival, func(r *testRun) { r.addFault(10, 120, RoleGateway, "198.18.0.2", ActionKill).breakFlow() }},
-		"own gateway":        {"", func(r *testRun) { r.addFault(101, 120, RoleGateway, testGateway, ActionKill).breakFlow() }},
+		"own gateway":        {"", func(r *testRun) { r.addFault(101, 127, RoleGateway, testGateway, ActionKill).breakFlow() }},
+		"late reset":         {RuleReset, func(r *testRun) { r.addFault(101, 126.9, RoleGateway, testGateway, ActionKill).breakFlow() }},
 		"overload breaks":    {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleSender, AllHosts, ActionOverload).breakFlow() }},
 		"overload refuses": {"", func(r *testRun) {
 			r.addFault(99, 120, RoleSender, AllHosts, ActionOverload).refuseFlow(replyOverloaded)
@@ -81,6 +93,38 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 			r.addFault(101, 121, RoleRelay, "relay", ActionBlackhole).faults[0].LateBytes = 50_000
 		}},
 		"fault without load": {RuleCoverage, func(r *testRun) { r.addFault(300, 310, RoleRelay, "relay", ActionKill) }},
+		"loss without drops": {RuleCoverage, func(r *testRun) { r.addFault(101, 120, RoleRelay, AllHosts, ActionRandomLoss).faults[0].EarlyBytes = 0 }},
+		"loss breaks":        {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleRelay, AllHosts, ActionRandomLoss).breakFlow() }},
+
+		"answer at 19 s": {"", func(r *testRun) { r.delayOpen(119) }},
+		"late answer":    {RuleResolution, func(r *testRun) { r.delayOpen(119.1) }},
+		"late refusal": {RuleResolution, func(r *testRun) {
+			r.addFault(99, 150, RoleSender, "user", ActionPartition).refuseFlow(3)
+			r.client.EndTime, r.origin.EndTime = 119.1, 119.1
+		}},
+
+		"timely recovery":          {"", func(r *testRun) { r.addFault(95, 107, RoleSender, "user", ActionPartition).delayOpen(110) }},
+		"late recovery":            {RuleRecovery, func(r *testRun) { r.addFault(95, 107, RoleSender, "user", ActionPartition).delayOpen(110.1) }},
+		"slow open after recovery": {RuleRecovery, func(r *testRun) { r.addFault(20, 96, RoleSender, "user", ActionDropInbound).delayOpen(103.1) }},
+		"slow open at new address": {RuleRecovery, func(r *testRun) { r.addFault(101, 101, RoleSender, "user", ActionChangeAddress).delayOpen(104.1) }},
+		"recovery without gateway": {"", func(r *testRun) {
+			r.addFault(95, 107, RoleSender, "user", ActionPartition).addFault(106, 112, RoleGateway, AllHosts, ActionPartition).delayOpen(113)
+		}},
+
+		"outage breaks idle flow": {RuleSurvival, func(r *testRun) { r.addFault(102, 162, RoleSender, "user", ActionPartition).breakIdleFlow(170) }},
+		"outage above 60 s":       {"", func(r *testRun) { r.addFault(102, 163, RoleSender, "user", ActionPartition).breakIdleFlow(170) }},
+		"response during outage":  {"", func(r *testRun) { r.addFault(102, 162, RoleSender, "user", ActionPartition).breakIdleFlow(125) }},
+		"unconfirmed upload":      {"", func(r *testRun) { r.addFault(100.5, 160, RoleSender, "user", ActionPartition).breakIdleFlow(170) }},
+		"address change breaks":   {RuleSurvival, func(r *testRun) { r.addFault(101, 101, RoleSender, "user", ActionChangeAddress).breakFlow() }},
+
+		"drain breaks":  {RuleSurvival, func(r *testRun) { r.addFault(101, 131, RoleGateway, testGateway, ActionDrain).breakFlow() }},
+		"drain timeout": {"", func(r *testRun) { r.addFault(70, 131, RoleGateway, testGateway, ActionDrain).breakFlow() }},
+		"open races drain": {"", func(r *testRun) {
+			r.addFault(99.5, 120, RoleGateway, testGateway, ActionDrain).refuseFlow(replyOverloaded)
+		}},
+		"drain refuses": {RuleAvailability, func(r *testRun) {
+			r.addFault(98, 120, RoleGateway, testGateway, ActionDrain).refuseFlow(replyOverloaded)
+		}},
 	} {
 		run, earlier := newTestRun(1, 100), newTestRun(2, 1)
 		earlier.origin.Gateway = "198.18.0.2"

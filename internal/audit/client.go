@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// flowTimeout exceeds the longest plan plus the 60 s for which an idle flow survives an outage.
+// flowTimeout exceeds maxPlanDelay plus a stall, and the longest random plan plus idleOutageLimit.
 const flowTimeout = 90 * time.Second
 
 // Client generates open-loop load through a SOCKS5 proxy.
@@ -57,6 +57,16 @@ func (c Client) Run(ctx context.Context) {
 			flows.Go(func() { c.runFlow(drawPlan()) })
 		}
 	}
+}
+
+// RunPlans runs one flow per plan, all at once and with random IDs.
+func (c Client) RunPlans(plans []Plan) {
+	var flows sync.WaitGroup
+	for _, plan := range plans {
+		plan.ID = FlowID(rand.Uint64())
+		flows.Go(func() { c.runFlow(plan) })
+	}
+	flows.Wait()
 }
 
 func (c Client) runFlow(plan Plan) {

@@ -26,6 +26,8 @@ type Plan struct {
 	UploadBytes, DownloadBytes int64
 	// ResponseDelay precedes the origin's first byte, or its FIN if it sends none.
 	ResponseDelay time.Duration `json:",omitempty"`
+	// ReadDelay precedes the first read at both ends.
+	ReadDelay time.Duration `json:",omitempty"`
 	// IsPaced makes both ends write one small chunk per paceInterval.
 	IsPaced bool `json:",omitempty"`
 	// RespondsAfterEOF makes the origin wait for the client's FIN.
@@ -50,6 +52,7 @@ func (r *Record) exchangeContent(conn *net.TCPConn) {
 	readDone := make(chan struct{})
 	go func() {
 		defer close(readDone)
+		time.Sleep(r.Plan.ReadDelay)
 		r.Outcome = r.verifyContent(conn)
 		r.ReadEndTime = GetTime()
 		if r.Outcome != OutcomeEOF {

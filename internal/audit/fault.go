@@ -22,18 +22,21 @@ const (
 // Action is what a fault does to a node.
 type Action string
 
-// The actions. ActionKill includes power loss, and ends with a restart on the same state.
+// The actions. ActionKill includes power loss. It and ActionDrain, a SIGTERM, end with a restart on the same state.
 const (
-	ActionKill         Action = "kill"
-	ActionRestartEmpty Action = "restart-empty"
-	ActionRestartOld   Action = "restart-old"
-	ActionPause        Action = "pause"
-	ActionPartition    Action = "partition"
-	ActionDropInbound  Action = "drop-inbound"
-	ActionDropOutbound Action = "drop-outbound"
-	ActionBlackhole    Action = "blackhole"
-	ActionRevoke       Action = "revoke"
-	ActionOverload     Action = "overload"
+	ActionKill          Action = "kill"
+	ActionRestartEmpty  Action = "restart-empty"
+	ActionRestartOld    Action = "restart-old"
+	ActionPause         Action = "pause"
+	ActionPartition     Action = "partition"
+	ActionDropInbound   Action = "drop-inbound"
+	ActionDropOutbound  Action = "drop-outbound"
+	ActionBlackhole     Action = "blackhole"
+	ActionRevoke        Action = "revoke"
+	ActionOverload      Action = "overload"
+	ActionDrain         Action = "drain"
+	ActionChangeAddress Action = "change-address"
+	ActionRandomLoss    Action = "random-loss"
 )
 
 // AllHosts is the Host of a fault that affects every node of its role.
@@ -44,6 +47,7 @@ var (
 	actions    = []Action{
 		ActionKill, ActionRestartEmpty, ActionRestartOld, ActionPause, ActionPartition,
 		ActionDropInbound, ActionDropOutbound, ActionBlackhole, ActionRevoke, ActionOverload,
+		ActionDrain, ActionChangeAddress, ActionRandomLoss,
 	}
 )
 
@@ -55,13 +59,14 @@ type Fault struct {
 	Host   string
 	Action Action
 	// EarlyBytes entered a blackhole within EvictionLimit of Start, and LateBytes after it.
+	// For ActionRandomLoss, EarlyBytes counts all dropped bytes.
 	EarlyBytes, LateBytes int64
 }
 
 // String returns the line that ParseFaults reads.
 func (f Fault) String() string {
 	line := fmt.Sprintf("%.3f %.3f %s %s %s", f.Start, f.End, f.Role, f.Host, f.Action)
-	if f.Action == ActionBlackhole {
+	if f.hasByteCounts() {
 		line += fmt.Sprintf(" %d %d", f.EarlyBytes, f.LateBytes)
 	}
 	return line
@@ -85,10 +90,24 @@ func ParseFaults(text string) (faults []Fault, err error) {
 	return faults, nil
 }
 
+func (f Fault) hasByteCounts() bool {
+	return f.Action == ActionBlackhole || f.Action == ActionRandomLoss
+}
+
+func (f Fault) isCrash() bool {
+	return f.Action == ActionKill || f.Action == ActionRestartEmpty || f.Action == ActionRestartOld
+}
+
+func (f Fault) isUserLinkOutage() bool {
+	return f.Role == RoleSender && (f.Action == ActionPartition || f.Action == ActionDropInbound || f.Action == ActionDropOutbound)
+}
+
 // isOutage reports whether the documents allow the fault to break or refuse flows.
 func (f Fault) isOutage() bool {
 	switch {
-	case f.Action == ActionOverload, f.Action == ActionPause && f.End-f.Start <= harmlessPause, f.Role == RoleDirectory:
+	case f.Action == ActionOverload, f.Action == ActionChangeAddress, f.Action == ActionRandomLoss, f.Role == RoleDirectory,
+		f.Action == ActionPause && f.End-f.Start <= harmlessPause,
+		f.Action == ActionDrain && f.End-f.Start < drainTimeout && f.Role != RoleSender && f.Host != AllHosts:
 		return false
 	default:
 		return f.Role != RoleRelay || f.Host == AllHosts

@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// maxResponseDelay bounds the time for which a header can delay the origin's exit.
-const maxResponseDelay = 30 * time.Second
+// maxPlanDelay bounds the time for which a header can delay the origin's exit.
+const maxPlanDelay = 75 * time.Second
 
 // RunOrigin serves and records flows until ctx ends.
 func RunOrigin(ctx context.Context, listener *net.TCPListener, recorder *Recorder) error {
@@ -32,7 +32,7 @@ func serveFlow(ctx context.Context, conn *net.TCPConn, recorder *Recorder) {
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
 	record := Record{StartTime: GetTime(), Gateway: conn.RemoteAddr().(*net.TCPAddr).IP.String()}
-	if binary.Read(conn, binary.BigEndian, &record.Plan) != nil || record.Plan.ResponseDelay > maxResponseDelay {
+	if binary.Read(conn, binary.BigEndian, &record.Plan) != nil || max(record.Plan.ResponseDelay, record.Plan.ReadDelay) > maxPlanDelay {
 		resetConnection(conn)
 		return
 	}

@@ -85,7 +85,7 @@ func TestFaultyProxyIsDetected(t *testing.T) {
 			servers.Go(func() { originError = RunOrigin(ctx, origin, recorder) })
 			servers.Go(func() { proxyError = serveMockProxy(proxy, origin, test.forward) })
 			client := Client{Name: "user", Proxy: proxy.Addr().(*net.TCPAddr).AddrPort(), Origin: origin.Addr().(*net.TCPAddr).AddrPort(), Recorder: recorder}
-			client.runFlow(Plan{ID: 1, UploadBytes: 5000, DownloadBytes: 5000, ResponseDelay: time.Second})
+			client.RunPlans([]Plan{{UploadBytes: 5000, DownloadBytes: 5000, ResponseDelay: time.Second}})
 			stopOrigin()
 			servers.Wait()
 			records, err := ReadRecords(outputDirectory)

@@ -9,9 +9,16 @@ const (
 	// EvictionLimit is the time after which a blackhole must get no new data.
 	EvictionLimit Seconds = 15
 	stallLimit    Seconds = 10
-	// openLimit allows one stall to find a gateway and one for its answer.
-	openLimit                   = 2 * stallLimit
+	// openLimit is the time by which an open must be accepted or refused.
+	openLimit           Seconds = 19
 	senderRecoveryLimit Seconds = 3
+	// idleOutageLimit is the longest outage of the user's link that an idle flow must survive.
+	idleOutageLimit Seconds = 60
+	drainTimeout    Seconds = 60
+	// resetLimit is the documented "at once" for a sender whose next packet is a keepalive, up to 2 s later.
+	resetLimit Seconds = 3
+	// confirmationMargin is the time after which a sender must know that the origin has read its FIN.
+	confirmationMargin Seconds = 1
 	// revocationLimit is the documented "about 5 s" plus the manifest's propagation.
 	revocationLimit Seconds = 7
 	// harmlessPause is the documented 5 s plus the latency of the signals.
@@ -39,6 +46,8 @@ const (
 	RuleResolution   Rule = "resolution"
 	RuleSurvival     Rule = "survival"
 	RuleAvailability Rule = "availability"
+	RuleRecovery     Rule = "recovery"
+	RuleReset        Rule = "reset"
 	RuleRevocation   Rule = "revocation"
 	RuleFailover     Rule = "failover"
 	RuleEviction     Rule = "eviction"
@@ -53,6 +62,8 @@ var flowRules = map[Rule]func(flow, []Fault) bool{
 	RuleResolution:   flow.violatesResolution,
 	RuleSurvival:     flow.violatesSurvival,
 	RuleAvailability: flow.violatesAvailability,
+	RuleRecovery:     flow.violatesRecovery,
+	RuleReset:        flow.violatesReset,
 	RuleRevocation:   flow.violatesRevocation,
 }
 
@@ -60,7 +71,7 @@ var flowRules = map[Rule]func(flow, []Fault) bool{
 func (f flow) mayHaveLostClientRecord(faults []Fault) bool {
 	start := cmp.Or(f.client.StartTime, f.origin.StartTime)
 	return slices.ContainsFunc(faults, func(fault Fault) bool {
-		return fault.Role == RoleSender && slices.Contains([]Action{ActionKill, ActionRestartEmpty, ActionRestartOld}, fault.Action) &&
+		return fault.Role == RoleSender && fault.isCrash() &&
 			(!f.client.isClient() || fault.matchesFlow(f)) && start <= fault.End && start >= fault.Start-Seconds(flowTimeout.Seconds())
 	})
 }
@@ -97,13 +108,56 @@ func (f flow) violatesResolution(faults []Fault) bool {
 }
 
 func (f flow) violatesSurvival(faults []Fault) bool {
-	return f.isBroken() && !slices.ContainsFunc(faults, func(fault Fault) bool { return fault.isOutage() && fault.overlapsFlow(f, fault.End) })
+	return f.isBroken() && !slices.ContainsFunc(faults, func(fault Fault) bool {
+		mustSurvive := fault.isUserLinkOutage() && fault.End-fault.Start <= idleOutageLimit && f.isIdleDuring(fault)
+		return fault.isOutage() && fault.overlapsFlow(f, fault.End) && !mustSurvive
+	})
+}
+
+// isIdleDuring reports whether the upload was confirmed before the fault and the response began after it.
+func (f flow) isIdleDuring(fault Fault) bool {
+	origin := f.origin
+	return origin.ReadEndTime != 0 && origin.ReadEndTime+confirmationMargin < fault.Start && origin.FirstWriteTime > fault.End
 }
 
 func (f flow) violatesAvailability(faults []Fault) bool {
 	return f.client.Outcome == OutcomeRefused && !slices.ContainsFunc(faults, func(fault Fault) bool {
+		if fault.Action == ActionDrain && fault.Role == RoleGateway && !fault.isOutage() {
+			// The gateway refuses an open that was sent before the sender learned of the drain.
+			return f.client.Reply == replyOverloaded && fault.overlapsFlow(f, fault.Start+injectionDelay)
+		}
 		isCause := fault.isOutage() || fault.Action == ActionOverload && f.client.Reply == replyOverloaded
 		return isCause && fault.overlapsFlow(f, fault.getRecoveryDeadline())
+	})
+}
+
+// hasOtherOutage reports whether an outage other than fault, or the recovery from it, concerns the flow between start and end.
+func (f flow) hasOtherOutage(fault Fault, start, end Seconds, faults []Fault) bool {
+	return slices.ContainsFunc(faults, func(other Fault) bool {
+		return other != fault && other.isOutage() && other.matchesFlow(f) && other.Start < end && other.getRecoveryDeadline() > start
+	})
+}
+
+// violatesRecovery finds an open that waited longer than senderRecoveryLimit after a fault of its sender had ended.
+// It applies to every open that starts before, or up to stallLimit after, that end.
+func (f flow) violatesRecovery(faults []Fault) bool {
+	// An open has no gateway yet, so the outage of any gateway can delay it.
+	open := flow{client: f.client}
+	return slices.ContainsFunc(faults, func(fault Fault) bool {
+		start := max(f.client.StartTime, fault.End)
+		deadline := start + senderRecoveryLimit
+		return fault.Role == RoleSender && fault.Action != ActionOverload && fault.Action != ActionRevoke &&
+			fault.overlapsFlow(f, fault.End+stallLimit) &&
+			f.measureWait(start, f.getAnswerTime(), false, faults) > senderRecoveryLimit && !open.hasOtherOutage(fault, start, deadline, faults)
+	})
+}
+
+// violatesReset finds a flow whose client still waited for data resetLimit after the restart of its gateway.
+func (f flow) violatesReset(faults []Fault) bool {
+	return slices.ContainsFunc(faults, func(fault Fault) bool {
+		deadline := max(fault.End, f.client.ConnectTime+Seconds(f.client.Plan.ReadDelay.Seconds())) + resetLimit
+		return fault.Role == RoleGateway && fault.isCrash() && fault.matchesFlow(f) && f.origin.StartTime != 0 && f.origin.StartTime < fault.Start &&
+			f.client.ReadEndTime > deadline && f.isBroken() && !f.hasOtherOutage(fault, fault.End, deadline, faults)
 	})
 }
 
@@ -126,7 +180,7 @@ func (f flow) measureWait(start, end Seconds, isIdle bool, faults []Fault) Secon
 }
 
 func (f flow) measureOpen(faults []Fault) Seconds {
-	return f.measureWait(f.client.StartTime, cmp.Or(f.client.ConnectTime, f.client.EndTime), false, faults)
+	return f.measureWait(f.client.StartTime, f.getAnswerTime(), false, faults)
 }
 
 // measureStall returns the longest time for which written bytes made no progress while the client saw no error.

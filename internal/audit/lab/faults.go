@@ -4,8 +4,10 @@ package lab
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -38,6 +40,10 @@ func (l *lab) planFault(action audit.Action, duration time.Duration, nodes ...*n
 			err = errors.Join(signalNodes(nodes, syscall.SIGSTOP), sleepFor(ctx, duration), signalNodes(nodes, syscall.SIGCONT))
 		case audit.ActionKill, audit.ActionRestartEmpty, audit.ActionRestartOld:
 			err = restartNodes(ctx, action, duration, nodes)
+		case audit.ActionDrain:
+			err = drainNodes(ctx, nodes)
+		case audit.ActionChangeAddress:
+			err = applyToNodes(nodes, (*node).changeAddress)
 		case audit.ActionOverload:
 			err = overloadSenders(ctx, duration, nodes)
 		default:
@@ -58,10 +64,31 @@ func restartNodes(ctx context.Context, action audit.Action, duration time.Durati
 		}
 		return n.replaceState(action)
 	})
-	if err = errors.Join(err, sleepFor(ctx, duration), applyToNodes(nodes, (*node).startLirra)); err != nil {
+	if err = errors.Join(err, sleepFor(ctx, duration)); err != nil {
 		return err
 	}
-	return applyToNodes(nodes, func(n *node) error { return n.waitUntilReady(ctx) })
+	return startLirraNodes(ctx, nodes)
+}
+
+// drainNodes requires exit status 0 after SIGTERM, and restarts the nodes.
+func drainNodes(ctx context.Context, nodes []*node) error {
+	if err := applyToNodes(nodes, func(n *node) error { return stopProcess(n.process, syscall.SIGTERM) }); err != nil {
+		return fmt.Errorf("draining a %s: %w", nodes[0].role, err)
+	}
+	return startLirraNodes(ctx, nodes)
+}
+
+// planFlows runs count flows of plan through a sender, and waits for them.
+func planFlows(sender *node, count int, plan audit.Plan) step {
+	return func(ctx context.Context) error {
+		plansJSON, _ := json.Marshal(slices.Repeat([]audit.Plan{plan}, count)) // A Plan has only numbers and booleans.
+		client, err := sender.startClient("--plans", string(plansJSON))
+		if err != nil {
+			return err
+		}
+		defer context.AfterFunc(ctx, func() { _ = client.Process.Kill() })()
+		return client.Wait()
+	}
 }
 
 // overloadSenders offers several times the relays' capacity, and waits for the accepted flows.
@@ -69,7 +96,7 @@ func overloadSenders(ctx context.Context, duration time.Duration, nodes []*node)
 	var steps []step
 	for _, n := range nodes {
 		steps = append(steps, func(ctx context.Context) error {
-			client, err := n.startClient(25 * flowsPerSecond)
+			client, err := n.startClient("--rate", fmt.Sprint(25*flowsPerSecond))
 			return errors.Join(err, sleepFor(ctx, duration), stopProcess(client, syscall.SIGTERM))
 		})
 	}
@@ -78,6 +105,26 @@ func overloadSenders(ctx context.Context, duration time.Duration, nodes []*node)
 
 func (l *lab) runNft(format string, arguments ...any) (string, error) {
 	return runCommand("ip", "netns", "exec", l.router, "nft", fmt.Sprintf(format, arguments...))
+}
+
+func (l *lab) addFilterTable(table, rules string) error {
+	_, err := l.runNft("table ip %s { chain forward { type filter hook forward priority filter; %s; }; }", table, rules)
+	return err
+}
+
+// runWithRandomLoss spares the origin's packets, because the promises exclude stalls of its TCP connections.
+func (l *lab) runWithRandomLoss(ctx context.Context, schedule step) error {
+	const table = "random-loss"
+	if l.LossPerMille == 0 {
+		return schedule(ctx)
+	}
+	fault := audit.Fault{Start: audit.GetTime(), Role: audit.RoleRelay, Host: audit.AllHosts, Action: audit.ActionRandomLoss}
+	rule := fmt.Sprintf("ip saddr != %v ip daddr != %[1]v numgen random mod 1000 < %d counter drop", l.hosts[audit.RoleOrigin][0], l.LossPerMille)
+	if err := l.addFilterTable(table, rule); err != nil {
+		return err
+	}
+	err := errors.Join(schedule(ctx), l.readCounter(table, &fault.EarlyBytes))
+	return errors.Join(err, l.logFault(fault))
 }
 
 // filterPackets drops at the router, so that no node gets a send error.
@@ -89,7 +136,7 @@ func (l *lab) filterPackets(ctx context.Context, fault *audit.Fault, duration ti
 		audit.ActionPartition:    inbound + " drop; " + outbound + " drop",
 		audit.ActionBlackhole:    fmt.Sprintf("%s meta length > %d counter; %s meta length > %[2]d drop", inbound, minDataLength, outbound),
 	}
-	_, err := l.runNft("table ip %s { chain forward { type filter hook forward priority filter; %s; }; }", table, rules[fault.Action])
+	err := l.addFilterTable(table, rules[fault.Action])
 	if err != nil {
 		return err
 	}
@@ -129,6 +176,41 @@ func (l *lab) planActiveGatewayFault(action audit.Action, duration time.Duration
 			}
 		}
 		return errors.Join(errors.New("no gateway has carried a flow"), err)
+	}
+}
+
+// startSpareRelays makes each cell larger than a window.
+func (l *lab) startSpareRelays(ctx context.Context) error {
+	relays, err := l.addNodes(audit.RoleRelay, spareRelayCount)
+	if err != nil {
+		return err
+	}
+	return startLirraNodes(ctx, relays)
+}
+
+// planWindowFault selects, when it runs, every relay that the sender's status lists in a window.
+func (l *lab) planWindowFault(action audit.Action, sender *node) step {
+	return func(ctx context.Context) error {
+		relaysByID := map[string]*node{}
+		for _, relay := range l.listNodes(audit.RoleRelay) {
+			status, err := relay.fetchStatus()
+			if err != nil {
+				return err
+			}
+			relaysByID[status.Relay.ID] = relay
+		}
+		status, err := sender.fetchStatus()
+		var window []*node
+		for _, destination := range status.Sender.Destinations {
+			for _, member := range destination.Relays {
+				window = append(window, relaysByID[member.Relay])
+			}
+		}
+		if err != nil || len(window) == 0 || slices.Contains(window, nil) {
+			return errors.Join(fmt.Errorf("the window of %s is empty or has an unknown relay: %+v", sender.getName(), status), err)
+		}
+		relays := slices.DeleteFunc(l.listNodes(audit.RoleRelay), func(n *node) bool { return !slices.Contains(window, n) })
+		return l.planFault(action, longFault, relays...)(ctx)
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"io"
 	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -21,8 +20,9 @@ import (
 )
 
 const (
-	relayCount     = 18
-	flowsPerSecond = 6
+	relayCount      = 18
+	spareRelayCount = 36
+	flowsPerSecond  = 6
 	// revokedSenderIndex selects the last of the senders.
 	revokedSenderIndex = 2
 	revokedUserName    = "revoked"
@@ -35,6 +35,8 @@ type Config struct {
 	OutputDirectory string
 	// Phases selects from PhaseNames.
 	Phases []string
+	// LossPerMille is the router's random loss during all phases.
+	LossPerMille uint
 	// FaultLog gets one line per fault, when it ends.
 	FaultLog io.Writer
 }
@@ -45,7 +47,6 @@ type lab struct {
 	router      string
 	hosts       Hosts
 	nodes       []*node
-	clients     []*exec.Cmd
 	provisioner *Provisioner
 	// revocation lasts until the end of the run.
 	revocation *audit.Fault
@@ -68,23 +69,36 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	err := l.startNodes(ctx)
-	for _, name := range config.Phases {
-		if err == nil {
-			err = phases[name](l)(ctx)
-		}
+	if err == nil {
+		err = l.runWithRandomLoss(ctx, l.runPhases)
 	}
 	return errors.Join(err, l.stopTraffic())
+}
+
+func (l *lab) runPhases(ctx context.Context) error {
+	for _, name := range l.Phases {
+		if err := phases[name](l)(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addNodes creates the namespaces of count more nodes.
+func (l *lab) addNodes(role audit.Role, count int) ([]*node, error) {
+	for range count {
+		created := &node{lab: l, role: role, index: len(l.hosts[role]), ip: netip.AddrFrom4([4]byte{198, 18, byte(len(l.nodes)), 2})}
+		l.nodes, l.hosts[role] = append(l.nodes, created), append(l.hosts[role], created.ip)
+	}
+	added := l.nodes[len(l.nodes)-count:]
+	return added, applyToNodes(added, (*node).createNamespace)
 }
 
 func (l *lab) createNetwork() error {
 	counts := map[audit.Role]int{audit.RoleOrigin: 1, audit.RoleDirectory: 2, audit.RoleGateway: 2, audit.RoleRelay: relayCount, audit.RoleSender: revokedSenderIndex + 1}
 	for _, role := range []audit.Role{audit.RoleOrigin, audit.RoleDirectory, audit.RoleGateway, audit.RoleSender, audit.RoleRelay} {
-		for index := range counts[role] {
-			created := &node{lab: l, role: role, index: index, ip: netip.AddrFrom4([4]byte{198, 18, byte(len(l.nodes)), 2})}
-			l.nodes, l.hosts[role] = append(l.nodes, created), append(l.hosts[role], created.ip)
-			if err := created.createNamespace(); err != nil {
-				return err
-			}
+		if _, err := l.addNodes(role, counts[role]); err != nil {
+			return err
 		}
 	}
 	_, err := runCommand("ip", "netns", "exec", l.router, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
@@ -120,20 +134,25 @@ func (l *lab) startNodes(ctx context.Context) (err error) {
 	senders[revokedSenderIndex].extraArguments = []string{"--invitation", regexp.MustCompile(`lirra-invitation-\S+`).FindString(invitation)}
 	origin.process, err = origin.spawnProcess(l.Audit, "origin", "--output-dir", l.OutputDirectory, "--listen", l.hosts.GetAddress(audit.RoleOrigin, 0).String())
 	for _, nodes := range [][]*node{slices.Concat(l.listNodes(audit.RoleDirectory), l.listNodes(audit.RoleGateway)), l.listNodes(audit.RoleRelay), senders} {
-		for _, action := range []func(*node) error{(*node).startLirra, func(n *node) error { return n.waitUntilReady(ctx) }, (*node).saveState} {
-			if err == nil {
-				err = applyToNodes(nodes, action)
-			}
+		if err == nil {
+			err = startLirraNodes(ctx, nodes)
+		}
+		if err == nil {
+			err = applyToNodes(nodes, (*node).saveState)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	return applyToNodes(senders, func(n *node) error {
-		client, err := n.startClient(flowsPerSecond)
-		l.clients = append(l.clients, client)
+	return applyToNodes(senders, (*node).startLoad)
+}
+
+// startLirraNodes starts all nodes, and then waits until they are ready.
+func startLirraNodes(ctx context.Context, nodes []*node) error {
+	if err := applyToNodes(nodes, (*node).startLirra); err != nil {
 		return err
-	})
+	}
+	return applyToNodes(nodes, func(n *node) error { return n.waitUntilReady(ctx) })
 }
 
 func applyToNodes(nodes []*node, action func(*node) error) error {
@@ -148,8 +167,8 @@ func applyToNodes(nodes []*node, action func(*node) error) error {
 // stopTraffic lets the open flows finish before it stops the origin.
 func (l *lab) stopTraffic() error {
 	var steps []step
-	for _, client := range l.clients {
-		steps = append(steps, func(context.Context) error { return stopProcess(client, syscall.SIGTERM) })
+	for _, sender := range l.listNodes(audit.RoleSender) {
+		steps = append(steps, sender.stopLoad)
 	}
 	err := combineParallel(steps...)(context.Background())
 	if l.revocation != nil {

@@ -4,6 +4,7 @@ package lab
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/netip"
 	"os"
@@ -25,6 +26,10 @@ type node struct {
 	index   int
 	ip      netip.Addr
 	process *exec.Cmd
+	// client generates a sender's random load.
+	client *exec.Cmd
+	// hasAlternateAddress is set while the node has the address after ip.
+	hasAlternateAddress bool
 	// extraArguments override those of the provisioner.
 	extraArguments []string
 }
@@ -53,6 +58,17 @@ func (n *node) createNamespace() error {
 		ip -n $1 address add $4/24 dev $3
 		printf 'link set lo up\nlink set wan up\naddress add %s/24 dev wan\nroute add default via %s\n' $5 $4 | ip -n $2 -batch -`,
 		"sh", n.lab.router, n.getNamespace(), n.getName(), n.ip.Prev().String(), n.ip.String())
+	return err
+}
+
+// changeAddress switches between ip and the next address. Packets to the previous one are lost.
+func (n *node) changeAddress() error {
+	address := n.ip
+	if n.hasAlternateAddress = !n.hasAlternateAddress; n.hasAlternateAddress {
+		address = address.Next()
+	}
+	_, err := runCommand("sh", "-ec", `printf 'address flush dev wan\naddress add %s/24 dev wan\nroute add default via %s\n' $2 $3 | ip -n $1 -batch -`,
+		"sh", n.getNamespace(), address.String(), n.ip.Prev().String())
 	return err
 }
 
@@ -88,16 +104,48 @@ func (n *node) startLirra() error {
 	return err
 }
 
-func (n *node) startClient(flowsPerSecond int) (*exec.Cmd, error) {
+func (n *node) startClient(workloadArguments ...string) (*exec.Cmd, error) {
 	hosts := n.lab.hosts
-	return n.spawnProcess(n.lab.Audit, "client", "--name", n.ip.String(), "--output-dir", n.lab.OutputDirectory, "--rate", fmt.Sprint(flowsPerSecond),
-		"--proxy", hosts.GetAddress(n.role, n.index).String(), "--origin", hosts.GetAddress(audit.RoleOrigin, 0).String())
+	return n.spawnProcess(n.lab.Audit, append([]string{
+		"client", "--name", n.ip.String(), "--output-dir", n.lab.OutputDirectory,
+		"--proxy", hosts.GetAddress(n.role, n.index).String(), "--origin", hosts.GetAddress(audit.RoleOrigin, 0).String(),
+	}, workloadArguments...)...)
+}
+
+func (n *node) startLoad() (err error) {
+	n.client, err = n.startClient("--rate", fmt.Sprint(flowsPerSecond))
+	return err
+}
+
+// stopLoad waits for the open flows.
+func (n *node) stopLoad(context.Context) error { return stopProcess(n.client, syscall.SIGTERM) }
+
+func (n *node) fetchAdminPath(path string) (string, error) {
+	url := fmt.Sprint("http://", getLoopbackAddress(n.role, n.index, adminOffset), path)
+	return runCommand("ip", "netns", "exec", n.getNamespace(), "curl", "-sS", "--fail-with-body", "--max-time", "2", "--noproxy", "*", url)
+}
+
+// nodeStatus is the part of /status that identifies the relays of a window.
+type nodeStatus struct {
+	Relay struct {
+		ID string `json:"relay_id"`
+	}
+	Sender struct {
+		Destinations []struct{ Relays []struct{ Relay string } }
+	}
+}
+
+func (n *node) fetchStatus() (status nodeStatus, err error) {
+	body, err := n.fetchAdminPath("/status")
+	if err == nil {
+		err = json.Unmarshal([]byte(body), &status)
+	}
+	return status, err
 }
 
 func (n *node) waitUntilReady(ctx context.Context) error {
-	url := fmt.Sprintf("http://%v/readyz", getLoopbackAddress(n.role, n.index, adminOffset))
 	for deadline := time.Now().Add(readyTimeout); ; {
-		_, err := runCommand("ip", "netns", "exec", n.getNamespace(), "curl", "-sS", "--fail-with-body", "--max-time", "2", "--noproxy", "*", url)
+		_, err := n.fetchAdminPath("/readyz")
 		if err == nil {
 			return nil
 		}

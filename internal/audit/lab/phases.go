@@ -17,18 +17,26 @@ const (
 	shortFault    = 4 * time.Second
 	harmlessPause = 5 * time.Second
 	recoveryDelay = 2 * time.Second
+	// longOutage stays below the 60 s that idle flows survive, including the time to change the packet filter.
+	longOutage = 59 * time.Second
 )
 
 // PhaseNames lists all phases in their default order.
-var PhaseNames = []string{"directory", "relay", "gateway", "sender", "rollback", "overload"}
+var PhaseNames = []string{"directory", "relay", "gateway", "sender", "rollback", "overload", "restart", "drain", "address", "slow-reader", "outage", "window"}
 
 var phases = map[string]func(*lab) step{
-	"directory": (*lab).planDirectoryPhase,
-	"relay":     (*lab).planRelayPhase,
-	"gateway":   (*lab).planGatewayPhase,
-	"sender":    (*lab).planSenderPhase,
-	"rollback":  (*lab).planRollbackPhase,
-	"overload":  (*lab).planOverloadPhase,
+	"directory":   (*lab).planDirectoryPhase,
+	"relay":       (*lab).planRelayPhase,
+	"gateway":     (*lab).planGatewayPhase,
+	"sender":      (*lab).planSenderPhase,
+	"rollback":    (*lab).planRollbackPhase,
+	"overload":    (*lab).planOverloadPhase,
+	"restart":     (*lab).planRestartPhase,
+	"drain":       (*lab).planDrainPhase,
+	"address":     (*lab).planAddressPhase,
+	"slow-reader": (*lab).planSlowReaderPhase,
+	"outage":      (*lab).planOutagePhase,
+	"window":      (*lab).planWindowPhase,
 }
 
 // step is a part of the schedule.
@@ -122,4 +130,54 @@ func (l *lab) planRollbackPhase() step {
 
 func (l *lab) planOverloadPhase() step {
 	return combineSerial(recoveryDelay, l.planFault(audit.ActionOverload, shortFault, l.listNodes(audit.RoleSender)...))
+}
+
+// planWithIdleFlows starts fault while two senders hold flows whose responses follow after idleTime.
+// The first sender keeps its random load. The second has only the idle flows.
+func (l *lab) planWithIdleFlows(idleTime time.Duration, fault step) step {
+	const idleFlowCount = 8
+	senders := l.listNodes(audit.RoleSender)
+	plan := audit.Plan{UploadBytes: 100, DownloadBytes: 20_000, ResponseDelay: shortFault + idleTime}
+	return combineSerial(0, senders[1].stopLoad,
+		combineParallel(planFlows(senders[0], idleFlowCount, plan), planFlows(senders[1], idleFlowCount, plan), combineSerial(shortFault, fault)),
+		func(context.Context) error { return senders[1].startLoad() })
+}
+
+// planUserFaults applies action to each sender that is never revoked.
+func (l *lab) planUserFaults(action audit.Action, duration time.Duration) step {
+	senders := l.listNodes(audit.RoleSender)
+	return combineParallel(l.planFault(action, duration, senders[0]), l.planFault(action, duration, senders[1]))
+}
+
+// planRestartPhase restarts the gateways at once, so that only a stateless reset can end their flows before the stall timeout.
+func (l *lab) planRestartPhase() step {
+	restart := l.planFault(audit.ActionKill, 0, l.listNodes(audit.RoleGateway)...)
+	return combineSerial(recoveryDelay, l.planWithIdleFlows(longFault, combineSerial(0, restart, planDelay(longFault))))
+}
+
+// planDrainPhase is a rolling restart of the gateways and of a third of the relays.
+func (l *lab) planDrainPhase() step {
+	drainGateway := l.planWithIdleFlows(longFault, l.planActiveGatewayFault(audit.ActionDrain, 0))
+	return combineSerial(recoveryDelay, drainGateway, drainGateway, l.planFault(audit.ActionDrain, 0, l.listNodes(audit.RoleRelay)[:relayCount/3]...))
+}
+
+// planAddressPhase changes the addresses 1 s before the responses, which therefore start toward the old ones. It ends with the original addresses.
+func (l *lab) planAddressPhase() step {
+	change := l.planWithIdleFlows(time.Second, l.planUserFaults(audit.ActionChangeAddress, 0))
+	return combineSerial(recoveryDelay, change, planDelay(shortFault), change, planDelay(0))
+}
+
+// planSlowReaderPhase blocks both readers for longer than a stall, with more bytes than the socket buffers and the initial credit hold.
+func (l *lab) planSlowReaderPhase() step {
+	plan := audit.Plan{UploadBytes: 6 << 20, DownloadBytes: 6 << 20, ReadDelay: longFault + shortFault}
+	return combineSerial(recoveryDelay, planFlows(l.listNodes(audit.RoleSender)[0], 1, plan))
+}
+
+func (l *lab) planOutagePhase() step {
+	return combineSerial(recoveryDelay, l.planWithIdleFlows(longOutage+shortFault, l.planUserFaults(audit.ActionPartition, longOutage)), planDelay(shortFault))
+}
+
+func (l *lab) planWindowPhase() step {
+	sender := l.listNodes(audit.RoleSender)[0]
+	return combineSerial(shortFault, l.startSpareRelays, l.planWindowFault(audit.ActionKill, sender), l.planWindowFault(audit.ActionPartition, sender))
 }
