@@ -91,6 +91,25 @@ The hop is thus sufficient to cause the launch-size run's violations. That run w
 
 ## Review of `4f1f68f`
 
-By code review and virtual-time tests, runs without the proxy are unchanged, and with it truncations and stalls are still detected (stalls up to the clock offset between machines, which is not checked), but the commit is more lenient in two reproduced cases, neither fixed.
+By code review and virtual-time tests, runs without the proxy are unchanged, and with it truncations and stalls are still detected (stalls up to the clock offset between machines, which is not checked), but the commit is more lenient in two reproduced cases, which the next section removes.
 First, every flow now gets the 1 s drain timeout that applied only if the origin had read nothing, so an overcount is hidden if its bytes reach the proxy within 1 s of the flow's end (40 bytes read, 100 counted, 60 read 0.9 s later: `overcounted_bytes` is 0).
 Second, a response whose reference reaches the proxy after the gateway's reset is never pending, so an application that then waits 30 s for an error measures a `stall_s` of 0, as with a direct origin that is reset before it responds, whereas the old checker counted that wait if the origin responded before the reset reached it.
+
+## Removing both leniencies
+
+| Option for the overcount | Assessment |
+|---|---|
+| Kernel receive timestamps | Not built. TCP gives one timestamp per read, that of its last segment, so a read that joins counted bytes with later ones would be a false violation |
+| The worker asks the proxy to drain at a flow's end | Not built. It needs no clock, but its tolerance is the hop's current delay, which exceeded 3 s in the launch run |
+| Each read carries the last time at which the socket was known to be empty | Chosen. That is the start of the last epoll wait that returned all events and left no accept queue. Lag makes the bound older, never wrong |
+
+The comparison crosses two clocks. A reference cannot reach the proxy before it was created, nor a report the worker, which bounds the offset from both sides.
+The bounds widen by 1,000 ppm of their age. The overcount check uses the bound that favors the system, and `stall_s` the smallest offset between the two.
+The proxy must read its clock after each read: the loop's cached time can precede bytes that arrive during the handler, and would give a bound that is too tight.
+
+After the gateway's reset, all response bytes are pending from the later of their creation and that reset. A response that the origin never creates, because the request and the reset reach it together, still starts no wait, as with a direct origin.
+
+Three new cases of `TestPromisesAreMeasuredAtTheProxy` failed before the change: 60 bytes that arrive 5 ms late, and waits of 30 and 9 s after a reset.
+
+A failed dial is now retried after 250 ms while the proxy keeps the flow's reports. The dial's own 30 s timeout is gone, because it could abandon a connection that the origin had accepted, which would count as a second connect.
+None of this has run on separate machines.

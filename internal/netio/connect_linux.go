@@ -122,6 +122,10 @@ func (l *Loop) startListener(address netip.AddrPort, accept acceptFunc) (*Listen
 func (t *tcpListener) handleEvents(uint32) { t.acceptConnections(maxAcceptsPerEvent) }
 
 func (t *tcpListener) acceptConnections(maxCount int) {
+	if t.closed {
+		return
+	}
+	t.loop.poller.backloggedListeners[t] = true
 	for count := 0; count < maxCount && !t.closed; count++ {
 		var remote socketAddress
 		size := uint32(len(remote))
@@ -134,6 +138,7 @@ func (t *tcpListener) acceptConnections(maxCount int) {
 			}
 		case unix.ECONNABORTED, unix.EINTR:
 		case unix.EAGAIN:
+			delete(t.loop.poller.backloggedListeners, t)
 			return
 		default:
 			t.setMask(0)
@@ -152,6 +157,7 @@ func (t *tcpListener) setMask(mask uint32) {
 func (t *tcpListener) release() {
 	if !t.closed {
 		t.closed = true
+		delete(t.loop.poller.backloggedListeners, t)
 		t.loop.poller.closeDescriptor(t.descriptor)
 	}
 }

@@ -68,6 +68,7 @@ type Loop struct {
 	now      machine.Time
 	// resumeTime is the end of the latest process pause.
 	resumeTime machine.Time
+	drainTime  machine.Time
 
 	wokenEndpoints, spareEndpoints []*Endpoint
 	spareCallbacks                 []postedCallback
@@ -101,10 +102,13 @@ func (l *Loop) Run(ctx context.Context) error {
 	defer context.AfterFunc(ctx, func() { l.Post(func(machine.Time) { running = false }) })()
 	for running {
 		l.counters.Iterations++
+		pollTime := l.now
 		if err := l.waitForEvents(); err != nil {
 			return err
 		}
-		l.poller.dispatchEvents()
+		if l.poller.dispatchEvents(); l.poller.isDrained() {
+			l.drainTime = pollTime
+		}
 		l.runPendingWork()
 	}
 	return nil
@@ -143,6 +147,10 @@ func (l *Loop) Schedule(delay time.Duration, callback func(now machine.Time)) (c
 	l.timers.Schedule(entry, Now().Add(delay))
 	return func() { l.timers.Cancel(entry) }
 }
+
+// GetDrainTime returns a time up to which all TCP events have been dispatched and all
+// connections accepted. It advances once per iteration. The portable implementation returns 0.
+func (l *Loop) GetDrainTime() machine.Time { return l.drainTime }
 
 // GetCounters returns the loop's counters.
 func (l *Loop) GetCounters() Counters { return l.counters }

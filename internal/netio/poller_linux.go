@@ -39,11 +39,14 @@ type poller struct {
 	receiveBatch    *receiveBatch
 	// vectors is scratch space for one TCP call.
 	vectors []unix.Iovec
+	// backloggedListeners holds the listeners that may have left connections in their queues.
+	backloggedListeners map[*tcpListener]bool
 }
 
 func (p *poller) open(loop *Loop) error {
 	p.sendQueue = newSendQueue(&loop.counters)
 	p.receiveBatch = newReceiveBatch()
+	p.backloggedListeners = map[*tcpListener]bool{}
 	if err := p.waiter.open(loop); err != nil {
 		p.waiter.close()
 		return fmt.Errorf("create event loop: %w", err)
@@ -91,6 +94,11 @@ func (p *poller) dispatchEvents() {
 			slot.source.handleEvents(event.Events)
 		}
 	}
+}
+
+// isDrained reports whether dispatchEvents has handled every TCP event that preceded the last wait.
+func (p *poller) isDrained() bool {
+	return p.eventCount < maxEventCount && len(p.backloggedListeners) == 0
 }
 
 func (p *poller) getSendBuffer() []byte { return p.sendQueue.reserveBuffer(sendBufferSize) }

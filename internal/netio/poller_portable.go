@@ -44,6 +44,8 @@ func (p *poller) wait(deadline machine.Time) error {
 
 func (p *poller) dispatchEvents() {}
 
+func (p *poller) isDrained() bool { return false }
+
 func (p *poller) getSendBuffer() []byte { return p.sendBuffer[:0] }
 
 func (p *poller) flushSends() {}

@@ -61,6 +61,9 @@ func (u *UserMonitor) NewFlow(now machine.Time, classIndex int, payloadSeed uint
 	return f
 }
 
+// GetOpenTime returns the time at which the application opened the flow.
+func (f *FlowMonitor) GetOpenTime() machine.Time { return f.openTime }
+
 func (f *FlowMonitor) addCount(quantity Quantity, seconds float64) {
 	f.user.recorder.addAmount(quantity, f.scopes, f.user.Index, seconds, 1)
 }

@@ -1,19 +1,12 @@
 package checker
 
-import (
-	"time"
-
-	"lirra.example/lirra/internal/machine"
-)
-
-// proxyDrainTimeout is how long after a flow's end the proxy may read bytes that count as delivered.
-const proxyDrainTimeout = time.Second
+import "lirra.example/lirra/internal/machine"
 
 // proxyState measures a flow at an origin proxy, whose timestamped reports arrive late and in order.
 type proxyState struct {
 	upload, download waitQueue
 	lastReadTime     machine.Time
-	// lateBytes were read more than proxyDrainTimeout after the flow's end.
+	// lateBytes reached the proxy's socket after the flow's end.
 	lateBytes int64
 	// checkDelivered is the deferred call of CheckDelivered with deliveredBytes, or nil.
 	checkDelivered func()
@@ -63,12 +56,13 @@ func (q *waitQueue) addRange(added pendingRange) {
 }
 
 // RecordProxyRead replaces Upload.RecordReceive for data that the proxy read at readTime.
-func (f *FlowMonitor) RecordProxyRead(now, readTime machine.Time, data []byte) {
+// Its socket held none of data at drainTime.
+func (f *FlowMonitor) RecordProxyRead(now, drainTime, readTime machine.Time, data []byte) {
 	if len(data) == 0 {
 		return
 	}
 	f.endUploadWait(readTime)
-	if readTime.Add(-proxyDrainTimeout) > f.endTime {
+	if drainTime > f.endTime {
 		f.proxy.lateBytes += int64(len(data))
 	}
 	f.Upload.RecordReceive(now, data)

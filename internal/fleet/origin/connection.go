@@ -23,6 +23,9 @@ type connection struct {
 	tag       [checker.TagSize]byte
 	tagLength int
 	report    reportDecoder
+	// clock is nil without a Proxy. referenceTimes holds the creation time of each reference without a reportReceipt.
+	clock          *proxyClock
+	referenceTimes []machine.Time
 
 	// unsentReference is the part of a reference that the socket has not accepted.
 	unsentReference  []byte
@@ -124,7 +127,8 @@ func (c *connection) receiveBytes(now machine.Time, data []byte) {
 
 func (c *connection) recordUpload(now machine.Time, data []byte) {
 	if c.server.usesProxy() {
-		c.exchange.Monitor.RecordProxyRead(now, c.report.time, data)
+		c.clock.recordMessageToProxy(c.exchange.Monitor.GetOpenTime(), c.report.time)
+		c.exchange.Monitor.RecordProxyRead(now, c.clock.getMinTime(c.report.drainTime), c.clock.estimateTime(c.report.time), data)
 	} else {
 		c.exchange.Monitor.Upload.RecordReceive(now, data)
 	}
@@ -193,7 +197,7 @@ func (c *connection) sendResponses(now machine.Time) {
 		exchange.Monitor.Download.RecordSend(now, request.ResponseBytes)
 		exchange.requests, c.shouldCloseWrite = exchange.requests[1:], request.ResponseEndsWithEOF
 	}
-	if err := c.writePendingBytes(); err != nil {
+	if err := c.writePendingBytes(now); err != nil {
 		c.handleFailure(now)
 	}
 	c.sampleAcknowledged(now)
@@ -217,7 +221,7 @@ func (c *connection) sampleAcknowledged(now machine.Time) {
 }
 
 // prepareOutput returns the next response bytes, or a reference to all that are pending.
-func (c *connection) prepareOutput() []byte {
+func (c *connection) prepareOutput(now machine.Time) []byte {
 	download := &c.exchange.Monitor.Download
 	pendingBytes := download.GetSentBytes() - c.writtenBytes
 	if !c.server.usesProxy() {
@@ -226,17 +230,18 @@ func (c *connection) prepareOutput() []byte {
 	if len(c.unsentReference) == 0 {
 		c.unsentReference = appendReference(nil, download.Payload.GetSeedAt(c.writtenBytes), pendingBytes)
 		c.writtenBytes += pendingBytes
+		c.referenceTimes = append(c.referenceTimes, now)
 	}
 	return c.unsentReference
 }
 
-func (c *connection) writePendingBytes() error {
+func (c *connection) writePendingBytes(now machine.Time) error {
 	download, buffers := &c.exchange.Monitor.Download, c.server.writeBuffers
 	for c.writtenBytes < download.GetSentBytes() || len(c.unsentReference) > 0 {
 		if c.isWriteBlocked {
 			return nil
 		}
-		data := c.prepareOutput()
+		data := c.prepareOutput(now)
 		buffers[0] = data
 		count, err := c.socket.Write(buffers)
 		if err != nil && !errors.Is(err, machine.ErrWouldBlock) {

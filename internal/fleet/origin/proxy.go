@@ -15,8 +15,12 @@ import (
 
 const (
 	// A reference replaces response bytes between a Server and a Proxy: a 32-bit payload seed, then a 64-bit length.
-	referenceSize       = 12
-	proxyConnectTimeout = 30 * time.Second
+	referenceSize = 12
+	// maxAwaitedDialDuration is how long after a flow's end a Server waits for its connection at the end of a run.
+	maxAwaitedDialDuration = 30 * time.Second
+	dialRetryDelay         = 250 * time.Millisecond
+	// drainInterval bounds the time between two polls of an idle proxy, and so the age of a reportDrain.
+	drainInterval = time.Millisecond
 	// resetPollInterval is the period of the check whether the server has acknowledged the last report.
 	resetPollInterval = 500 * time.Millisecond
 )
@@ -31,22 +35,26 @@ func getReferenceLength(reference []byte) int64 { return int64(binary.BigEndian.
 // forwards uploads, EOFs and resets as timestamped reports, and expands the
 // references of a Server, so response bytes do not cross the network.
 type Proxy struct {
-	// DialFailureCount counts the connections that were reset because the dial to their server failed.
+	// DialFailureCount counts the failed dials to a server. Each is retried.
 	DialFailureCount int
-	// DialError is the last of those failures. The reports of such a connection are lost.
-	DialError error
 
-	loop     *netio.Loop
-	schedule func(delay time.Duration, callback func(machine.Time))
-	flows    map[*proxiedFlow]bool
+	lastDialError error
+	// slowDialTime is the end of the last dial that took over maxAwaitedDialDuration, retries included.
+	slowDialTime            machine.Time
+	readClock, getDrainTime func() machine.Time
+	loop                    *netio.Loop
+	schedule                func(delay time.Duration, callback func(machine.Time))
+	flows                   map[*proxiedFlow]bool
 	// handleDrained is nil before Shutdown.
 	handleDrained             func()
 	readBuffers, writeBuffers [][]byte
+	isPolling                 bool
 }
 
 // NewProxy returns a proxy whose calls are all made on loop.
 func NewProxy(loop *netio.Loop) *Proxy {
 	return &Proxy{
+		readClock: netio.Now, getDrainTime: loop.GetDrainTime,
 		loop: loop, schedule: func(delay time.Duration, callback func(machine.Time)) { loop.Schedule(delay, callback) },
 		flows: map[*proxiedFlow]bool{}, readBuffers: [][]byte{make([]byte, readBufferSize)}, writeBuffers: make([][]byte, 1),
 	}
@@ -54,19 +62,40 @@ func NewProxy(loop *netio.Loop) *Proxy {
 
 // ForwardPort forwards each connection to listenAddress over a new connection to serverAddress.
 func (p *Proxy) ForwardPort(listenAddress, serverAddress netip.AddrPort) (*netio.Listener, error) {
-	return p.loop.ListenTCP(listenAddress, func(_ machine.Time, accepted machine.Socket, _ netip.AddrPort) {
-		flow := p.addFlow(accepted)
-		p.loop.DialTCP(serverAddress, netip.Addr{}, proxyConnectTimeout, flow.handleDial)
-	})
+	if !p.isPolling {
+		p.isPolling = true
+		p.schedulePoll(0)
+	}
+	// Only the kernel's timeout applies. Another could abandon a connection that the server has accepted.
+	dial := func(done dialCallback) { p.loop.DialTCP(serverAddress, netip.Addr{}, 0, done) }
+	return p.loop.ListenTCP(listenAddress, func(now machine.Time, accepted machine.Socket, _ netip.AddrPort) { p.addFlow(now, accepted, dial) })
+}
+
+type dialCallback = func(now machine.Time, dialed machine.Socket, err error)
+
+func (p *Proxy) schedulePoll(machine.Time) { p.schedule(drainInterval, p.schedulePoll) }
+
+// CheckDials returns an error if a Server whose run ended at endTime may have evaluated a flow without its reports.
+func (p *Proxy) CheckDials(endTime machine.Time) error {
+	isLate := p.slowDialTime > endTime
+	for flow := range p.flows {
+		isLate = isLate || flow.server.Socket == nil
+	}
+	if isLate {
+		return errors.Join(errors.New("a dial to an origin was incomplete at the end of the run"), p.lastDialError)
+	}
+	return nil
 }
 
 // addFlow starts reading accepted at once, so that the read times exclude the dial to the server.
-func (p *Proxy) addFlow(accepted machine.Socket) *proxiedFlow {
-	flow := &proxiedFlow{proxy: p}
+func (p *Proxy) addFlow(now machine.Time, accepted machine.Socket, dial func(dialCallback)) {
+	flow := &proxiedFlow{proxy: p, dial: dial, acceptTime: now}
 	flow.gateway, flow.server = proxySocket{Socket: accepted, flow: flow}, proxySocket{flow: flow}
 	p.flows[flow] = true
 	accepted.SetHandler(&flow.gateway)
-	return flow
+	// Bytes that arrived before the accept can be older than the next drain time.
+	flow.gateway.HandleSocketEvents(now, machine.Readable)
+	dial(flow.handleDial)
 }
 
 // Shutdown reads and resets the gateways' connections, and calls handleDrained when no report is in transit.
@@ -104,6 +133,8 @@ func (s *proxySocket) HandleSocketEvents(now machine.Time, events machine.Socket
 	for buffers := s.flow.proxy.readBuffers; events&(machine.Readable|machine.Failed) != 0 && !s.hasEOF; {
 		count, err := s.Read(buffers)
 		s.recordError(err)
+		// The bounds of proxyClock need a time that follows the arrival of every byte read.
+		now = s.flow.proxy.readClock()
 		if s == &s.flow.gateway {
 			s.flow.receiveUpload(now, buffers[0][:count], s.hasEOF)
 		} else {
@@ -146,6 +177,8 @@ func (s *proxySocket) writeBytes(data []byte) int {
 type proxiedFlow struct {
 	proxy           *Proxy
 	gateway, server proxySocket
+	dial            func(dialCallback)
+	acceptTime      machine.Time
 	// partialReference holds the received prefix of the next reference.
 	partialReference []byte
 	// referencedBytes is the total length of the received references.
@@ -158,9 +191,12 @@ type proxiedFlow struct {
 func (f *proxiedFlow) handleDial(now machine.Time, dialed machine.Socket, err error) {
 	if err != nil {
 		f.proxy.DialFailureCount++
-		f.proxy.DialError = err
-		f.resetSockets()
+		f.proxy.lastDialError = err
+		f.proxy.schedule(dialRetryDelay, func(machine.Time) { f.dial(f.handleDial) })
 		return
+	}
+	if now.Sub(f.acceptTime) > maxAwaitedDialDuration {
+		f.proxy.slowDialTime = now
 	}
 	f.server.Socket = dialed
 	dialed.SetHandler(&f.server)
@@ -173,6 +209,7 @@ func (f *proxiedFlow) addReport(kind byte, now machine.Time, value int64) {
 
 func (f *proxiedFlow) receiveUpload(now machine.Time, data []byte, isEOF bool) {
 	if len(data) > 0 {
+		f.addReport(reportDrain, now, int64(f.proxy.getDrainTime()))
 		f.addReport(reportData, now, int64(len(data)))
 		f.gateway.input.Write(data)
 	}
@@ -218,7 +255,7 @@ func (f *proxiedFlow) updateGateway(now machine.Time) {
 	switch {
 	case gateway.hasFailed:
 		for data := range readResidualBytes(gateway.Socket, f.proxy.readBuffers[0]) {
-			f.receiveUpload(now, data, false)
+			f.receiveUpload(f.proxy.readClock(), data, false)
 		}
 		gateway.releaseSocket(machine.Socket.Reset)
 	case gateway.hasEOF && gateway.isWriteClosed:

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/fleet/checker"
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 )
 
@@ -69,6 +70,8 @@ func readUpload(t *testing.T, server io.Reader, expectedKind byte) []byte {
 		requireNoError(t, err)
 		if header[0] == expectedKind {
 			return upload.Bytes()
+		} else if header[0] == reportDrain {
+			continue
 		} else if header[0] != reportData {
 			t.Fatalf("report kind = %d, expected %d", header[0], expectedKind)
 		}
@@ -109,4 +112,40 @@ func TestProxyForwardsServerReset(t *testing.T) {
 	gateway, server := connectThroughProxy(t)
 	requireNoError(t, errors.Join(server.SetLinger(0), server.Close()))
 	expectStream(t, gateway, nil, syscall.ECONNRESET)
+}
+
+func TestProxyRetriesRefusedDial(t *testing.T) {
+	loopback := netip.MustParseAddrPort("127.0.0.1:0")
+	serverListener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback))
+	requireNoError(t, err)
+	serverAddress := serverListener.Addr().(*net.TCPAddr)
+	loop, err := netio.NewLoop(netio.LoopConfig{})
+	requireNoError(t, err)
+	proxy := NewProxy(loop)
+	proxyListener, err := proxy.ForwardPort(loopback, serverAddress.AddrPort())
+	requireNoError(t, errors.Join(err, serverListener.Close()))
+	go func() { _ = loop.Run(t.Context()) }()
+	gateway, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(proxyListener.GetLocalAddress()))
+	requireNoError(t, err)
+	upload := buildPayload(1, 100)
+	_, err = gateway.Write(upload)
+	requireNoError(t, errors.Join(err, gateway.Close()))
+	for deadline := time.Now().Add(time.Minute); !errors.Is(err, syscall.ECONNREFUSED); time.Sleep(time.Millisecond) {
+		if loop.Call(func(now machine.Time) { err = proxy.CheckDials(now) }); time.Now().After(deadline) {
+			t.Fatalf("CheckDials = %v, expected ECONNREFUSED", err)
+		}
+	}
+
+	serverListener, err = net.ListenTCP("tcp", serverAddress)
+	requireNoError(t, err)
+	defer func() { _ = serverListener.Close() }()
+	requireNoError(t, serverListener.SetDeadline(time.Now().Add(time.Minute)))
+	server, err := serverListener.Accept()
+	requireNoError(t, err)
+	defer func() { _ = server.Close() }()
+	if received := readUpload(t, server, reportEOF); !bytes.Equal(received, upload) {
+		t.Errorf("read %d bytes, expected the %d sent bytes", len(received), len(upload))
+	}
+	loop.Call(func(now machine.Time) { err = proxy.CheckDials(now) })
+	requireNoError(t, err)
 }

@@ -2,6 +2,7 @@ package origin
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -13,10 +14,12 @@ const (
 	reportData byte = iota
 	// reportEOF ends the upload.
 	reportEOF
-	// reportReceipt holds the total length of the references that the proxy has received.
+	// reportReceipt answers one reference. It holds the total length of those that the proxy has received.
 	reportReceipt
 	// reportClose is the last report. The gateway's connection was closed or reset.
 	reportClose
+	// reportDrain holds a time at which the gateway's connection had delivered no byte of a later reportData.
+	reportDrain
 
 	reportHeaderSize = 17
 )
@@ -32,7 +35,8 @@ func appendReportHeader(buffer []byte, kind byte, now machine.Time, value int64)
 type reportDecoder struct {
 	header       [reportHeaderSize]byte
 	headerLength int
-	time         machine.Time
+	// time and drainTime are on the proxy's clock.
+	time, drainTime machine.Time
 	// unreadBytes of a reportData precede the next header.
 	unreadBytes int
 }
@@ -55,15 +59,24 @@ func (c *connection) receiveReports(now machine.Time, data []byte) {
 
 func (c *connection) handleReport(now machine.Time) {
 	report := &c.report
-	report.time = min(machine.Time(binary.BigEndian.Uint64(report.header[1:])), now)
+	report.time = machine.Time(binary.BigEndian.Uint64(report.header[1:]))
+	c.clock.recordMessageFromProxy(report.time, now)
 	switch value := int64(binary.BigEndian.Uint64(report.header[9:])); report.header[0] {
 	case reportData:
 		report.unreadBytes = int(value)
 	case reportEOF:
 		c.receiveEOF(now)
 	case reportReceipt:
-		c.exchange.Monitor.RecordProxyReceipt(report.time, value)
+		c.clock.recordMessageToProxy(c.referenceTimes[0], report.time)
+		c.referenceTimes = c.referenceTimes[1:]
+		c.exchange.Monitor.RecordProxyReceipt(c.clock.estimateTime(report.time), value)
+	case reportDrain:
+		report.drainTime = machine.Time(value)
 	case reportClose:
+		if c.exchange != nil {
+			// From now on the hop delays no response: the system can end a wait only with an error.
+			c.exchange.Monitor.RecordProxyReceipt(c.clock.estimateTime(report.time), math.MaxInt64)
+		}
 		c.releaseSocket(c.socket.Reset)
 	}
 }
@@ -75,7 +88,7 @@ func (s *Server) IsAwaitingReports(now machine.Time) bool {
 			continue
 		}
 		// A flow's first bytes can be in any untagged connection, or in one that the proxy is still dialing.
-		mayConnect := len(s.untagged) > 0 || now.Sub(exchange.releaseTime) < proxyConnectTimeout
+		mayConnect := len(s.untagged) > 0 || now.Sub(exchange.releaseTime) < maxAwaitedDialDuration
 		if exchange.connection != nil || (mayConnect && exchange.Monitor.HasSuspectUpload()) {
 			return true
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/netip"
+	"syscall"
 	"testing"
 	"time"
 
@@ -84,7 +85,8 @@ func TestPromisesAreMeasuredAtTheProxy(t *testing.T) {
 	const hopLatency = 20 * time.Second
 	for name, testCase := range map[string]struct {
 		steps                          []testStep
-		dialDuration                   time.Duration
+		dialDuration, clockOffset      time.Duration
+		failedDialCount                int
 		stallSeconds, overcountedBytes float64
 		isInvalid                      bool
 	}{
@@ -113,6 +115,22 @@ func TestPromisesAreMeasuredAtTheProxy(t *testing.T) {
 		"overcount of bytes that arrive later": {
 			steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(100), advanceSeconds(2), deliverUpload(40, 100)}, overcountedBytes: 60,
 		},
+		"overcount of bytes that arrive 5 ms later": {
+			steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(100), advanceSeconds(0.005), deliverUpload(40, 100)}, overcountedBytes: 60,
+		},
+		"response that reaches the proxy after the reset": {
+			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(25), resetGateway, advanceSeconds(30), breakFlow(100)}, stallSeconds: 30,
+		},
+		"break before the report of the reset": {
+			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(35), resetGateway, advanceSeconds(9), breakFlow(100)}, stallSeconds: 9,
+		},
+		"failed dials": {
+			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(15), breakFlow(100), resetGateway}, dialDuration: 10 * time.Second, failedDialCount: 3,
+		},
+		"proxy clock ahead": {steps: []testStep{sendRequest, deliverUpload(0, 100), breakFlow(100)}, clockOffset: 15 * time.Second},
+		"overcount with the proxy clock behind": {
+			steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(100), advanceSeconds(0.005), deliverUpload(40, 100)}, overcountedBytes: 60, clockOffset: -15 * time.Second,
+		},
 		"no last report":   {steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(40)}, isInvalid: true},
 		"reset of the hop": {steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(0), resetHop}, isInvalid: true},
 	} {
@@ -128,14 +146,21 @@ func TestPromisesAreMeasuredAtTheProxy(t *testing.T) {
 			system := &proxiedSystem{t: t, world: world, user: recorder.AddUser(0), exchange: server.NewExchange(), proxy: NewProxy(nil)}
 			system.exchange.Monitor, system.exchange.Session = system.user.NewFlow(world.Now(), 0, 1, system.exchange.Tag), &checker.SessionMonitor{}
 			system.exchange.Monitor.RecordAccept(world.Now())
-			system.proxy.schedule = func(delay time.Duration, callback func(machine.Time)) { process.Schedule(delay, callback) }
-			gateway, accepted := simulation.NewSocketPair(process, process, simulation.SocketConfig{Latency: time.Microsecond})
-			hop, remote := simulation.NewSocketPair(process, process, simulation.SocketConfig{Latency: hopLatency})
+			proxyProcess := world.NewProcess(testCase.clockOffset)
+			system.proxy.readClock, system.proxy.getDrainTime = proxyProcess.Now, proxyProcess.Now
+			system.proxy.schedule = func(delay time.Duration, callback func(machine.Time)) { proxyProcess.Schedule(delay, callback) }
+			gateway, accepted := simulation.NewSocketPair(process, proxyProcess, simulation.SocketConfig{Latency: time.Microsecond})
+			hop, remote := simulation.NewSocketPair(proxyProcess, process, simulation.SocketConfig{Latency: hopLatency})
 			system.gateway, system.hop = gateway, hop
-			flow := system.proxy.addFlow(accepted)
-			process.Schedule(cmp.Or(testCase.dialDuration, time.Microsecond), func(now machine.Time) {
-				server.Accept(now, remote, netip.MustParseAddrPort("192.0.2.1:1"))
-				flow.handleDial(now, hop, nil)
+			system.proxy.addFlow(proxyProcess.Now(), accepted, func(done dialCallback) {
+				proxyProcess.Schedule(cmp.Or(testCase.dialDuration, time.Microsecond), func(now machine.Time) {
+					if system.proxy.DialFailureCount < testCase.failedDialCount {
+						done(now, nil, syscall.ETIMEDOUT)
+						return
+					}
+					server.Accept(world.Now(), remote, netip.MustParseAddrPort("192.0.2.1:1"))
+					done(now, hop, nil)
+				})
 			})
 			for _, step := range testCase.steps {
 				step(system)

@@ -36,6 +36,7 @@ type Server struct {
 	// hasConnected is indexed by serial number minus one, and outlives the exchanges.
 	hasConnected    []bool
 	connectionCount int
+	proxyClocks     map[netip.Addr]*proxyClock
 	readBuffers     [][]byte
 	writeBuffers    [][]byte
 }
@@ -45,7 +46,7 @@ type Server struct {
 func NewServer(host machine.Host, recorder *checker.Recorder) *Server {
 	return &Server{
 		host: host, recorder: recorder, exchanges: map[uint32]*Exchange{}, untagged: map[*connection]bool{},
-		readBuffers: [][]byte{make([]byte, readBufferSize)}, writeBuffers: make([][]byte, 1),
+		readBuffers: [][]byte{make([]byte, readBufferSize)}, writeBuffers: make([][]byte, 1), proxyClocks: map[netip.Addr]*proxyClock{},
 	}
 }
 
@@ -111,6 +112,10 @@ func (s *Server) Accept(_ machine.Time, socket machine.Socket, remote netip.Addr
 	s.connectionCount++
 	accepted := &connection{server: s, socket: socket, source: remote.Addr()}
 	accepted.timer.Owner = accepted
+	if accepted.clock = s.proxyClocks[accepted.source]; accepted.clock == nil && s.usesProxy() {
+		accepted.clock = &proxyClock{}
+		s.proxyClocks[accepted.source] = accepted.clock
+	}
 	s.untagged[accepted] = true
 	socket.SetHandler(accepted)
 }

@@ -73,7 +73,7 @@ func (r *machineRun) startOriginProxy(ctx context.Context) (stop func(), err err
 			cancel()
 		}
 		loopError := <-loopResult
-		if err := errors.Join(loopError, proxy.DialError); err != nil {
+		if err := errors.Join(loopError, proxy.CheckDials(netio.Now().Add(time.Until(endTime)-originProxyShutdownDelay))); err != nil {
 			r.recorder.RecordInvalid("the origin proxy failed: " + err.Error())
 		}
 		r.recorder.AddDiagnostic("fleet.origin_proxy_dial_failure_count", float64(proxy.DialFailureCount))
