@@ -148,10 +148,10 @@ func sortMoveCandidates(candidates []moveCandidate) {
 	})
 	var classSizes, classIndexes [wire.ReachabilitySymmetric + 1]float64
 	for _, candidate := range candidates {
-		classSizes[candidate.relay.reachability]++
+		classSizes[candidate.relay.getReachability()]++
 	}
 	for index := range candidates {
-		class := candidates[index].relay.reachability
+		class := candidates[index].relay.getReachability()
 		candidates[index].rank = (classIndexes[class] + 0.5) / classSizes[class]
 		classIndexes[class]++
 	}

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -34,18 +35,29 @@ func (r *Registry) handleFilteringTest(now machine.Time, relay *Relay, message r
 	return true
 }
 
+func (r *Relay) getReachability() wire.Reachability { return wire.Reachability(r.reachability.Load()) }
+
+// GetReachability returns the NAT class of the relay registered as id, or ReachabilityUnknown
+// if there is none. An unclassified relay counts as cone. It is goroutine-safe.
+func (r *Registry) GetReachability(id wire.RelayID) wire.Reachability {
+	if relay := r.FindByID(id); relay != nil {
+		return cmp.Or(relay.getReachability(), wire.ReachabilityCone)
+	}
+	return wire.ReachabilityUnknown
+}
+
 func (r *Registry) setReachability(relay *Relay, reachability wire.Reachability) {
-	relay.reachability = reachability
+	relay.reachability.Store(uint32(reachability))
 	r.sendMessage(relay, relaywire.Message{Kind: relaywire.KindClassified, Reachability: reachability})
 }
 
 // getListedReachability returns ReachabilityUnknown for a relay that is not yet a candidate.
 func (r *Registry) getListedReachability(now machine.Time, relay *Relay) wire.Reachability {
 	isUntestable := r.config.ProbePort == 0 || now.Sub(relay.acceptTime) >= classificationTimeout
-	if relay.reachability == wire.ReachabilityUnknown && relay.isConfirmed && isUntestable {
+	if relay.getReachability() == wire.ReachabilityUnknown && relay.isConfirmed && isUntestable {
 		return wire.ReachabilityCone
 	}
-	return relay.reachability
+	return relay.getReachability()
 }
 
 // GetProbeMachine returns the machine for Config.ProbeHost.
@@ -66,7 +78,7 @@ func (m probeMachine) HandleDatagram(now machine.Time, source netip.AddrPort, da
 	switch {
 	case relay.isMappingTested:
 		// The token is not encrypted, so a copy from another address changes nothing.
-		r.setReachability(relay, relay.reachability)
+		r.setReachability(relay, relay.getReachability())
 	case source == relay.Address:
 		r.setReachability(relay, wire.ReachabilityCone)
 	default:

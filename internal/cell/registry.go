@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
@@ -45,6 +46,8 @@ type Relay struct {
 	ID      wire.RelayID
 	Address netip.AddrPort
 	State   *relaystate.Relay
+	// reachability holds a wire.Reachability, which all shards read.
+	reachability atomic.Uint32
 
 	// The other fields belong to the Registry's event loop.
 	index        int
@@ -56,7 +59,6 @@ type Relay struct {
 	// isConfirmed means that a sealed message has arrived from the relay.
 	isConfirmed bool
 
-	reachability             wire.Reachability
 	probeToken, mappingToken relaywire.Token
 	isMappingTested          bool
 

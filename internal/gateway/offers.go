@@ -34,8 +34,6 @@ type spareRelays struct {
 	mutex sync.Mutex
 	// offers holds a relay once for each session that may still get it, by its NAT class.
 	offers [wire.ReachabilitySymmetric + 1][]*discovery.Candidate
-	// classes holds the NAT class of every relay in the table.
-	classes map[wire.RelayID]wire.Reachability
 	// sessionQuota is the number of sessions that may still get offers from this table.
 	sessionQuota int
 }
@@ -47,10 +45,8 @@ func (r *spareRelays) setTable(table discovery.CellTable) {
 		r.offers[class] = slices.Delete(r.offers[class], 0, len(r.offers[class]))
 	}
 	r.sessionQuota = 1 + table.Summary.UserCount/usersPerOffer
-	r.classes = make(map[wire.RelayID]wire.Reachability, len(table.Entries))
 	for index := range table.Entries {
 		entry := &table.Entries[index]
-		r.classes[entry.ID] = entry.Reachability
 		if entry.Weight <= minSpareShare*float32(entry.Capacity) {
 			continue
 		}
@@ -62,7 +58,7 @@ func (r *spareRelays) setTable(table discovery.CellTable) {
 
 // takeCandidates draws relays that are not among paths. It starts with the most
 // restrictive NAT class that paths show the user to reach, because the fewest others can.
-func (r *spareRelays) takeCandidates(paths []*transport.Path, random *rand.Rand) []discovery.Candidate {
+func (r *spareRelays) takeCandidates(paths []*transport.Path, getClass func(wire.RelayID) wire.Reachability, random *rand.Rand) []discovery.Candidate {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.sessionQuota == 0 {
@@ -70,7 +66,7 @@ func (r *spareRelays) takeCandidates(paths []*transport.Path, random *rand.Rand)
 	}
 	class := wire.ReachabilityPublic
 	for _, path := range paths {
-		class = max(class, r.classes[path.Relay])
+		class = max(class, getClass(path.Relay))
 	}
 	var taken []discovery.Candidate
 	for ; class >= wire.ReachabilityPublic; class-- {
@@ -95,7 +91,8 @@ func (s *session) offerRelays(now machine.Time) {
 	if s.GetBacklogDuration(now) < offerDelay || s.GetDeliveryRate() >= offerRate || s.IsAccessLimited() || now < s.offers.GetAvailableTime(offerLimit, 1) {
 		return
 	}
-	if candidates := s.shard.gateway.spareRelays.takeCandidates(s.GetPaths(), s.Random); len(candidates) > 0 {
+	gateway := s.shard.gateway
+	if candidates := gateway.spareRelays.takeCandidates(s.GetPaths(), gateway.registry.GetReachability, s.Random); len(candidates) > 0 {
 		s.offers.Take(now, offerLimit, 1)
 		s.sendCandidates(now, wire.MessageOffer, candidates)
 	}

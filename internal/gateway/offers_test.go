@@ -19,12 +19,13 @@ func TestOffersAreSpareReachableAndRationed(t *testing.T) {
 		buildEntry(3, wire.ReachabilityCone, wire.Mbit), buildEntry(4, wire.ReachabilityCone, 3*wire.Mbit),
 		buildEntry(5, wire.ReachabilitySymmetric, 2*wire.Mbit),
 	}}
+	getClass := func(id wire.RelayID) wire.Reachability { return table.Entries[id-1].Reachability }
 	for member, expected := range map[wire.RelayID]map[wire.RelayID]int{1: {2: 3}, 3: {1: 5, 2: 3, 4: 4}} {
 		var spare spareRelays
 		spare.setTable(table)
 		counts, random := map[wire.RelayID]int{}, rand.New(rand.NewPCG(1, 1))
 		for range 100 {
-			for _, candidate := range spare.takeCandidates([]*transport.Path{{Relay: member}}, random) {
+			for _, candidate := range spare.takeCandidates([]*transport.Path{{Relay: member}}, getClass, random) {
 				counts[candidate.ID]++
 			}
 		}
@@ -43,7 +44,7 @@ func TestOneTableServesABoundedShareOfUsers(t *testing.T) {
 	var spare spareRelays
 	spare.setTable(table)
 	random, servedCount := rand.New(rand.NewPCG(1, 1)), 0
-	for len(spare.takeCandidates(nil, random)) > 0 {
+	for len(spare.takeCandidates(nil, nil, random)) > 0 {
 		servedCount++
 	}
 	if servedCount != 11 {
