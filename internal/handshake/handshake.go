@@ -2,8 +2,6 @@
 package handshake
 
 import (
-	"crypto/aes"
-	"crypto/cipher"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -15,24 +13,6 @@ import (
 )
 
 var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
-
-// Keys protects the packets of one session.
-type Keys struct{ Send, Receive cipher.AEAD }
-
-func deriveKeys(send, receive *noise.CipherState) (Keys, error) {
-	var ciphers [2]cipher.AEAD
-	for index, state := range [...]*noise.CipherState{send, receive} {
-		key := state.UnsafeKey()
-		block, err := aes.NewCipher(key[:16])
-		if err != nil {
-			return Keys{}, err
-		}
-		if ciphers[index], err = cipher.NewGCM(block); err != nil {
-			return Keys{}, err
-		}
-	}
-	return Keys{Send: ciphers[0], Receive: ciphers[1]}, nil
-}
 
 func newState(key identity.KeyPair, gateway []byte, seed [32]byte) (*noise.HandshakeState, error) {
 	return noise.NewHandshakeState(noise.Config{
@@ -98,8 +78,8 @@ func (i *Initiator) Finish(response []byte) (Outcome, error) {
 	if reader.Err() != nil {
 		return Outcome{}, reader.Err()
 	}
-	outcome.Keys, err = deriveKeys(send, receive)
-	return outcome, err
+	outcome.Keys = exportKeys(send, receive)
+	return outcome, nil
 }
 
 // Acceptance is the gateway's result of a handshake. Unless Reason is ReasonNone, Response is a refusal.
@@ -135,6 +115,6 @@ func Respond(key identity.KeyPair, manifest *identity.Manifest, request []byte, 
 		return Acceptance{}, fmt.Errorf("write handshake response: %w", err)
 	}
 	acceptance.Response = response
-	acceptance.Keys, err = deriveKeys(send, receive)
-	return acceptance, err
+	acceptance.Keys = exportKeys(send, receive)
+	return acceptance, nil
 }

@@ -20,9 +20,7 @@ func answerRequest(network *identitytest.Network, request []byte, refusal wire.R
 }
 
 func canDecrypt(sender, receiver handshake.Keys) bool {
-	nonce := make([]byte, sender.Send.NonceSize())
-	_, err := receiver.Receive.Open(nil, nonce, sender.Send.Seal(nil, nonce, []byte("data"), nil), nil)
-	return err == nil
+	return bytes.Equal(sealSample(sender.Send.DeriveCipher(wire.KeyEpoch{})), sealSample(receiver.Receive.DeriveCipher(wire.KeyEpoch{})))
 }
 
 func TestHandshakeDerivesFreshKeysPerDirection(t *testing.T) {

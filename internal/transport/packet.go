@@ -15,6 +15,12 @@ const (
 	packetNumberBits = 24
 	// maxPacketNumber is the last number that fits the 40 bits of the nonce.
 	maxPacketNumber = 1<<40 - 1
+	// maxPathID ends a session before its path IDs wrap around and repeat nonces.
+	maxPathID = 1<<32 - 1<<16
+	// maxPacketNumberGap and maxPathIDGap limit how far a packet may be ahead of the highest authentic
+	// one. A forged packet can thus cause the derivation of the next epoch's key, but of no later one.
+	maxPacketNumberGap = wire.PacketsPerEpoch - 1
+	maxPathIDGap       = wire.PathsPerEpoch
 	// skipInterval is the mean distance between skipped packet numbers. A peer
 	// that acknowledges one has acknowledged data that it did not receive.
 	skipInterval = 512
@@ -52,7 +58,8 @@ func (s *Session) sealPacket(now machine.Time, path *Path, packet []byte) (trans
 		// The path falls silent and is replaced, which is preferable to reusing a nonce.
 		return transmission{number: number, sendTime: now}, 0
 	}
-	packet = s.SendKey.Seal(header, s.Resources.buildNonce(path.ID, path.Relay, number), packet[len(header):], header)
+	aead := s.sendCiphers.getCipher(s.SendKey, wire.GetKeyEpoch(path.ID, number))
+	packet = aead.Seal(header, s.Resources.buildNonce(path.ID, path.Relay, number), packet[len(header):], header)
 	tag := wire.GetPacketTag(packet)
 	s.Host.Send(path.Address, packet)
 
@@ -127,7 +134,7 @@ func (s *Session) openPacket(now machine.Time, source netip.AddrPort, route wire
 		return s.acceptPath(now, s.pathIDs.expand(shortID), source, route, number, datagram)
 	}
 	number = path.received.expand(number)
-	if source != path.Address || !path.received.isNew(number) {
+	if source != path.Address || !path.received.isNew(number) || number > path.received.ranges[0].Last+maxPacketNumberGap {
 		return nil, 0, nil
 	}
 	frames, err := s.decrypt(path.ID, path.Relay, number, datagram)
@@ -139,12 +146,13 @@ func (s *Session) openPacket(now machine.Time, source netip.AddrPort, route wire
 
 func (s *Session) decrypt(path wire.PathID, relay wire.RelayID, number wire.PacketNumber, datagram []byte) ([]byte, error) {
 	header, ciphertext := datagram[:wire.PacketHeaderSize], datagram[wire.PacketHeaderSize:]
-	return s.ReceiveKey.Open(ciphertext[:0], s.Resources.buildNonce(path, relay, number), ciphertext, header)
+	aead := s.receiveCiphers.getCipher(s.ReceiveKey, wire.GetKeyEpoch(path, number))
+	return aead.Open(ciphertext[:0], s.Resources.buildNonce(path, relay, number), ciphertext, header)
 }
 
 // acceptPath creates the gateway's end of a path from its first authentic packet.
 func (s *Session) acceptPath(now machine.Time, id wire.PathID, source netip.AddrPort, route wire.Route, number wire.PacketNumber, datagram []byte) (*Path, wire.PacketNumber, []byte) {
-	if !s.isGateway() || s.pathIDs.isUsed(id) {
+	if !s.isGateway() || s.pathIDs.isUsed(id) || uint64(id) > uint64(s.pathIDs.highest)+maxPathIDGap || number > maxPacketNumberGap {
 		return nil, 0, nil
 	}
 	relay, state, found := s.Acceptor.FindRelay(source)

@@ -205,6 +205,9 @@ func (s *Session) AddPath(now machine.Time, relay wire.RelayID, address netip.Ad
 		s.restartProbes(now, path)
 	}
 	budget.isUsed = true
+	if id >= maxPathID {
+		s.Close(now, wire.ReasonSessionLost, true)
+	}
 	s.Owner.Wake()
 	return path
 }
@@ -226,6 +229,8 @@ func (s *Session) RemovePath(now machine.Time, path *Path) {
 	s.paths = slices.Delete(s.paths, index, index+1)
 	copy(s.shortPathIDs[index:], s.shortPathIDs[index+1:])
 	path.state = pathRemoved
+	s.sendCiphers.releaseOldEpochs()
+	s.receiveCiphers.releaseOldEpochs()
 	s.discardOlderThan(now, path, machine.Never)
 	path.recordEnd()
 	if path.isPooled() {

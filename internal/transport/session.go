@@ -4,7 +4,6 @@ package transport
 
 import (
 	"cmp"
-	"crypto/cipher"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -43,7 +42,7 @@ type Acceptor interface {
 // Config describes one end of a session.
 type Config struct {
 	ID                  wire.SessionID
-	SendKey, ReceiveKey cipher.AEAD
+	SendKey, ReceiveKey Secret
 	Host                machine.Host
 	Resources           *Resources
 	Counters            *Counters
@@ -56,6 +55,7 @@ type Config struct {
 // Session is one end of a session. It is a state machine without I/O.
 type Session struct {
 	Config
+	sendCiphers, receiveCiphers cipherCache
 
 	paths []*Path
 	// shortPathIDs parallels paths, so that a lookup touches only the path that it finds.

@@ -2,13 +2,12 @@ package transport
 
 import (
 	"bytes"
-	"crypto/aes"
-	"crypto/cipher"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/handshake"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/wire"
@@ -94,16 +93,7 @@ type testPair struct {
 
 // newTestPair returns a session with one lossless path and one download.
 func newTestPair(t testing.TB) *testPair {
-	var keys [2]cipher.AEAD
-	for index := range keys {
-		block, err := aes.NewCipher(bytes.Repeat([]byte{byte(index)}, 16))
-		if err == nil {
-			keys[index], err = cipher.NewGCM(block)
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
+	keys := [2]handshake.Secret{{}, handshake.Secret(bytes.Repeat([]byte{1}, len(handshake.Secret{})))}
 	pair := &testPair{now: machine.Time(time.Hour)}
 	pair.gateway.socket.isSource = true
 	for index, end := range []*testEnd{&pair.sender, &pair.gateway} {

@@ -25,8 +25,6 @@ const (
 	ReasonVersionMismatch
 	ReasonProtocolViolation
 	ReasonShutdown
-	// ReasonCount is the number of defined reasons.
-	ReasonCount
 )
 
 func (r Reason) String() string {

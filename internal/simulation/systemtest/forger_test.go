@@ -58,6 +58,9 @@ func (f *forger) newInitiator() *handshake.Initiator {
 	return initiator
 }
 
+// DeriveCipher ignores the epoch, because no forger leaves the first one.
+func (f *forger) DeriveCipher(wire.KeyEpoch) cipher.AEAD { return f }
+
 func (f *forger) Seal(header, nonce, frames, additionalData []byte) []byte {
 	if f.editFrames != nil {
 		frames = f.editFrames(frames)
@@ -78,7 +81,7 @@ func (f *forger) HandleDatagram(now machine.Time, source netip.AddrPort, datagra
 	} else if route.Type == wire.TypeHandshakeResponse && f.session == nil {
 		outcome, err := f.initiator.Finish(datagram[wire.RouteSize:])
 		f.network.requireNoError(err)
-		f.AEAD = outcome.Keys.Send
+		f.AEAD = outcome.Keys.Send.DeriveCipher(wire.KeyEpoch{})
 		f.session = transport.NewSession(now, transport.Config{
 			ID: outcome.Session, SendKey: f, ReceiveKey: outcome.Keys.Receive, Host: f.host,
 			Resources: transport.NewResources(1 << 30), Counters: &f.counters, Random: f.network.random, Owner: f,

@@ -1,0 +1,46 @@
+package handshake
+
+import (
+	"crypto/aes"
+	"crypto/cipher"
+	"crypto/hmac"
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/flynn/noise"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+const packetKeySize = 16
+
+// Secret is the Noise key of one direction of a session. Its first half is the
+// packet key of the zero epoch, and its second half derives those of all others.
+type Secret [2 * packetKeySize]byte
+
+// Keys protects the packets of one session.
+type Keys struct{ Send, Receive Secret }
+
+func exportKeys(send, receive *noise.CipherState) Keys {
+	return Keys{Send: send.UnsafeKey(), Receive: receive.UnsafeKey()}
+}
+
+// DeriveCipher returns AES-128-GCM with the packet key of epoch.
+func (s Secret) DeriveCipher(epoch wire.KeyEpoch) cipher.AEAD {
+	key := s[:packetKeySize]
+	if epoch != (wire.KeyEpoch{}) {
+		mac := hmac.New(sha256.New, s[packetKeySize:])
+		mac.Write(wire.AppendUint(wire.AppendUint([]byte("lirra packet key"), uint64(epoch.Path), 4), uint64(epoch.Packet), 4))
+		key = mac.Sum(nil)[:packetKeySize]
+	}
+	var aead cipher.AEAD
+	block, err := aes.NewCipher(key)
+	if err == nil {
+		aead, err = cipher.NewGCM(block)
+	}
+	if err != nil {
+		// The key size is constant, and the handshake has already used AES-GCM.
+		panic(fmt.Errorf("create AES-GCM with a key of %d bytes: %w", len(key), err))
+	}
+	return aead
+}
