@@ -64,9 +64,15 @@ func TestAttachmentsAndCookiesExpire(t *testing.T) {
 }
 
 func TestDefaultAdmissionLimit(t *testing.T) {
-	f := newFixture(t, relay.Config{Rate: 10 * wire.Mbit}, link.Config{})
+	checkAdmissionLimit(t, 10*wire.Mbit, 1024)
+	// A relay without a rate also admits 1,024, so only this case shows that the rate applies.
+	checkAdmissionLimit(t, 2*wire.Mbit, 256)
+}
+
+func checkAdmissionLimit(t *testing.T, rate wire.Rate, expectedCount int) {
+	f := newFixture(t, relay.Config{Rate: rate}, link.Config{})
 	var senders []*testSender
-	for range 1024 {
+	for range expectedCount {
 		s := f.attachSender()
 		s.isForwarding()
 		senders = append(senders, s)
