@@ -92,6 +92,13 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 		"late eviction": {RuleEviction, func(r *testRun) {
 			r.addFault(101, 121, RoleRelay, "relay", ActionBlackhole).faults[0].LateBytes = 50_000
 		}},
+		"user within budget": {"", func(r *testRun) {
+			r.addFault(101, 126, RoleRelay, "relay", ActionBlackhole).faults[0].LateUserBytes = 5596
+		}},
+		"user above budget": {RuleEviction, func(r *testRun) {
+			r.addFault(101, 126, RoleRelay, "relay", ActionBlackhole).faults[0].LateUserBytes = 5597
+		}},
+		"UDP block breaks":   {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleSender, "user", ActionBlockUDP).breakFlow() }},
 		"fault without load": {RuleCoverage, func(r *testRun) { r.addFault(300, 310, RoleRelay, "relay", ActionKill) }},
 		"loss without drops": {RuleCoverage, func(r *testRun) { r.addFault(101, 120, RoleRelay, AllHosts, ActionRandomLoss).faults[0].EarlyBytes = 0 }},
 		"loss breaks":        {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleRelay, AllHosts, ActionRandomLoss).breakFlow() }},

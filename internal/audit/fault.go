@@ -37,6 +37,7 @@ const (
 	ActionDrain         Action = "drain"
 	ActionChangeAddress Action = "change-address"
 	ActionRandomLoss    Action = "random-loss"
+	ActionBlockUDP      Action = "block-udp"
 )
 
 // AllHosts is the Host of a fault that affects every node of its role.
@@ -47,7 +48,7 @@ var (
 	actions    = []Action{
 		ActionKill, ActionRestartEmpty, ActionRestartOld, ActionPause, ActionPartition,
 		ActionDropInbound, ActionDropOutbound, ActionBlackhole, ActionRevoke, ActionOverload,
-		ActionDrain, ActionChangeAddress, ActionRandomLoss,
+		ActionDrain, ActionChangeAddress, ActionRandomLoss, ActionBlockUDP,
 	}
 )
 
@@ -61,13 +62,15 @@ type Fault struct {
 	// EarlyBytes entered a blackhole within EvictionLimit of Start, and LateBytes after it.
 	// For ActionRandomLoss, EarlyBytes counts all dropped bytes.
 	EarlyBytes, LateBytes int64
+	// LateUserBytes is the largest UDP payload total, of any packet size, that one sender sent to one blackhole after EvictionLimit.
+	LateUserBytes int64
 }
 
 // String returns the line that ParseFaults reads.
 func (f Fault) String() string {
 	line := fmt.Sprintf("%.3f %.3f %s %s %s", f.Start, f.End, f.Role, f.Host, f.Action)
 	if f.hasByteCounts() {
-		line += fmt.Sprintf(" %d %d", f.EarlyBytes, f.LateBytes)
+		line += fmt.Sprintf(" %d %d %d", f.EarlyBytes, f.LateBytes, f.LateUserBytes)
 	}
 	return line
 }
@@ -79,7 +82,7 @@ func ParseFaults(text string) (faults []Fault, err error) {
 			continue
 		}
 		var f Fault
-		count, _ := fmt.Sscan(line, &f.Start, &f.End, &f.Role, &f.Host, &f.Action, &f.EarlyBytes, &f.LateBytes)
+		count, _ := fmt.Sscan(line, &f.Start, &f.End, &f.Role, &f.Host, &f.Action, &f.EarlyBytes, &f.LateBytes, &f.LateUserBytes)
 		isValid := count == len(strings.Fields(line)) && f.Start <= f.End && slices.Contains(faultRoles, f.Role) && slices.Contains(actions, f.Action)
 		if !isValid {
 			return nil, fmt.Errorf("fault line %d is %q, expected START END ROLE HOST ACTION with Unix seconds, a role in %v and an action in %v",
@@ -106,6 +109,7 @@ func (f Fault) isUserLinkOutage() bool {
 func (f Fault) isOutage() bool {
 	switch {
 	case f.Action == ActionOverload, f.Action == ActionChangeAddress, f.Action == ActionRandomLoss, f.Role == RoleDirectory,
+		f.Action == ActionBlockUDP && f.Role == RoleSender,
 		f.Action == ActionPause && f.End-f.Start <= harmlessPause,
 		f.Action == ActionDrain && f.End-f.Start < drainTimeout && f.Role != RoleSender && f.Host != AllHosts:
 		return false

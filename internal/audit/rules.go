@@ -31,7 +31,10 @@ const (
 	maxBufferedUploadBytes = 30_000
 	// probeAllowanceBytes is three full-size probes from each end of three sessions.
 	probeAllowanceBytes = 3 * 2 * 3 * 1400
-	replyOverloaded     = 1
+	// budgetBurstBytes and budgetBytesPerSecond are the documented budget of one user at one dropping relay.
+	budgetBurstBytes     = 4096
+	budgetBytesPerSecond = 150
+	replyOverloaded      = 1
 )
 
 // Rule names one check. docs/audit.md maps promises to rules.

@@ -123,8 +123,12 @@ func (l *lab) runWithRandomLoss(ctx context.Context, schedule step) error {
 	if err := l.addFilterTable(table, rule); err != nil {
 		return err
 	}
-	err := errors.Join(schedule(ctx), l.readCounter(table, &fault.EarlyBytes))
-	return errors.Join(err, l.logFault(fault))
+	scheduleError := schedule(ctx)
+	counters, err := l.readCounters(table)
+	if err == nil {
+		fault.EarlyBytes = counters[0].byteCount
+	}
+	return errors.Join(scheduleError, err, l.logFault(fault))
 }
 
 // filterPackets drops at the router, so that no node gets a send error.
@@ -134,16 +138,16 @@ func (l *lab) filterPackets(ctx context.Context, fault *audit.Fault, duration ti
 		audit.ActionDropInbound:  inbound + " drop",
 		audit.ActionDropOutbound: outbound + " drop",
 		audit.ActionPartition:    inbound + " drop; " + outbound + " drop",
-		audit.ActionBlackhole:    fmt.Sprintf("%s meta length > %d counter; %s meta length > %[2]d drop", inbound, minDataLength, outbound),
+		audit.ActionBlackhole: fmt.Sprintf("%s meta length > %d counter; %s meta length > %[2]d drop; ", inbound, minDataLength, outbound) +
+			l.buildUserCounterRules(nodes),
+		audit.ActionBlockUDP: inbound + " ip protocol udp drop; " + outbound + " ip protocol udp drop",
 	}
 	err := l.addFilterTable(table, rules[fault.Action])
 	if err != nil {
 		return err
 	}
 	if fault.Action == audit.ActionBlackhole {
-		limit := time.Duration(audit.EvictionLimit) * time.Second
-		err = errors.Join(sleepFor(ctx, limit), l.readCounter(table, &fault.EarlyBytes), sleepFor(ctx, duration-limit), l.readCounter(table, &fault.LateBytes))
-		fault.LateBytes -= fault.EarlyBytes
+		err = l.measureBlackhole(ctx, table, fault, duration)
 	} else {
 		err = sleepFor(ctx, duration)
 	}
@@ -151,13 +155,55 @@ func (l *lab) filterPackets(ctx context.Context, fault *audit.Fault, duration ti
 	return errors.Join(err, deleteError)
 }
 
-func (l *lab) readCounter(table string, byteCount *int64) error {
+// counter is an nftables counter. Its bytes include the IP header.
+type counter struct{ packetCount, byteCount int64 }
+
+// readCounters returns the counters of table in the order of its rules. There is at least one.
+func (l *lab) readCounters(table string) ([]counter, error) {
 	listing, err := l.runNft("list table ip %s", table)
-	if err == nil {
-		_, suffix, _ := strings.Cut(listing, " bytes ")
-		_, err = fmt.Sscan(suffix, byteCount)
+	var counters []counter
+	for _, suffix := range strings.Split(listing, " counter ")[1:] {
+		var parsed counter
+		_, parseError := fmt.Sscanf(suffix, "packets %d bytes %d", &parsed.packetCount, &parsed.byteCount)
+		counters, err = append(counters, parsed), errors.Join(err, parseError)
 	}
-	return err
+	if err == nil && len(counters) == 0 {
+		err = fmt.Errorf("table %s has no counter", table)
+	}
+	return counters, err
+}
+
+// buildUserCounterRules counts the datagrams from each sender to each of relays.
+func (l *lab) buildUserCounterRules(relays []*node) string {
+	var rules []string
+	for _, sender := range l.hosts[audit.RoleSender] {
+		for _, relay := range relays {
+			rules = append(rules, fmt.Sprintf("ip saddr %v ip daddr %v ip protocol udp counter", sender, relay.ip))
+		}
+	}
+	return strings.Join(rules, "; ")
+}
+
+// measureBlackhole waits for duration. The first counter of table has all data packets, and the others are those of buildUserCounterRules.
+func (l *lab) measureBlackhole(ctx context.Context, table string, fault *audit.Fault, duration time.Duration) error {
+	const headerSize = 28
+	limit := time.Duration(audit.EvictionLimit) * time.Second
+	var samples [][]counter
+	for _, delay := range []time.Duration{limit, duration - limit} {
+		sleepError := sleepFor(ctx, delay)
+		counters, err := l.readCounters(table)
+		if err = errors.Join(sleepError, err); err != nil {
+			return err
+		}
+		samples = append(samples, counters)
+	}
+	early, total := samples[0], samples[1]
+	fault.EarlyBytes, fault.LateBytes = early[0].byteCount, total[0].byteCount-early[0].byteCount
+	for index := 1; index < len(total); index++ {
+		payloadBytes := total[index].byteCount - early[index].byteCount - headerSize*(total[index].packetCount-early[index].packetCount)
+		fault.LateUserBytes = max(fault.LateUserBytes, payloadBytes)
+	}
+	return nil
 }
 
 // planActiveGatewayFault selects, when it runs, the gateway of the most recent flow.

@@ -22,7 +22,10 @@ const (
 )
 
 // PhaseNames lists all phases in their default order.
-var PhaseNames = []string{"directory", "relay", "gateway", "sender", "rollback", "overload", "restart", "drain", "address", "slow-reader", "outage", "window"}
+var PhaseNames = []string{
+	"directory", "relay", "gateway", "sender", "rollback", "overload",
+	"restart", "drain", "address", "slow-reader", "recovery", "outage", "no-gateway", "eviction", "window", "fallback",
+}
 
 var phases = map[string]func(*lab) step{
 	"directory":   (*lab).planDirectoryPhase,
@@ -37,6 +40,10 @@ var phases = map[string]func(*lab) step{
 	"slow-reader": (*lab).planSlowReaderPhase,
 	"outage":      (*lab).planOutagePhase,
 	"window":      (*lab).planWindowPhase,
+	"recovery":    (*lab).planRecoveryPhase,
+	"no-gateway":  (*lab).planNoGatewayPhase,
+	"eviction":    (*lab).planEvictionPhase,
+	"fallback":    (*lab).planFallbackPhase,
 }
 
 // step is a part of the schedule.
@@ -180,4 +187,30 @@ func (l *lab) planOutagePhase() step {
 func (l *lab) planWindowPhase() step {
 	sender := l.listNodes(audit.RoleSender)[0]
 	return combineSerial(shortFault, l.startSpareRelays, l.planWindowFault(audit.ActionKill, sender), l.planWindowFault(audit.ActionPartition, sender))
+}
+
+// planRecoveryPhase ends outages of the users' links at different points of the senders' timeouts and probe intervals.
+func (l *lab) planRecoveryPhase() step {
+	senders := l.listNodes(audit.RoleSender)
+	var steps []step
+	for _, duration := range []time.Duration{7 * time.Second, 16 * time.Second, 25 * time.Second} {
+		steps = append(steps, combineParallel(l.planFault(audit.ActionPartition, duration, senders[0]), l.planFault(audit.ActionDropInbound, duration, senders[1])),
+			planDelay(shortFault))
+	}
+	return combineSerial(recoveryDelay, steps...)
+}
+
+// planNoGatewayPhase leaves opens unanswered for longer than the 19 s within which they must be refused.
+func (l *lab) planNoGatewayPhase() step {
+	return combineSerial(recoveryDelay, l.planFault(audit.ActionPartition, 2*longFault, l.listNodes(audit.RoleGateway)...), planDelay(longFault))
+}
+
+// planEvictionPhase outlasts a first quarantine of 30 s, after which senders probe the blackholes again.
+func (l *lab) planEvictionPhase() step {
+	return combineSerial(recoveryDelay, l.planFault(audit.ActionBlackhole, 45*time.Second, l.listNodes(audit.RoleRelay)[:3]...))
+}
+
+// planFallbackPhase first restarts the senders, because earlier outages leave relays attached over TCP.
+func (l *lab) planFallbackPhase() step {
+	return combineSerial(shortFault, l.planUserFaults(audit.ActionKill, time.Second), l.planUserFaults(audit.ActionBlockUDP, longFault), planDelay(0))
 }
