@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lirra.example/lirra/internal/payload"
 )
 
 func TestVerifyStreamDetectsEveryDeviation(t *testing.T) {
@@ -26,9 +28,9 @@ func TestVerifyStreamDetectsEveryDeviation(t *testing.T) {
 		expected error
 	}{
 		"intact":      {stream[:size], nil},
-		"flipped bit": {corrupt, errCorrupt},
-		"reordered":   {slices.Concat(stream[1000:size], stream[:1000]), errCorrupt},
-		"extra byte":  {stream, errCorrupt},
+		"flipped bit": {corrupt, payload.ErrCorrupt},
+		"reordered":   {slices.Concat(stream[1000:size], stream[:1000]), payload.ErrCorrupt},
+		"extra byte":  {stream, payload.ErrCorrupt},
 		"truncated":   {stream[:size-1], io.EOF},
 	} {
 		t.Run(name, func(t *testing.T) {

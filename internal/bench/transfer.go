@@ -3,7 +3,6 @@
 package bench
 
 import (
-	"bytes"
 	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
@@ -11,6 +10,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"time"
+
+	"lirra.example/lirra/internal/payload"
 )
 
 const (
@@ -18,8 +19,6 @@ const (
 	megabyte       = 1000 * kilobyte
 	readBufferSize = 64 << 10
 )
-
-var errCorrupt = errors.New("the received bytes differ from the sent bytes")
 
 // transfer describes size random bytes and a FIN in one direction of a flow.
 type transfer struct {
@@ -67,8 +66,7 @@ func (f *flow) runTransfer(t transfer) (transferResult, error) {
 
 // verifyStream expects exactly t.size bytes of seed's ChaCha8 stream, then EOF.
 func (t transfer) verifyStream(reader net.Conn, seed [32]byte) (result transferResult, err error) {
-	generator := rand.NewChaCha8(seed)
-	actual, expected := make([]byte, readBufferSize), make([]byte, readBufferSize)
+	actual, expected := make([]byte, readBufferSize), payload.NewRandomStream(seed, uint64(t.size))
 	startTime := time.Now()
 	for offset := int64(0); ; {
 		if t.injectFault != nil && offset >= t.faultOffset {
@@ -80,9 +78,8 @@ func (t transfer) verifyStream(reader net.Conn, seed [32]byte) (result transferR
 		_ = reader.SetReadDeadline(time.Now().Add(ioTimeout)) // Read reports a closed connection.
 		count, err := reader.Read(actual)
 		elapsed := time.Since(startTime)
-		_, _ = generator.Read(expected[:count]) // ChaCha8.Read never fails.
-		if offset+int64(count) > t.size || !bytes.Equal(actual[:count], expected[:count]) {
-			err = errCorrupt
+		if err := expected.VerifyBytes(actual[:count]); err != nil {
+			return result, fmt.Errorf("%s: %w", t.direction, err)
 		}
 		if errors.Is(err, io.EOF) && offset == t.size {
 			return result, nil

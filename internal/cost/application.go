@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/payload"
 	"lirra.example/lirra/internal/transport"
 )
 
@@ -18,7 +19,7 @@ type application struct {
 	handler machine.SocketHandler
 	request []byte
 	// response is the unreceived part of the outstanding response.
-	response patternRange
+	response payload.Stream
 	// backlog counts the requests that arrived while one was outstanding.
 	backlog int
 }
@@ -35,12 +36,12 @@ func (a *application) HandleFlowClosed(_ machine.Time, result transport.FlowResu
 
 // startRequest must not run inside a call from the flow.
 func (a *application) startRequest(now machine.Time, responseSize uint64) {
-	if a.response.size > 0 {
+	if a.response.Size > 0 {
 		a.backlog++
 		return
 	}
-	a.response = patternRange{rand.Uint64N(patternPeriod), responseSize}
-	a.request = a.response.appendRequest(nil)
+	a.response = payload.Stream{Offset: rand.Uint64N(payload.PatternPeriod), Size: responseSize}
+	a.request = encodeRequest(a.response)
 	a.handler.HandleSocketEvents(now, machine.Readable)
 }
 
@@ -60,14 +61,14 @@ func (a *application) Read(buffers [][]byte) (int, error) {
 func (a *application) Write(buffers [][]byte) (int, error) {
 	total := 0
 	for _, buffer := range buffers {
-		if err := a.response.verifyBytes(buffer); err != nil {
+		if err := a.response.VerifyBytes(buffer); err != nil {
 			a.worker.fail(err)
 			return 0, err
 		}
 		total += len(buffer)
 	}
 	a.worker.verifiedBytes += int64(total)
-	if total > 0 && a.response.size == 0 {
+	if total > 0 && a.response.Size == 0 {
 		a.worker.handleResponse(a)
 	}
 	return total, nil

@@ -3,7 +3,6 @@
 package cost
 
 import (
-	"bytes"
 	"io"
 	"math"
 	"strings"
@@ -41,18 +40,6 @@ func TestRunRejectsBadInput(t *testing.T) {
 	for expected, config := range map[string]Config{"must be positive": {}, `unknown benchmark "other"`: testConfig} {
 		if _, err := Run(t.Context(), config, []string{"other"}, io.Discard); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("Run returned %v, expected %q", err, expected)
-		}
-	}
-}
-
-func TestVerificationDetectsWrongBytes(t *testing.T) {
-	response := bytes.Repeat(getPattern()[:patternPeriod], 2)[100:]
-	corrupt := bytes.Clone(response)
-	corrupt[len(corrupt)-1] ^= 1
-	for name, data := range map[string][]byte{"intact": response, "corrupt": corrupt, "shifted": response[1:], "extended": append(bytes.Clone(response), getPattern()[0])} {
-		expected := patternRange{100, uint64(len(response))}
-		if err := expected.verifyBytes(data); (err == nil) != (name == "intact") {
-			t.Errorf("%s response: error %v", name, err)
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"lirra.example/lirra"
 	"lirra.example/lirra/internal/localnet"
+	"lirra.example/lirra/internal/payload"
 )
 
 const (
@@ -75,22 +76,22 @@ func (n *network) dialHTTP(_, address string) (net.Conn, error) {
 // within duration, and returns the count that it has verified.
 func transferPattern(writer, reader net.Conn, size uint64, duration time.Duration) (int64, error) {
 	go func() {
-		for unsent := (patternRange{size: size}); unsent.size > 0; {
-			count, err := writer.Write(unsent.getNextChunk())
-			if unsent.skipBytes(count); err != nil {
+		for unsent := (payload.Stream{Size: size}); unsent.Size > 0; {
+			count, err := writer.Write(unsent.GetNextChunk())
+			if unsent.SkipBytes(count); err != nil {
 				return
 			}
 		}
 	}()
-	expected, endTime := patternRange{size: size}, time.Now().Add(duration)
+	expected, endTime := payload.Stream{Size: size}, time.Now().Add(duration)
 	_ = reader.SetReadDeadline(endTime.Add(waitTimeout))
-	for buffer := make([]byte, min(size, maxChunkSize)); expected.size > 0 && time.Now().Before(endTime); {
+	for buffer := make([]byte, min(size, payload.MaxChunkSize)); expected.Size > 0 && time.Now().Before(endTime); {
 		count, err := reader.Read(buffer)
-		if err := errors.Join(err, expected.verifyBytes(buffer[:count])); err != nil {
+		if err := errors.Join(err, expected.VerifyBytes(buffer[:count])); err != nil {
 			return 0, err
 		}
 	}
-	return int64(expected.offset), nil
+	return int64(expected.Offset), nil
 }
 
 // measureSingleFlows measures one flow per front end and direction, from its start.

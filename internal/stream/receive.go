@@ -29,9 +29,6 @@ func (b *ReceiveBuffer) GetHighestEnd() wire.Offset { return b.highestEnd }
 // GetDrainedOffset returns the number of bytes written to the socket.
 func (b *ReceiveBuffer) GetDrainedOffset() wire.Offset { return b.drainedOffset }
 
-// GetReleasedOffset returns the highest offset passed to Release.
-func (b *ReceiveBuffer) GetReleasedOffset() wire.Offset { return min(b.table.start, b.drainedOffset) }
-
 // GetHeldBytes returns the size of the buffer's chunks and repair symbols.
 func (b *ReceiveBuffer) GetHeldBytes() int {
 	size := b.table.chunkCount * ChunkSize
