@@ -101,3 +101,26 @@ in `overload` (227 Mbit/s in both) and 1.151 to 1.155 in `gateway-paused`. Any p
 
 Three of 20,000 new seeds of `TestDegradedGatewayWithBlackholes` still fail; 2 of 6,000 did before. In 100035 and 103457, a sender got no datagram for over 4 s of an outage,
 took its link for down, and exceeded the stall limit. A later decision would break idle flows in short real outages, so it was not built. In 108557, a small probe exceeds the allowance at 17.1 s.
+
+## Outages of the user's own link
+
+| Fault | Cause | Change |
+|---|---|---|
+| Seeds 100035, 103457 | Relays that had answered earlier in a rescue are not asked again, so little more than one address request per second tested the link | A silent outage sends 32 receipt requests before the decision. A burst of 32 lost datagrams stalled 14 of 30 seeds without them and none with them |
+| Seed 108557 | A relay dropped both directions, and each end spent its own 100 bytes/s | A gateway probes a silent restricted path every 4 s. Charging such probes more was rejected, because the debt would delay recovery |
+| 4 of 3,000 seeds of the new `TestDegradedGatewayWithLocalOutages` stalled | A pause always left 4 s, also after a wait of 8 s | The clock stops instead of restarting: 0 of 10,000 |
+| Idle flows broke after 59.2 s without the link (audit) | The 60 s ran from the last confirmation | 65 s at the sender, 68 s at the gateway |
+
+New flows waited for up to 7.5 s after an outage of 12 to 19 s. Between those ages no large probe was allowed, because the peer might have sent data until 11 s.
+A cell with unused relays hid that. Assuming a fresh allowance after any local outage was rejected: the gateway's packets still reach a dropping relay then.
+The path notice now says when its end's last large packet is paid for. Seconds until a new flow has exchanged 3 kB, with 6 relays and five kinds of outage, about 18 seeds each:
+
+| Version | Median after 12 s | Worst after 12 to 15 s |
+|---|---|---|
+| Before | 7.5 to 7.6 | 7.7 |
+| The later of both ends' times | 0.3 to 0.6 | 7.7 |
+| Also evaluated again every 0.45 s | 0.3 to 0.4 | 7.7 |
+| Also without the peer's time once its direction is proven | 0.3 to 0.4 | 2.5 |
+
+One of 800 further runs took over 3 s, because the budget for small packets withheld the confirmation of a large probe. That echo may now overdraw it.
+Then none of 3,200 runs with a link outage took over 3 s, and 2 of 800 with a paused sender did. Seeds 100,000 to 119,999 of `TestDegradedGatewayWithBlackholes` pass.

@@ -17,7 +17,7 @@ const (
 	// activeTimeout is the silence after which a session no longer counts as a user of the cell.
 	activeTimeout = 10 * time.Second
 	// flowTimeout ends a silent session that has flows. It outlasts the sender's own timeout.
-	flowTimeout = 65 * time.Second
+	flowTimeout = 68 * time.Second
 	// idleTimeout ends a silent session without flows.
 	idleTimeout    = 30 * time.Minute
 	adviceInterval = 5 * time.Second

@@ -25,8 +25,9 @@ const (
 	// gatewayOutageTimeout does the same from the start of the outage. A busy session notices
 	// an outage within 1.5 s, and its responses are the ones that have waited longest.
 	gatewayOutageTimeout = 6500 * time.Millisecond
-	// sessionTimeout ends a session whatever the cause of its silence.
-	sessionTimeout = time.Minute
+	// sessionTimeout ends a session whatever the cause of its silence. It exceeds
+	// a 60 s outage by a keepalive interval and the time to notice the link's return.
+	sessionTimeout = 65 * time.Second
 	// suspendDelay is the time without flows after which a sender sends nothing.
 	suspendDelay = 5 * time.Minute
 )
@@ -109,7 +110,7 @@ func (d *destination) advance(now machine.Time) machine.Time {
 	d.window.Advance(now)
 	deadline := machine.Never
 	if d.session != nil {
-		deadline = min(d.checkTimeouts(now), d.session.Advance(now))
+		deadline = min(d.checkTimeouts(now), d.session.Advance(now), d.window.TestLink(now))
 		if reason := d.session.GetCloseReason(); reason != wire.ReasonNone {
 			d.sender.config.Logger.Warn("session ended", "gateway", d.gateway.Name, "reason", reason.String())
 			d.session, d.isDraining = nil, false

@@ -31,13 +31,14 @@ func (s *Session) handleFrames(now machine.Time, path *Path, number wire.PacketN
 	if path.state == pathRemoved || required == responseDiscard {
 		return
 	}
-	if required == responseEcho && (s.isLagging(now) || now < path.getSmallPacketTime(now)) {
+	// The echo of a large probe may overdraw the budget, because the peer cannot repeat that probe for seconds.
+	if required == responseEcho && (s.isLagging(now) || len(frames) <= smallPacketSize && now < path.getSmallPacketTime(now)) {
 		required = responseAck // One packet answers a whole round of probes.
 	}
-	s.recordArrival(now, path, number, required)
-	if s.outageSince != 0 && path.doubt.probeAt == machine.Never {
+	if s.outageSince != 0 && path.doubt.probeAt == machine.Never || path.state != pathHealthy && path.doubt.probeCount < probeRoundCount && s.isSilentAtGateway(now, path) {
 		s.scheduleProbe(path, now)
 	}
+	s.recordArrival(now, path, number, required)
 	if required == responseEcho {
 		s.sendEcho(now, path)
 		s.closeRejectedPaths(now)
@@ -84,6 +85,10 @@ func (s *Session) handleFrame(now machine.Time, path *Path, reader *wire.Reader)
 		}
 		return responseEcho
 	case wire.FrameProbe:
+		if path.state == pathHealthy && path.oldest != nil && now.Sub(path.oldest.sendTime) >= unprovenNoticeAge && !s.hasDataLease(now) {
+			// Lag has postponed the path's timer, and the peer would take an answer without a notice for proof.
+			s.suspectPath(now, path)
+		}
 		return responseEcho
 	case wire.FramePing:
 	case wire.FramePadding:

@@ -40,6 +40,8 @@ type doubt struct {
 	// since is the send time of the oldest affected packet, and peerSince the same at the peer.
 	since, peerSince machine.Time
 	probeAt          machine.Time
+	// peerRefilledAt is the peer's Path.refilledAt. It is valid while isLargeAtPeer is set.
+	peerRefilledAt machine.Time
 	// lastProbeAt orders the paths for keepalives.
 	lastProbeAt machine.Time
 	// partialAckSentAt is the send time of the peer's last acknowledgment that covered only this path.

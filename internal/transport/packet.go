@@ -72,6 +72,9 @@ func (s *Session) sealPacket(now machine.Time, path *Path, packet []byte) (trans
 	s.Counters.SentPackets++
 	s.Counters.SentBytes += uint64(len(packet))
 	size := len(packet) + wire.IPOverhead
+	if size > smallPacketSize {
+		path.refilledAt = now.Add(refillDuration + maxDelayVariation)
+	}
 	relayBacklog := path.chargeRelay(now, size)
 	return transmission{number, now, max(relayBacklog, s.access.Charge(now, size)), relayBacklog}, tag
 }

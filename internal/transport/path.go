@@ -71,6 +71,8 @@ type Path struct {
 	doubt               doubt
 	streak              lossStreak
 	budget              *ProbeBudget
+	// refilledAt is when the relay's allowance has refilled from this end's last large packet.
+	refilledAt machine.Time
 
 	received   receivedPackets
 	hintedRate wire.Rate

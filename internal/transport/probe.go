@@ -85,6 +85,10 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 		s.probeRestrictedPath(now, path)
 		return
 	}
+	if allowedAt := path.doubt.lastProbeAt.Add(silentProbeInterval); now < allowedAt && s.isSilentAtGateway(now, path) {
+		s.scheduleProbe(path, allowedAt)
+		return
+	}
 	// Three large probes stay within 4 KiB, which is all that a blackhole gets to swallow.
 	isLarge := !isRestricted && s.needsLargeProbe(path) && round != 2
 	if (!isLarge || round > 0) && !s.sendSmallProbe(now, path) {
@@ -100,14 +104,15 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 // probeRestrictedPath sends a large probe if the relay's budget allows it. Only one
 // end spends the budget at a time: the gateway waits until the sender's direction is proven.
 func (s *Session) probeRestrictedPath(now machine.Time, path *Path) {
-	switch age := now.Sub(path.doubt.since); {
-	case !path.isOnProbation && age >= minRefillAge && age < maxRefillAge:
-		s.restartProbes(path.doubt.since.Add(maxRefillAge), path)
+	switch {
+	case !path.isOnProbation && now.Sub(path.doubt.since) >= minRefillAge && now < s.getRefillTime(path):
+		// A newer report of the peer may allow an earlier probe.
+		s.restartProbes(min(s.getRefillTime(path), now.Add(probeInterval)), path)
 	case now < path.budget.refilledAt && now.Sub(path.budget.lostSince) >= minRefillAge:
 		s.restartProbes(path.budget.refilledAt, path)
 	case now < path.budget.largeProbeAt:
 		s.restartProbes(path.budget.largeProbeAt, path)
-	case s.isGateway() && (path.isUnprovenAtPeer || now.Sub(max(s.peer.ackSentAt, path.doubt.partialAckSentAt)) >= dataLease):
+	case s.isGateway() && (path.isUnprovenAtPeer || now.Sub(s.getPeerReportTime(path)) >= dataLease):
 		s.restartProbes(now.Add(maxKeepaliveInterval), path)
 	default:
 		path.budget.largeProbeAt = now.Add(largeProbeInterval)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -26,9 +27,12 @@ const (
 	// A restricted path gets large probes only while it confirms small ones,
 	// so a relay drops one kind or the other. Each kind stays below 150 bytes/s,
 	// and large probes do so even if one is delayed by dataLease and the next is not.
-	largeProbeInterval           = 8500*time.Millisecond + dataLease
+	largeProbeInterval           = refillDuration + dataLease
 	smallPacketRate    wire.Rate = 100
 	smallPacketBurst             = 2 * time.Second
+	// silentProbeInterval separates a gateway's probes on a restricted path on which
+	// nothing arrives, because the relay may be dropping the sender's small packets too.
+	silentProbeInterval = 4 * time.Second
 
 	// Between these ages of a doubt, a large probe could arrive after the promised
 	// 15 s and before the allowance has refilled from the peer's last data.
@@ -36,6 +40,10 @@ const (
 	maxRefillAge = maxUnprovenAge + largeProbeInterval
 	// allowanceRate is the traffic that a dropping relay may get after those 15 s.
 	allowanceRate wire.Rate = 150
+	// refillDuration is the time in which allowanceRate pays for a large probe.
+	refillDuration = 8500 * time.Millisecond
+	// maxDelayVariation is the assumed difference between the delays of two packets on their way to a relay.
+	maxDelayVariation = 3 * time.Second
 )
 
 // ProbeBudget limits the traffic of restricted paths through one relay. The zero value is that of an unused relay.
@@ -131,6 +139,29 @@ func (p *Path) getSmallPacketTime(now machine.Time) machine.Time {
 	return p.budget.smallPaidAt.Add(-smallPacketBurst)
 }
 
+// getRefillTime returns from when the relay's allowance covers a large probe. That depends on the
+// last large packets of both ends, which are known once the peer can no longer be sending data.
+func (s *Session) getRefillTime(path *Path) machine.Time {
+	latest := path.doubt.since.Add(maxRefillAge)
+	if s.getPeerReportTime(path).Sub(path.doubt.since) < maxUnprovenAge+dataLease {
+		return latest
+	}
+	if path.doubt.isLargeAtPeer {
+		return min(max(path.refilledAt, path.doubt.peerRefilledAt), latest)
+	}
+	return min(path.refilledAt, latest)
+}
+
+// getPeerReportTime returns the send time of the peer's newest acknowledgment that could have had a notice on path.
+func (s *Session) getPeerReportTime(path *Path) machine.Time {
+	return max(s.peer.ackSentAt, path.doubt.partialAckSentAt)
+}
+
+// isSilentAtGateway reports whether path is restricted and none of the sender's recent packets arrived on it.
+func (s *Session) isSilentAtGateway(now machine.Time, path *Path) bool {
+	return s.isGateway() && path.isRestricted(now) && now.Sub(path.received.highestAt) >= unprovenNoticeAge
+}
+
 func (p *Path) chargeSmallPacket(now machine.Time, packet []byte) {
 	if p.isRestricted(now) {
 		p.budget.smallPaidAt = max(p.budget.smallPaidAt, now).Add(smallPacketRate.GetDuration(int(getLinkSize(packet))))
@@ -183,7 +214,7 @@ func (p *Path) appendNotice(now machine.Time, notices []wire.Notice) []wire.Noti
 	}
 	notice := wire.Notice{Kind: wire.NoticePathUnproven, Age: now.Sub(since), Subject: uint64(p.ID)}
 	if p.doubt.size > smallPacketSize {
-		notice.Value = 1
+		notice.Value = 1 + uint64(max(p.refilledAt.Sub(now)+wire.RefillDelayUnit-1, 0)/wire.RefillDelayUnit)
 	}
 	return append(notices, notice)
 }
@@ -239,6 +270,7 @@ func (s *Session) markUnprovenAtPeer(now, sentAt machine.Time, path *Path, notic
 	}
 	s.peer.hasUnprovenPath, path.isUnprovenAtPeer = true, true
 	path.doubt.peerSince, path.doubt.isLargeAtPeer = sentAt.Add(-notice.Age), notice.Value != 0
+	path.doubt.peerRefilledAt = now.Add(time.Duration(min(notice.Value-1, math.MaxUint8)) * wire.RefillDelayUnit)
 	if !s.isGateway() && notice.Value != 0 && notice.Age >= maxUnprovenAge && path.getUnprovenSince() > now.Add(-unprovenNoticeAge) {
 		// The gateway may be sending a large probe now, and only the sender's budget outlives the path.
 		path.budget.largeProbeAt = now.Add(largeProbeInterval)

@@ -63,6 +63,44 @@ func TestHandshakesAreLimitedOnlyLongAfterAnUnprovenPacket(t *testing.T) {
 	}
 }
 
+func TestBothEndsStayWithinTheAllowanceOfASilentRelay(t *testing.T) {
+	const duration, step = 30 * time.Second, 10 * time.Millisecond
+	pair, byteCount := newIdlePair(t), 0
+	for elapsed := -2 * maxUnprovenAge; elapsed < duration; elapsed += step {
+		pair.now = pair.now.Add(step)
+		for _, end := range []*testEnd{&pair.sender, &pair.gateway} {
+			// Outages that keep starting and ending restart the probes like this.
+			path := end.session.paths[0]
+			if path.IsHealthy() {
+				end.session.sendSmallProbe(pair.now, path)
+			}
+			end.session.ProbePath(pair.now, path)
+			end.session.Advance(pair.now)
+			if elapsed >= 0 {
+				byteCount += len(end.sent) + len(end.sentSizes)*wire.IPOverhead
+			}
+			end.sent, end.sentSizes = nil, nil
+		}
+	}
+	if rate := wire.ComputeRate(int64(byteCount), duration); rate > allowanceRate || rate < smallPacketRate {
+		t.Errorf("both ends sent %d bytes/s, expected %d to %d", rate, smallPacketRate, allowanceRate)
+	}
+}
+
+func TestLargeProbeWaitsForThePeersLastLargePacket(t *testing.T) {
+	pair := newIdlePair(t)
+	pair.dropLargePacket()
+	sender, path := pair.sender.session, pair.sender.session.paths[0]
+	sender.suspectPath(pair.now, path)
+	pair.now = pair.now.Add(dataLease)
+	gateway := pair.gateway.session
+	gateway.sendProbe(pair.now, gateway.paths[0], gateway.buildProbe(pair.now, gateway.paths[0], congestion.PacketSize))
+	pair.gateway.sent, pair.gateway.sentSizes = nil, nil
+	pair.now = pair.now.Add(minRefillAge - dataLease)
+	pair.expectLargePackets(t, dataLease+refillDuration+maxDelayVariation-minRefillAge, 0)
+	pair.expectLargePackets(t, time.Second, 1)
+}
+
 func TestProbationFrameImpliesAPathNotice(t *testing.T) {
 	pair := newTestPair(t)
 	pair.injectFrames([]byte{byte(wire.FrameProbation)})

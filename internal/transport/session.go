@@ -67,6 +67,8 @@ type Session struct {
 	// attestedAt is the time before which a sender knows of every wait that started at its gateway.
 	attestedAt, attestationCheckAt machine.Time
 	localLinkAt, lastAckAt         machine.Time
+	// excludedUntil is the end of the last interval that excludeFromStall has counted.
+	excludedUntil machine.Time
 	// flows is sorted by ID.
 	flows       []*Flow
 	nextFlowID  wire.FlowID

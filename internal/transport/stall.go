@@ -24,6 +24,8 @@ const (
 	attestationCheckInterval = 400 * time.Millisecond
 	// linkSilenceTimeout is the age of an outage without any datagram at which the sender's own link counts as down.
 	linkSilenceTimeout = 2500 * time.Millisecond
+	// linkReturnDelay is the time that a sender may need to notice the return of its link.
+	linkReturnDelay = time.Second
 	// minSenderPause is the lateness of a timer that shows a pause of the sender's process.
 	minSenderPause = 2 * time.Second
 	// RecoveryDelay is the time that a session gets after the sender's link returns or its process resumes.
@@ -269,6 +271,17 @@ func (s *Session) breakStalledFlows(now machine.Time) {
 // RecordLocalLink reports a datagram from outside the session, which shows that the sender's own link works.
 func (s *Session) RecordLocalLink(now machine.Time) { s.localLinkAt = now }
 
+// isLinkSilent reports whether no datagram has arrived during the current outage.
+// A session without paths sends no probes, so its silence is no evidence.
+func (s *Session) isLinkSilent() bool {
+	return len(s.paths) > 0 && s.outageSince != 0 && max(s.lastReceiveAt, s.localLinkAt) < s.outageSince
+}
+
+// NeedsLinkTest reports whether the session is about to take the sender's own link for down.
+func (s *Session) NeedsLinkTest(now machine.Time) bool {
+	return s.isLinkSilent() && now.Sub(s.outageSince) <= linkSilenceTimeout
+}
+
 func (s *Session) getAttestationDeadline() machine.Time {
 	if s.isGateway() || len(s.flows) == 0 {
 		return machine.Never
@@ -278,10 +291,10 @@ func (s *Session) getAttestationDeadline() machine.Time {
 
 // checkAttestation breaks a sender's flows that may have stalled without its knowledge.
 func (s *Session) checkAttestation(now machine.Time) {
-	// A session without paths sends no probes, so silence is no evidence of a local outage.
-	isLinkDown := len(s.paths) > 0 && s.outageSince != 0 && max(s.lastReceiveAt, s.localLinkAt) < s.outageSince && now.Sub(s.outageSince) > linkSilenceTimeout
-	if isLinkDown || now.Sub(s.attestationCheckAt) > minSenderPause {
-		s.attestedAt = max(s.attestedAt, now.Add(RecoveryDelay-attestationTimeout))
+	if now.Sub(s.attestationCheckAt) > minSenderPause {
+		s.excludeFromStall(now, s.attestationCheckAt)
+	} else if s.isLinkSilent() && now.Sub(s.outageSince) > linkSilenceTimeout {
+		s.excludeFromStall(now, s.outageSince.Add(linkReturnDelay))
 	}
 	s.attestationCheckAt, s.keepaliveAt = now.Add(attestationCheckInterval), now
 	s.probeLimitedPaths(now)
@@ -292,6 +305,13 @@ func (s *Session) checkAttestation(now machine.Time) {
 			s.attestationCheckAt = min(s.attestationCheckAt, max(deadline, now.Add(stallCheckInterval)))
 		}
 	}
+}
+
+// excludeFromStall stops the attestation's clock for the time since the sender's link or process
+// became unavailable, up to a remaining RecoveryDelay. A wait that preceded the outage still counts.
+func (s *Session) excludeFromStall(now, since machine.Time) {
+	shifted := s.attestedAt.Add(now.Sub(max(since, s.excludedUntil)))
+	s.attestedAt, s.excludedUntil = max(s.attestedAt, min(shifted, now.Add(RecoveryDelay-attestationTimeout))), now
 }
 
 // getUnattestedSince returns the earliest possible start of a stall that the sender is not timing.

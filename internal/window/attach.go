@@ -152,21 +152,6 @@ func (w *Window) renewAttachments(now machine.Time) (answeringCount int) {
 	return answeringCount
 }
 
-// HandleLinkReturn ends the backoff of a rescue, because the sender's own link was the fault.
-func (w *Window) HandleLinkReturn(now machine.Time) {
-	if w.GetRescueDuration(now) < 2*minRescueInterval {
-		return
-	}
-	w.rescueSince, w.rescueAt, w.deadline = now.Add(-minRescueInterval), now, now
-	w.rescueAttaches, w.cache.introductions = machine.TokenBucket{}, machine.TokenBucket{}
-	w.cache.suspendedUntil = 0
-	for _, member := range w.members {
-		if member.path != nil {
-			w.session.ProbePath(now, member.path)
-		}
-	}
-}
-
 // admitCandidate starts attaching the next cached candidate, and reports whether there was one.
 func (w *Window) admitCandidate(now machine.Time, isPublicOnly bool) bool {
 	index := slices.IndexFunc(w.cache.candidates, func(candidate discovery.Candidate) bool {

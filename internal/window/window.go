@@ -75,7 +75,7 @@ type Window struct {
 	hadFewMembers               bool
 	isSuspended, hasLostSession bool
 
-	reviewAt, rescueAt, deadline machine.Time
+	reviewAt, rescueAt, linkTestAt, deadline machine.Time
 }
 
 // New returns an empty window that starts to fill at its first Advance.

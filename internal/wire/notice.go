@@ -13,7 +13,9 @@ const (
 	ImpliedUnlistedAge = 600 * time.Millisecond
 	// PartialCoversFlows as the Value of a NoticePartial means that the list has all flow notices.
 	PartialCoversFlows = 1
-	noticeAgeUnit      = 50 * time.Millisecond
+	// RefillDelayUnit is the unit of the Value of a NoticePathUnproven.
+	RefillDelayUnit = 100 * time.Millisecond
+	noticeAgeUnit   = 50 * time.Millisecond
 )
 
 // NoticeKind selects the meaning of a Notice's fields.
@@ -22,7 +24,8 @@ type NoticeKind uint8
 // The notice kinds. A sender transmits only NoticePathUnproven and NoticePartial.
 const (
 	// NoticePathUnproven reports that the path Subject may have dropped a packet Age ago.
-	// Value is 1 if only a large probe can refute that.
+	// Value is 0 if a small probe can refute that. Otherwise a large one is needed,
+	// and the relay's allowance covers it after Value-1 times RefillDelayUnit.
 	NoticePathUnproven NoticeKind = iota
 	// NoticeDataPending reports that the flow Subject has had bytes to deliver, up to the offset Value, for Age.
 	NoticeDataPending

@@ -31,7 +31,7 @@ func (n *network) degradeGatewayLink(inbound, outbound degradation) {
 			applied = outbound
 		}
 		if getRole(source) != roleGateway && getRole(destination) != roleGateway || !wire.Type(datagram[0]).IsForwarded() {
-			return true
+			return !n.isPartitioned(source, destination)
 		}
 		if !n.drawChance(applied.lossFraction) && (len(datagram) < 400 || !n.drawChance(applied.largeLossFraction)) {
 			n.injectLater(applied.delay+drawBetween(n, 0, applied.jitter), source, destination, datagram)
@@ -58,13 +58,17 @@ func TestDegradedGatewayRegressions(t *testing.T) {
 }
 
 func runDegradedGatewayWithBlackholes(t *testing.T, seed uint64) {
+	newNetworkWithBlackholes(t, seed).runDegradedGateway()
+}
+
+func newNetworkWithBlackholes(t *testing.T, seed uint64) *network {
 	n := newNetwork(t, networkConfig{seed: seed})
 	for range 8 {
 		behavior := n.drawBehavior()
 		behavior.Behavior, behavior.AffectedFraction, behavior.MinAffectedSize = dropEverything.Behavior, 1, drawOne(n, 0, 150, 300, 700)
 		n.addRelay(n.drawLink(wire.Mbit, 8*wire.Mbit), 0, behavior).isHostile = true
 	}
-	n.runDegradedGateway()
+	return n
 }
 
 // The gateway has sent all that its credit allows, so only the sender can time the wait for the rest.

@@ -29,6 +29,8 @@ func (n *network) injectExtra(source, destination netip.AddrPort, datagram []byt
 func (n *network) filterDatagram(source, destination netip.AddrPort, datagram []byte) bool {
 	n.checkDatagram(source, destination, datagram)
 	switch faults := &n.impairment; {
+	case n.isPartitioned(source, destination):
+		return false
 	case n.drawChance(faults.reordering):
 		n.injectLater(drawBetween(n, 0, 60*time.Millisecond), source, destination, datagram)
 		return false

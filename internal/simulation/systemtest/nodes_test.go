@@ -80,6 +80,8 @@ type userNode struct {
 	log        strings.Builder
 	// unavailableUntil ends a pause of the sender or an outage of its link.
 	unavailableUntil machine.Time
+	// inboundDownUntil and outboundDownUntil end a partition of the link in one direction.
+	inboundDownUntil, outboundDownUntil machine.Time
 	// failuresAllowedUntil ends the time in which a fault may break or refuse the user's flows.
 	failuresAllowedUntil machine.Time
 }

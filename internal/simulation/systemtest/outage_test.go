@@ -1,0 +1,109 @@
+package systemtest
+
+import (
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// isPartitioned reports whether a partition of a user's link drops a datagram now.
+func (n *network) isPartitioned(source, destination netip.AddrPort) bool {
+	return slices.ContainsFunc(n.users, func(u *userNode) bool {
+		return source.Addr() == u.link.Address && n.world.Now() < u.outboundDownUntil || destination.Addr() == u.link.Address && n.world.Now() < u.inboundDownUntil
+	})
+}
+
+func (u *userNode) dropInbound(duration time.Duration) {
+	u.markUnavailable(duration)
+	u.inboundDownUntil = u.unavailableUntil
+}
+
+func (u *userNode) dropOutbound(duration time.Duration) {
+	u.markUnavailable(duration)
+	u.outboundDownUntil = u.unavailableUntil
+}
+
+func (u *userNode) partitionLink(duration time.Duration) {
+	u.dropInbound(duration)
+	u.dropOutbound(duration)
+}
+
+var localOutages = map[string]func(*userNode, time.Duration){
+	"partition": (*userNode).partitionLink, "inbound": (*userNode).dropInbound, "outbound": (*userNode).dropOutbound,
+	"address": (*userNode).changeAddress, "pause": (*userNode).pauseSender,
+}
+
+// In a cell this small no unused relay can replace the restricted paths.
+func TestNewFlowWorksSoonAfterLocalOutage(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range localOutages {
+		for _, outage := range []time.Duration{7 * time.Second, 12 * time.Second, 15 * time.Second, 35 * time.Second} {
+			t.Run(fmt.Sprint(name, "_", outage), func(t *testing.T) {
+				cluster{relayCount: 6, relayRate: 500 * wire.Kbit}.runTest(t, func(n *network, user *userNode) {
+					for range 2 {
+						user.openFlow(drawOne(n, planDownload, planUpload)(1_000_000))
+					}
+					user.allowFailures(0)
+					n.world.RunFor(time.Second)
+					interrupt(user, outage)
+					n.world.RunFor(outage)
+					user.openFlow(flowPlan{client: script{writeBytes: 3000}, origin: script{writeBytes: 3000}}).expectSuccess(3 * time.Second)
+				})
+			})
+		}
+	}
+}
+
+func TestIdleFlowSurvivesOneMinuteWithoutLink(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range localOutages {
+		t.Run(name, func(t *testing.T) {
+			cluster{}.runTest(t, func(n *network, user *userNode) {
+				idle := user.openIdleFlow()
+				n.world.RunFor(drawBetween(n, 5*time.Second, 10*time.Second))
+				interrupt(user, time.Minute)
+				n.world.RunFor(time.Minute + maxStall)
+				idle.origin.expectDelivery(1000, 2*time.Second)
+			})
+		})
+	}
+}
+
+func TestLossBurstIsNotTakenForLocalOutage(t *testing.T) {
+	cluster{nat: wire.ReachabilityCone, relayCount: 4}.runTest(t, func(n *network, user *userNode) {
+		idle, burstLength := user.openIdleFlow(), 32
+		user.allowFailures(0)
+		n.world.Filter = func(_, destination netip.AddrPort, datagram []byte) bool {
+			if wire.Type(datagram[0]).IsForwarded() {
+				return false
+			}
+			if getRole(destination) == roleUser {
+				burstLength--
+				return burstLength < 0
+			}
+			return true
+		}
+		idle.origin.appendBytes(1000)
+		idle.client.expectReset(maxStall)
+	})
+}
+
+func TestDegradedGatewayWithLocalOutages(t *testing.T) {
+	runSeeds(t, 200, func(t *testing.T, seed uint64) {
+		n := newNetworkWithBlackholes(t, seed)
+		for _, delay := range []time.Duration{drawBetween(n, 15*time.Second, 25*time.Second), drawBetween(n, 45*time.Second, 55*time.Second)} {
+			n.world.Schedule(delay, func(machine.Time) {
+				name, outage := drawOne(n, slices.Sorted(maps.Keys(localOutages))...), drawBetween(n, 0, 20*time.Second)
+				n.logEvent("%s outage of %v", name, outage)
+				localOutages[name](n.users[0], outage)
+			})
+		}
+		n.runDegradedGateway()
+	})
+}

@@ -1,0 +1,45 @@
+package window
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// A silent outage draws linkTestBatchSize receipt requests per linkTestInterval,
+// so that no ordinary burst of loss can imitate a failure of the user's link.
+const (
+	linkTestInterval  = 300 * time.Millisecond
+	linkTestBatchSize = 4
+)
+
+// TestLink requests receipts while the session needs a link test, and returns the time of the next request.
+func (w *Window) TestLink(now machine.Time) machine.Time {
+	if !w.session.NeedsLinkTest(now) {
+		return machine.Never
+	}
+	if w.linkTestAt = max(w.linkTestAt, w.session.GetOutageStart().Add(linkTestInterval)); now >= w.linkTestAt {
+		w.linkTestAt = now.Add(linkTestInterval)
+		paths := w.session.GetPaths()
+		for range linkTestBatchSize {
+			w.sendSignal(w.findMember(paths[w.Random.IntN(len(paths))].Relay), wire.Signal{Type: wire.TypeReceiptRequest})
+		}
+	}
+	return w.linkTestAt
+}
+
+// HandleLinkReturn ends the backoff of a rescue, because the sender's own link was the fault.
+func (w *Window) HandleLinkReturn(now machine.Time) {
+	if w.GetRescueDuration(now) < 2*minRescueInterval {
+		return
+	}
+	w.rescueSince, w.rescueAt, w.deadline = now.Add(-minRescueInterval), now, now
+	w.rescueAttaches, w.cache.introductions = machine.TokenBucket{}, machine.TokenBucket{}
+	w.cache.suspendedUntil = 0
+	for _, member := range w.members {
+		if member.path != nil {
+			w.session.ProbePath(now, member.path)
+		}
+	}
+}
