@@ -106,8 +106,13 @@ func (r *Report) addViolation(rule Rule, format string, arguments ...any) {
 	r.Violations[rule] = append(r.Violations[rule], fmt.Sprintf(format, arguments...))
 }
 
+// selectFlows returns the flows that met fault. The opens of a revoked user meet only the revocation.
 func (r *Report) selectFlows(fault Fault) []flow {
-	return slices.DeleteFunc(slices.Clone(r.flows), func(observed flow) bool { return !fault.overlapsFlow(observed, fault.End) })
+	return slices.DeleteFunc(slices.Clone(r.flows), func(observed flow) bool {
+		return !fault.overlapsFlow(observed, fault.End) || slices.ContainsFunc(r.faults, func(other Fault) bool {
+			return other != fault && other.Action == ActionRevoke && other.matchesFlow(observed) && other.Start < observed.client.StartTime
+		})
+	})
 }
 
 // String formats s with millisecond precision.

@@ -100,6 +100,9 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 		}},
 		"UDP block breaks":   {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleSender, "user", ActionBlockUDP).breakFlow() }},
 		"fault without load": {RuleCoverage, func(r *testRun) { r.addFault(300, 310, RoleRelay, "relay", ActionKill) }},
+		"only revoked load": {RuleCoverage, func(r *testRun) {
+			r.addFault(90, 200, RoleSender, "user", ActionRevoke).addFault(95, 120, RoleRelay, "relay", ActionKill).refuseFlow(2)
+		}},
 		"loss without drops": {RuleCoverage, func(r *testRun) { r.addFault(101, 120, RoleRelay, AllHosts, ActionRandomLoss).faults[0].EarlyBytes = 0 }},
 		"loss breaks":        {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleRelay, AllHosts, ActionRandomLoss).breakFlow() }},
 
