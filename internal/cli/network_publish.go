@@ -22,14 +22,17 @@ func (n *networkCommands) newPublishCommand() *cobra.Command {
 		Use: "publish", Short: "Send the manifest to its directories", Args: cobra.NoArgs,
 		Long: "Send the manifest to its directories.\nIt succeeds if one accepts it, because the gateways copy it to the others.",
 		RunE: func(command *cobra.Command, _ []string) error {
-			return publishManifest(command.Context(), command.OutOrStdout(), cmp.Or(path, filepath.Join(n.stateDirectory, identity.ManifestFileName)))
+			storedPath := filepath.Join(n.stateDirectory, identity.ManifestFileName)
+			return publishManifest(command.Context(), command.OutOrStdout(), cmp.Or(path, storedPath), storedPath)
 		},
 	}
 	command.Flags().StringVar(&path, "manifest", "", "signed manifest `FILE` (default: that of the state directory)")
 	return command
 }
 
-func publishManifest(ctx context.Context, output io.Writer, path string) error {
+// publishManifest uploads the manifest at path, unless storedPath holds a newer one of the same network.
+// A directory accepts the manifest that it already has, so an outdated copy would appear to publish a change.
+func publishManifest(ctx context.Context, output io.Writer, path, storedPath string) error {
 	signed, err := os.ReadFile(path)
 	if err != nil {
 		return err
@@ -38,6 +41,12 @@ func publishManifest(ctx context.Context, output io.Writer, path string) error {
 	manifest, err := identity.VerifyManifest(signed, nil)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
+	}
+	if content, err := os.ReadFile(storedPath); err == nil {
+		if stored, err := identity.VerifyManifest(content, manifest.RootKey); err == nil && stored.Serial > manifest.Serial {
+			return fmt.Errorf("%w: %s has serial %d and %s has %d; omit --manifest to publish the latter",
+				identity.ErrOutdatedManifest, path, manifest.Serial, storedPath, stored.Serial)
+		}
 	}
 	results := make([]error, len(manifest.Directories))
 	var uploads sync.WaitGroup
