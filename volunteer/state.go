@@ -62,8 +62,11 @@ func (s *stateDirectory) loadFiles(config Config) (err error) {
 		return fmt.Errorf("a network string is required: state directory %s has no manifest", config.StateDirectory)
 	}
 	key, err := identity.LoadOrCreateNodeKey(filepath.Join(config.StateDirectory, keyFileName))
+	usagePath := filepath.Join(config.StateDirectory, usageFileName)
 	if s.key = key.Exchange; err == nil && config.DataCapBytes > 0 {
-		s.ledger, err = usage.Open(filepath.Join(config.StateDirectory, usageFileName), config.DataCapPeriod, uint64(config.DataCapBytes))
+		s.ledger, err = usage.Open(usagePath, config.DataCapPeriod, uint64(config.DataCapBytes))
+	} else if _, statError := os.Stat(usagePath); err == nil && statError == nil {
+		config.Logger.Warn("an earlier start had a data cap, but this one has none; set it again, or delete usage_file to end this warning", "usage_file", usagePath)
 	}
 	return err
 }

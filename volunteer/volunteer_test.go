@@ -1,6 +1,7 @@
 package volunteer
 
 import (
+	"log/slog"
 	"net/netip"
 	"os"
 	"strings"
@@ -83,6 +84,20 @@ func TestDataCapSurvivesCrash(t *testing.T) {
 	closeRelay(t, r)
 	if status := startRelay(t, config).GetStatus(); status.State != StateDataCapReached || status.Registered {
 		t.Fatalf("status after a restart = %+v", status)
+	}
+}
+
+func TestRestartWithoutTheDataCapLogsAWarning(t *testing.T) {
+	config := startNetwork(t).config
+	for index, dataCapBytes := range []int64{0, 1e9, 1e9, 0} {
+		var log strings.Builder
+		config.DataCapBytes, config.Logger = dataCapBytes, slog.New(slog.NewTextHandler(&log, nil))
+		r := startRelay(t, config)
+		waitForState(t, r, StateNoDemand)
+		closeRelay(t, r)
+		if isExpected := index == 3; strings.Contains(log.String(), "had a data cap") != isExpected {
+			t.Errorf("start %d logged %q, expected a warning: %t", index, log.String(), isExpected)
+		}
 	}
 }
 
