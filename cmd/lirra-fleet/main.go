@@ -109,20 +109,19 @@ func newRunCommand(exitStatus *int) *cobra.Command {
 }
 
 func newSimulateCommand(exitStatus *int) *cobra.Command {
-	var options runner.Options
-	var threadCount int
-	var usesPooledState bool
+	var options runner.SimulateOptions
 	command := &cobra.Command{
 		Use: "simulate SCENARIO.toml --output-dir DIR", Short: "Run a scenario in deterministic virtual time", Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			options.ScenarioPath = arguments[0]
-			*exitStatus, err = runner.Simulate(command.Context(), options, threadCount, usesPooledState)
+			*exitStatus, err = runner.Simulate(command.Context(), options)
 			return err
 		},
 	}
-	addScenarioFlags(command, &options)
-	command.Flags().IntVar(&threadCount, "threads", 0, "number of threads (default: derived from the scenario)")
-	command.Flags().BoolVar(&usesPooledState, "pooled-state", true, "let gateways pool their measurements of relays across users")
+	addScenarioFlags(command, &options.Options)
+	command.Flags().IntVar(&options.ThreadCount, "threads", 0, "number of threads (default: derived from the scenario)")
+	command.Flags().Uint16Var(&options.HeapGiB, "heap-gib", 0, "commit a heap of this size at the start and collect garbage only when it is full (default: a growing heap)")
+	command.Flags().BoolVar(&options.UsesPooledState, "pooled-state", true, "let gateways pool their measurements of relays across users")
 	return command
 }
 

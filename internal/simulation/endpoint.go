@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/simulation/prefetch"
 )
 
 const (
@@ -60,6 +61,9 @@ func (e *Endpoint) Start(handler machine.Machine) {
 	e.handler = handler
 	e.Wake()
 }
+
+// Prefetch loads the memory that Send reads.
+func (e *Endpoint) Prefetch() { prefetch.LoadValue(e) }
 
 // GetLocalAddress returns the bound address.
 func (e *Endpoint) GetLocalAddress() netip.AddrPort { return e.address }

@@ -14,11 +14,12 @@ import (
 // one world, and calls between worlds take effect at the start of the next step,
 // so an execution does not depend on thread scheduling. Latency is ignored.
 type Group struct {
-	// Worlds are the members. Each step starts them in this order.
+	// Worlds are the members. Each step starts them in reverse order, so the slowest should be last.
 	Worlds []*World
 
-	step   time.Duration
-	locate func(address netip.Addr) int
+	members []*groupMember
+	step    time.Duration
+	locate  func(address netip.Addr) int
 	// parity selects the mailboxes that the current step writes.
 	parity int
 }
@@ -27,20 +28,8 @@ type remoteCall struct {
 	process  *Process
 	deadline machine.Time
 	callback func(now machine.Time)
-}
-
-type mailbox struct {
-	datagrams datagramBatch
-	calls     []remoteCall
-	// The padding keeps different threads' mailboxes in different cache lines.
-	_ [56]byte
-}
-
-type groupMember struct {
-	group *Group
-	index int
-	// outboxes is indexed by parity and by the destination world.
-	outboxes [2][]mailbox
+	// nextNumber links the calls for one world; see messageLists.
+	nextNumber int32
 }
 
 // NewGroup returns worldCount worlds that synchronize every step. locate returns
@@ -49,14 +38,10 @@ func NewGroup(worldCount int, step time.Duration, locate func(address netip.Addr
 	g := &Group{step: step, locate: locate}
 	for index := range worldCount {
 		w := NewWorld()
-		w.member = &groupMember{g, index, [2][]mailbox{make([]mailbox, worldCount), make([]mailbox, worldCount)}}
-		g.Worlds = append(g.Worlds, w)
+		w.member, w.kernel.worldIndex = newGroupMember(g, index, worldCount), index
+		g.Worlds, g.members = append(g.Worlds, w), append(g.members, w.member)
 	}
 	return g
-}
-
-func (m *groupMember) getDatagramBatch(destination netip.Addr) *datagramBatch {
-	return &m.outboxes[m.group.parity][m.group.locate(destination)].datagrams
 }
 
 // Call is target.Schedule for a caller in w, where target may be in another world of w's Group.
@@ -65,8 +50,7 @@ func (w *World) Call(target *Process, delay time.Duration, callback func(now mac
 		target.Schedule(delay, callback)
 		return
 	}
-	outbox := &w.member.outboxes[w.member.group.parity][target.world.member.index]
-	outbox.calls = append(outbox.calls, remoteCall{target, w.now.Add(delay), callback})
+	w.member.addCall(remoteCall{process: target, deadline: w.now.Add(delay), callback: callback})
 }
 
 // RunFor executes every world for duration, rounded up to whole steps, on
@@ -87,7 +71,7 @@ func (g *Group) RunFor(duration time.Duration, threadCount int) {
 					runtime.Gosched()
 					continue
 				}
-				g.runStep(g.Worlds[job%worldCount])
+				g.runStep(g.Worlds[worldCount-1-job%worldCount])
 				if count := finished.Add(1); count%worldCount == 0 && count < jobCount {
 					g.parity ^= 1
 					limit.Add(worldCount)
@@ -99,17 +83,7 @@ func (g *Group) RunFor(duration time.Duration, threadCount int) {
 }
 
 func (g *Group) runStep(w *World) {
-	for _, source := range g.Worlds {
-		inbox := &source.member.outboxes[g.parity^1][w.member.index]
-		for index := range inbox.datagrams.headers {
-			w.deliver(&inbox.datagrams, index)
-		}
-		for _, call := range inbox.calls {
-			call.process.Schedule(call.deadline.Sub(w.now), call.callback)
-		}
-		inbox.datagrams.reset()
-		clear(inbox.calls)
-		inbox.calls = inbox.calls[:0]
-	}
+	w.member.outboxes[g.parity].reset()
+	w.receiveMessages()
 	w.RunFor(g.step)
 }

@@ -22,12 +22,18 @@ type datagramHeader struct {
 	source, destination netip.AddrPort
 	arrivalTime         machine.Time
 	start, end          int
+	// nextNumber links the datagrams for one world of a Group; see messageLists.
+	nextNumber int32
 }
 
 // datagramBatch stores datagrams contiguously, in order of transmission.
 type datagramBatch struct {
 	headers  []datagramHeader
 	payloads []byte
+}
+
+func (b *datagramBatch) getPayload(header *datagramHeader) []byte {
+	return b.payloads[header.start:header.end:header.end]
 }
 
 func (b *datagramBatch) reset() { b.headers, b.payloads = b.headers[:0], b.payloads[:0] }
@@ -60,11 +66,11 @@ func (w *World) Inject(source, destination netip.AddrPort, datagram []byte) {
 	}
 	batch := &w.network.filling
 	if w.member != nil {
-		batch = w.member.getDatagramBatch(destination.Addr())
+		batch = w.member.addDatagram(destination.Addr())
 	}
 	start := len(batch.payloads)
 	batch.payloads = append(batch.payloads, datagram...)
-	batch.headers = append(batch.headers, datagramHeader{source, destination, w.now.Add(w.Latency), start, len(batch.payloads)})
+	batch.headers = append(batch.headers, datagramHeader{source, destination, w.now.Add(w.Latency), start, len(batch.payloads), 0})
 }
 
 func (w *World) deliverDue() {
@@ -76,6 +82,6 @@ func (w *World) deliverDue() {
 func (w *World) deliver(batch *datagramBatch, index int) {
 	header := &batch.headers[index]
 	if endpoint := w.network.endpoints[makeAddressKey(header.destination)]; endpoint != nil {
-		endpoint.receive(header.source, batch.payloads[header.start:header.end:header.end])
+		endpoint.receive(header.source, batch.getPayload(header))
 	}
 }

@@ -12,7 +12,9 @@ const maxBacklogLength = 4096
 
 // Process is one event loop with its own clock. It owns endpoints and sockets.
 type Process struct {
-	world       *World
+	world *World
+	// worldIndex is the index of world in its Group. Reading it from another world's memory would miss the cache.
+	worldIndex  int
 	clockOffset time.Duration
 	resumeTime  machine.Time
 	isPaused    bool
@@ -23,7 +25,11 @@ type Process struct {
 
 // NewProcess starts a process whose clock is ahead of the world's by clockOffset.
 func (w *World) NewProcess(clockOffset time.Duration) *Process {
-	return &Process{world: w, clockOffset: clockOffset}
+	p := &Process{world: w, clockOffset: clockOffset}
+	if w.member != nil {
+		p.worldIndex = w.member.index
+	}
+	return p
 }
 
 // Now reads the process's clock.

@@ -127,7 +127,7 @@ func (r *Recorder) recordEviction(interval *dropInterval) {
 	seconds, evictionS := max(interval.firstDropS, 0), interval.lastExcessS-interval.firstDropS
 	relay := r.getRelay(interval.pair.Relay)
 	r.addSample(EvictionSeconds, r.getLinkScopes(interval.pair.User), seconds, evictionS)
-	r.addSample(EvictionSeconds, relay.linkScopes, seconds, evictionS)
+	r.addSample(EvictionSeconds, relay.linkScopes[:], seconds, evictionS)
 	if evictionS > promisedEvictionS {
 		r.recordIncident(seconds, "late eviction", "user %d sent to relay %d of group %s for %.1f s after the first drop; dropped datagrams/bytes: %s",
 			interval.pair.User, interval.pair.Relay, relay.group.Name, evictionS, interval.formatBursts())

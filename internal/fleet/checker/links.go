@@ -8,6 +8,7 @@ import (
 
 	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/simulation/prefetch"
 )
 
 // maxPlottedRelayCount bounds Output.RelayLoads.
@@ -16,7 +17,7 @@ const maxPlottedRelayCount = 1000
 type relayRecord struct {
 	group *scenario.HostileGroup
 	// linkScopes holds the class whose link the relay uses.
-	linkScopes []scopeID
+	linkScopes [1]scopeID
 	// loadScopes holds "all" and the class for an honest relay, and only the group for a hostile one.
 	loadScopes []scopeID
 	// intervalBytes counts uplink bytes since the last RecordRelayInterval.
@@ -29,7 +30,7 @@ func (r *Recorder) getRelay(index int) *relayRecord {
 	if r.relays[index] == nil {
 		relay := r.scenario.GetRelay(index)
 		classScope := getScopeID(relayClassScope, relay.ClassIndex)
-		r.relays[index] = &relayRecord{group: relay.Group, linkScopes: []scopeID{classScope}, loadScopes: []scopeID{scopeAll, classScope}}
+		r.relays[index] = &relayRecord{group: relay.Group, linkScopes: [1]scopeID{classScope}, loadScopes: []scopeID{scopeAll, classScope}}
 		if relay.Group != nil {
 			r.relays[index].loadScopes = []scopeID{getScopeID(hostileGroupScope, relay.GroupIndex)}
 		}
@@ -42,13 +43,18 @@ func (r *Recorder) getLinkScopes(user int) []scopeID {
 	if user < 0 {
 		return fleetScopes
 	}
-	if r.linkScopes[user] == nil {
-		r.linkScopes[user] = fleetScopes
-		if scopes := slices.DeleteFunc(listLinkScopes(r.scenario, user), r.lacksLinkQuery); len(scopes) > 1 {
-			r.linkScopes[user] = scopes
+	if r.linkScopeIndexes[user] == 0 {
+		scopes := slices.DeleteFunc(listLinkScopes(r.scenario, user), r.lacksLinkQuery)
+		if len(scopes) <= 1 {
+			scopes = fleetScopes
 		}
+		index := slices.IndexFunc(r.linkScopeSets, func(known []scopeID) bool { return slices.Equal(known, scopes) })
+		if index < 0 {
+			index, r.linkScopeSets = len(r.linkScopeSets), append(r.linkScopeSets, scopes)
+		}
+		r.linkScopeIndexes[user] = int32(index)
 	}
-	return r.linkScopes[user]
+	return r.linkScopeSets[r.linkScopeIndexes[user]]
 }
 
 func (r *Recorder) lacksLinkQuery(scope scopeID) bool {
@@ -62,16 +68,37 @@ func (r *Recorder) lacksLinkQuery(scope scopeID) bool {
 
 func (r *Recorder) addDatagram(quantity Quantity, relay *relayRecord, user int, seconds float64, wireBytes int) {
 	r.addAmount(quantity, r.getLinkScopes(user), user, seconds, float64(wireBytes))
-	r.addAmount(quantity, relay.linkScopes, user, seconds, float64(wireBytes))
+	r.addAmount(quantity, relay.linkScopes[:], user, seconds, float64(wireBytes))
 }
 
 // RecordRelayInput records a datagram sent to a relay slot. Wire bytes include the IP and UDP headers.
 func (r *Recorder) RecordRelayInput(now machine.Time, relay, user, wireBytes int) {
-	record, seconds := r.getRelay(relay), r.getSeconds(now)
-	r.addDatagram(RelayInputBytes, record, user, seconds, wireBytes)
-	if record.group != nil {
-		r.addDatagram(HostileInputBytes, record, user, seconds, wireBytes)
+	prefetch.LoadValue(r.relays[relay])
+	if user >= 0 {
+		prefetch.LoadValue(&r.linkScopeIndexes[user])
 	}
+	if r.relayInputs = append(r.relayInputs, relayInput{r.getSeconds(now), relay, user, wireBytes}); len(r.relayInputs) == relayInputBatchSize {
+		r.flushRelayInputs()
+	}
+}
+
+// relayInputBatchSize is the number of inputs that wait for their prefetches.
+const relayInputBatchSize = 32
+
+type relayInput struct {
+	seconds                float64
+	relay, user, wireBytes int
+}
+
+func (r *Recorder) flushRelayInputs() {
+	for _, input := range r.relayInputs {
+		record := r.getRelay(input.relay)
+		r.addDatagram(RelayInputBytes, record, input.user, input.seconds, input.wireBytes)
+		if record.group != nil {
+			r.addDatagram(HostileInputBytes, record, input.user, input.seconds, input.wireBytes)
+		}
+	}
+	r.relayInputs = r.relayInputs[:0]
 }
 
 // RecordRelayUplink records a datagram that leaves a relay's uplink.
@@ -120,6 +147,7 @@ func (r *Recorder) RecordDirectoryBytes(now machine.Time, user, byteCount int) {
 }
 
 func (r *Recorder) finishLinks() {
+	r.flushRelayInputs()
 	// Sorting keeps floating-point sums and the listed incidents reproducible.
 	for _, interval := range slices.SortedFunc(maps.Values(r.dropIntervals), func(left, right *dropInterval) int {
 		return cmp.Or(cmp.Compare(left.firstDropS, right.firstDropS), left.pair.User-right.pair.User, left.pair.Relay-right.pair.Relay)

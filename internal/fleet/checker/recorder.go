@@ -55,16 +55,19 @@ type Recorder struct {
 	scenario *scenario.Scenario
 	start    machine.Time
 	// accumulators is indexed by Quantity and scopeID.
-	accumulators   [quantityCount][][]*accumulator
-	queried        []*accumulator
-	userMetrics    []userMetric
-	users          []*UserMonitor
-	linkScopes     [][]scopeID
-	relays         []*relayRecord
-	dropIntervals  map[Pair]*dropInterval
-	incidentCounts map[string]int
-	progress       Progress
-	output         Output
+	accumulators [quantityCount][][]*accumulator
+	queried      []*accumulator
+	userMetrics  []userMetric
+	users        []*UserMonitor
+	// linkScopeIndexes holds each user's index in linkScopeSets, or 0 before the first use. Users share sets, which keeps both in the cache.
+	linkScopeIndexes []int32
+	linkScopeSets    [][]scopeID
+	relayInputs      []relayInput
+	relays           []*relayRecord
+	dropIntervals    map[Pair]*dropInterval
+	incidentCounts   map[string]int
+	progress         Progress
+	output           Output
 }
 
 var fleetScopes = []scopeID{scopeAll}
@@ -73,10 +76,11 @@ var fleetScopes = []scopeID{scopeAll}
 func NewRecorder(s *scenario.Scenario, start machine.Time) *Recorder {
 	r := &Recorder{
 		scenario: s, start: start,
-		linkScopes:     make([][]scopeID, s.Population.UserCount),
-		relays:         make([]*relayRecord, s.Population.RelayCount),
-		dropIntervals:  map[Pair]*dropInterval{},
-		incidentCounts: map[string]int{},
+		linkScopeIndexes: make([]int32, s.Population.UserCount),
+		linkScopeSets:    [][]scopeID{nil},
+		relays:           make([]*relayRecord, s.Population.RelayCount),
+		dropIntervals:    map[Pair]*dropInterval{},
+		incidentCounts:   map[string]int{},
 	}
 	r.output.Merge(&Output{}) // Allocates the maps.
 	seen := map[Query]bool{}

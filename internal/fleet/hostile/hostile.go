@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"time"
 
+	"lirra.example/lirra/internal/fleet/flatmap"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -78,6 +79,8 @@ type Wrapper struct {
 	relay    machine.Machine
 	now      machine.Time
 
+	// userNumbers holds each attachment's user index plus one. pairs and attachments are empty without a behavior.
+	userNumbers flatmap.Map[wire.AttachmentID, int]
 	pairs       map[User]*pair
 	attachments map[wire.AttachmentID]attachment
 	// attachingUser labels the latest Attach, which the relay answers before the next one.
@@ -110,9 +113,7 @@ func (w *Wrapper) InheritPairs(previous *Wrapper) { w.pairs = previous.pairs }
 // FindUserIndex returns the user of a forwarded datagram, or -1 for any other datagram.
 func (w *Wrapper) FindUserIndex(datagram []byte) int {
 	if route, err := wire.ParseRoute(datagram); err == nil {
-		if current, found := w.attachments[route.Attachment]; found {
-			return int(current.pair.user.Index)
-		}
+		return w.userNumbers.Get(route.Attachment) - 1
 	}
 	return -1
 }
@@ -164,6 +165,9 @@ func (w *Wrapper) recordAttachment(address netip.AddrPort, attached []byte) {
 		return
 	}
 	user := w.attachingUser
+	if w.userNumbers.Set(signal.Attachment, int(user.Index)+1); w.behavior == nil {
+		return
+	}
 	if w.pairs[user] == nil {
 		w.pairs[user] = &pair{user: user, isVictim: w.config.IsVictim == nil || w.config.IsVictim(int(user.Index))}
 	}

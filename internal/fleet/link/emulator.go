@@ -45,7 +45,7 @@ type Emulator struct {
 	network        Network
 	endpoint       Endpoint
 	onLag          func(now machine.Time, lag time.Duration)
-	timers         machine.TimerQueue[*Host]
+	timers         calendar
 	ready, running []*Host
 	pool           packetPool
 	deliveredCount uint64
@@ -57,6 +57,7 @@ type Emulator struct {
 // time by which a packet's delivery missed its schedule.
 func NewEmulator(network Network, onLag func(now machine.Time, lag time.Duration)) *Emulator {
 	e := &Emulator{network: network, endpoint: network.NewEndpoint(), onLag: onLag}
+	e.timers.horizon = network.Now() &^ (bucketWidth - 1)
 	e.endpoint.Start(e)
 	return e
 }
@@ -71,7 +72,7 @@ func (e *Emulator) HandleDatagram(machine.Time, netip.AddrPort, []byte) {}
 // Advance implements machine.Machine. It runs each due host once, so that a
 // host that keeps waking itself cannot starve the event loop.
 func (e *Emulator) Advance(now machine.Time) machine.Time {
-	for host, found := e.timers.PopExpired(now); found; host, found = e.timers.PopExpired(now) {
+	for host := e.timers.popExpired(now); host != nil; host = e.timers.popExpired(now) {
 		e.markReady(host)
 	}
 	e.running, e.ready = e.ready, e.running[:0]
@@ -79,7 +80,7 @@ func (e *Emulator) Advance(now machine.Time) machine.Time {
 		host.run(now)
 	}
 	clear(e.running)
-	return e.timers.GetNextDeadline()
+	return e.timers.getNextDeadline()
 }
 
 func (e *Emulator) markReady(host *Host) {
@@ -90,10 +91,10 @@ func (e *Emulator) markReady(host *Host) {
 }
 
 func (e *Emulator) scheduleHost(host *Host, deadline machine.Time) {
-	if deadline < e.timers.GetNextDeadline() {
+	if deadline < e.timers.getNextDeadline() {
 		e.endpoint.Wake()
 	}
-	e.timers.ScheduleEarlier(&host.timer, deadline)
+	e.timers.setDeadline(host, min(host.deadline, deadline))
 }
 
 func (e *Emulator) sampleLag(scheduledTime machine.Time) {

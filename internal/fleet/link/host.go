@@ -56,11 +56,16 @@ type Counters struct {
 
 // Host is a machine.Host behind an emulated link and NAT.
 type Host struct {
+	// deadline and timer belong to the emulator's calendar.
+	deadline         machine.Time
+	timer            machine.Timer[*Host]
 	emulator         *Emulator
 	config           Config
 	uplink, downlink pipe
 	nat              nat
-	timer            machine.Timer[*Host]
+	randomSource     rand.PCG
+	random           rand.Rand
+	handlerMemory    [2][]byte
 
 	handler         machine.Machine
 	handlerDeadline machine.Time
@@ -80,8 +85,10 @@ type Host struct {
 
 // NewHost creates a host. Its first datagram opens its first socket.
 func (e *Emulator) NewHost(config Config) *Host {
-	h := &Host{emulator: e, config: config, rateFactor: 1, handlerDeadline: machine.Never}
-	now, random := e.network.Now(), rand.New(rand.NewPCG(config.Seed, 0))
+	h := &Host{emulator: e, config: config, rateFactor: 1, handlerDeadline: machine.Never, deadline: machine.Never}
+	h.randomSource.Seed(config.Seed, 0)
+	h.random = *rand.New(&h.randomSource)
+	now, random := e.network.Now(), &h.random
 	h.uplink = newPipe(now, &h.config, config.UplinkRate, random, &e.pool)
 	h.downlink = newPipe(now, &h.config, config.DownlinkRate, random, &e.pool)
 	h.nat, h.timer.Owner, h.collapse.rotationTime = newNAT(h), h, machine.Never
@@ -104,13 +111,13 @@ func (h *Host) Start(handler machine.Machine) {
 // open until Close, so that OnInbound sees what peers still send.
 func (h *Host) Stop() {
 	h.isStopped = true
-	h.emulator.timers.Cancel(&h.timer)
+	h.emulator.timers.setDeadline(h, machine.Never)
 }
 
 // Close stops the host and releases its packets and sockets.
 func (h *Host) Close() {
 	h.Stop()
-	h.disconnect()
+	h.disconnect(h.emulator.network.Now())
 }
 
 // SetRateFactor sets the multiplier of both nominal rates. It also applies to queued packets.
@@ -129,7 +136,7 @@ func (h *Host) Pause(now machine.Time, duration time.Duration) {
 // ChangeAddress removes all mappings, drops every packet for the duration of
 // outage, and opens later mappings at address. The machine keeps running.
 func (h *Host) ChangeAddress(now machine.Time, address netip.Addr, outage time.Duration) {
-	h.disconnect()
+	h.disconnect(now)
 	h.nat.address, h.restoreTime = address, max(h.restoreTime, now.Add(outage))
 }
 
@@ -193,9 +200,9 @@ func (h *Host) wrapCallback(callback func(now machine.Time)) func(now machine.Ti
 	}
 }
 
-func (h *Host) disconnect() {
-	h.uplink.discardPackets()
-	h.downlink.discardPackets()
+func (h *Host) disconnect(now machine.Time) {
+	h.uplink.discardPackets(now)
+	h.downlink.discardPackets(now)
 	h.nat.removeExpired(machine.Never)
 }
 
@@ -257,7 +264,7 @@ func (h *Host) run(now machine.Time) {
 	if now < h.resumeTime {
 		handlerDeadline = h.resumeTime
 	}
-	h.emulator.timers.Schedule(&h.timer, min(handlerDeadline, h.uplink.getDeadline(), h.nat.sweepTime, h.collapse.rotationTime))
+	h.emulator.timers.setDeadline(h, min(handlerDeadline, h.uplink.getDeadline(), h.nat.sweepTime, h.collapse.rotationTime))
 }
 
 func (h *Host) transmitDue(now machine.Time) {

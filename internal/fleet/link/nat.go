@@ -3,11 +3,11 @@ package link
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"net/netip"
 	"slices"
 	"time"
 
+	"lirra.example/lirra/internal/fleet/flatmap"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -33,7 +33,7 @@ type NATConfig struct {
 
 // mapping is one external port of a host: a real socket.
 type mapping struct {
-	nat      *nat
+	host     *Host
 	endpoint Endpoint
 	// peer is zero unless the NAT has a mapping per peer.
 	peer                peerKey
@@ -44,15 +44,17 @@ type mapping struct {
 
 // nat translates between a host and its mappings.
 type nat struct {
-	host              *Host
-	address           netip.Addr
-	idleTimeout       time.Duration
-	hasMappingPerPeer bool
+	host                               *Host
+	address                            netip.Addr
+	idleTimeout                        time.Duration
+	hasMappingPerPeer, isFilteringCone bool
 	// mappings is in order of creation, so that sockets close in a deterministic order.
 	mappings       []*mapping
-	mappingsByPeer map[peerKey]*mapping
-	// permissions holds each peer's expiry time. It is nil unless the NAT is a filtering cone.
-	permissions     map[peerKey]machine.Time
+	mappingsByPeer flatmap.Map[peerKey, *mapping]
+	// lastMapping carried the last outbound packet. It can be nil or expired.
+	lastMapping *mapping
+	// permissions holds each peer's expiry time. It is empty unless isFilteringCone.
+	permissions     flatmap.Map[peerKey, machine.Time]
 	sweepTime       machine.Time
 	filteredPackets uint64
 	evictedMappings uint64
@@ -63,14 +65,11 @@ type nat struct {
 
 func newNAT(host *Host) nat {
 	config := host.config.NAT
-	n := nat{host: host, address: host.config.Address, mappingsByPeer: map[peerKey]*mapping{}, sweepTime: machine.Never}
+	n := nat{host: host, address: host.config.Address, sweepTime: machine.Never}
 	n.firstPortPool = host.config.FirstPortPool
 	switch config.Kind {
 	case wire.ReachabilityCone:
-		n.idleTimeout = config.IdleTimeout
-		if config.Filtering {
-			n.permissions = map[peerKey]machine.Time{}
-		}
+		n.idleTimeout, n.isFilteringCone = config.IdleTimeout, config.Filtering
 	case wire.ReachabilitySymmetric:
 		n.idleTimeout, n.hasMappingPerPeer = config.IdleTimeout, config.Filtering
 	default:
@@ -83,12 +82,16 @@ func (n *nat) send(now machine.Time, peer peerKey, datagram []byte) {
 	if n.hasMappingPerPeer {
 		key = peer
 	}
-	current := n.mappingsByPeer[key]
+	current := n.lastMapping
+	if current == nil || current.peer != key {
+		current = n.mappingsByPeer.Get(key)
+	}
 	if current == nil || now >= current.expiryTime {
 		if current = n.openMapping(now, key); current == nil {
 			return
 		}
 	}
+	n.lastMapping = current
 	n.refreshMapping(now, current, peer)
 	current.endpoint.Send(peer.getAddress(), datagram)
 }
@@ -100,7 +103,7 @@ func (n *nat) openMapping(now machine.Time, key peerKey) *mapping {
 		n.evictedMappings++
 		n.removeExpired(now)
 	}
-	opened := &mapping{nat: n, peer: key}
+	opened := &mapping{host: n.host, peer: key}
 	if err := n.bindMapping(opened); err != nil {
 		if emulator.socketError == nil {
 			emulator.socketError = fmt.Errorf("open a NAT mapping: %w", err)
@@ -108,7 +111,8 @@ func (n *nat) openMapping(now machine.Time, key peerKey) *mapping {
 		return nil
 	}
 	emulator.socketCount++
-	n.mappings, n.mappingsByPeer[key] = append(n.mappings, opened), opened
+	n.mappings = append(n.mappings, opened)
+	n.mappingsByPeer.Set(key, opened)
 	if n.idleTimeout > 0 {
 		n.sweepTime = min(n.sweepTime, now.Add(n.idleTimeout))
 	}
@@ -135,14 +139,15 @@ func (n *nat) refreshMapping(now machine.Time, used *mapping, peer peerKey) {
 	if n.idleTimeout > 0 {
 		used.expiryTime = now.Add(n.idleTimeout)
 	}
-	if n.permissions != nil {
-		n.permissions[peer] = used.expiryTime
+	if n.isFilteringCone {
+		n.permissions.Set(peer, used.expiryTime)
 	}
 }
 
 // removeExpired releases the mappings and permissions that expire by limit.
 func (n *nat) removeExpired(limit machine.Time) {
-	maps.DeleteFunc(n.permissions, func(_ peerKey, expiryTime machine.Time) bool { return expiryTime <= limit })
+	n.permissions.DeleteFunc(func(expiryTime machine.Time) bool { return expiryTime <= limit })
+	n.mappingsByPeer.DeleteFunc(func(candidate *mapping) bool { return candidate.expiryTime <= limit })
 	n.mappings = slices.DeleteFunc(n.mappings, func(candidate *mapping) bool {
 		if candidate.expiryTime > limit {
 			return false
@@ -153,9 +158,6 @@ func (n *nat) removeExpired(limit machine.Time) {
 		}
 		candidate.endpoint.Close()
 		n.host.emulator.socketCount--
-		if n.mappingsByPeer[candidate.peer] == candidate {
-			delete(n.mappingsByPeer, candidate.peer)
-		}
 		return true
 	})
 	n.sweepTime = machine.Never
@@ -166,12 +168,12 @@ func (n *nat) removeExpired(limit machine.Time) {
 
 // HandleDatagram implements machine.Machine: it filters an inbound datagram.
 func (m *mapping) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
-	n := m.nat
+	n := &m.host.nat
 	if !source.Addr().Is4() {
 		return
 	}
 	peer := makePeerKey(source)
-	if now >= m.expiryTime || n.hasMappingPerPeer && peer != m.peer || n.permissions != nil && now >= n.permissions[peer] {
+	if now >= m.expiryTime || n.hasMappingPerPeer && peer != m.peer || n.isFilteringCone && now >= n.permissions.Get(peer) {
 		n.filteredPackets++
 		return
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/fifo"
+	"lirra.example/lirra/internal/fleet/flatmap"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -24,6 +25,21 @@ func (k peerKey) getAddress() netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4(octets), uint16(k))
 }
 
+// AddressSet is a set of IPv4 addresses with ports, for lookups per packet. The zero value is empty.
+type AddressSet struct{ members flatmap.Map[peerKey, bool] }
+
+// Add adds address unless it is not IPv4.
+func (s *AddressSet) Add(address netip.AddrPort) {
+	if address.Addr().Is4() {
+		s.members.Set(makePeerKey(address), true)
+	}
+}
+
+// Contains reports whether address was added.
+func (s *AddressSet) Contains(address netip.AddrPort) bool {
+	return address.Addr().Is4() && s.members.Get(makePeerKey(address))
+}
+
 type packet struct {
 	// next links a delay line or the free list; nextQueued links the transmit queue.
 	next, nextQueued *packet
@@ -32,7 +48,7 @@ type packet struct {
 	departureTime, arrivalTime machine.Time
 	jitter                     time.Duration
 	size                       int
-	isLost                     bool
+	isLost, isQueued           bool
 	payload                    [wire.MaxDatagramSize]byte
 }
 
@@ -67,13 +83,14 @@ func (p *packetPool) release(released *packet) {
 
 // delayLine is a FIFO of packets that are delivered extraDelay after their arrival time.
 type delayLine struct {
-	fifo.Queue[packet]
+	packets    fifo.Queue[packet]
 	extraDelay time.Duration
+	// deadline is the head's delivery time, or machine.Never. Reading it from the packet would miss the cache.
+	deadline machine.Time
 }
 
-func (l *delayLine) getDeadline() machine.Time {
-	if l.IsEmpty() {
-		return machine.Never
+func (l *delayLine) updateDeadline() {
+	if l.deadline = machine.Never; !l.packets.IsEmpty() {
+		l.deadline = l.packets.GetHead().arrivalTime.Add(l.extraDelay)
 	}
-	return l.GetHead().arrivalTime.Add(l.extraDelay)
 }

@@ -41,9 +41,11 @@ type pipe struct {
 	nominalRate, rate float64
 	resumeTime        machine.Time
 
-	queue                      fifo.Queue[packet]
-	queuedBytes, queuedPackets int
-	// lastArrivalTime belongs to the last packet that has left the queue.
+	// queue can still hold departed packets, because reading their times would miss the cache.
+	queue                              fifo.Queue[packet]
+	queuedBytes, queuedPackets         int
+	tailDepartureTime, tailArrivalTime machine.Time
+	// lastArrivalTime belongs to the last packet that was removed from queue.
 	lastArrivalTime  machine.Time
 	direct, operator delayLine
 
@@ -56,7 +58,7 @@ func newPipe(now machine.Time, config *Config, rate wire.Rate, random *rand.Rand
 		config: config, random: random, pool: pool, capacityTime: now,
 		loss:        newBurstLoss(config.LossFraction, config.LossBurstPackets),
 		nominalRate: float64(rate), queueLimit: rate.GetByteCount(config.QueueDuration),
-		operator: delayLine{extraDelay: config.OperatorDelay},
+		direct: delayLine{deadline: machine.Never}, operator: delayLine{extraDelay: config.OperatorDelay, deadline: machine.Never},
 	}
 	if rate <= 0 {
 		p.nominalRate, p.queueLimit = math.Inf(1), unlimitedQueueBytes
@@ -74,20 +76,19 @@ func (p *pipe) enqueue(now machine.Time, peer peerKey, isOperator bool, datagram
 		p.counters.OversizedPackets++
 		return machine.Never
 	}
-	p.removeDeparted(now)
-	if p.queuedPackets >= minQueuePackets && p.queuedBytes+wireSize > p.queueLimit {
-		p.counters.OverflowPackets++
-		return machine.Never
+	for p.queuedPackets >= minQueuePackets && p.queuedBytes+wireSize > p.queueLimit {
+		if p.queue.GetHead().departureTime > now {
+			p.counters.OverflowPackets++
+			return machine.Never
+		}
+		p.removeHead()
 	}
 
 	added := p.pool.take()
 	added.peer, added.size, added.isLost = peer, copy(added.payload[:], datagram), p.loss.drawLoss(p.random)
 	added.jitter = time.Duration(p.random.Float64() * float64(p.config.Jitter))
-	if previous := p.queue.GetTail(); previous == nil {
-		p.setTimes(added, float64(wireSize), max(now, p.resumeTime), p.lastArrivalTime)
-	} else {
-		p.setTimes(added, float64(wireSize), previous.departureTime, previous.arrivalTime)
-	}
+	p.setTimes(added, float64(wireSize), max(now, p.resumeTime, p.tailDepartureTime), p.tailArrivalTime)
+	added.isQueued = true
 	p.queue.Push(added, getTransmitLink)
 	p.queuedBytes += wireSize
 	p.queuedPackets++
@@ -96,23 +97,31 @@ func (p *pipe) enqueue(now machine.Time, peer peerKey, isOperator bool, datagram
 	if isOperator {
 		line = &p.operator
 	}
-	line.Push(added, getDelayLink)
-	return added.arrivalTime.Add(line.extraDelay)
+	deliveryTime := added.arrivalTime.Add(line.extraDelay)
+	line.packets.Push(added, getDelayLink)
+	line.deadline = min(line.deadline, deliveryTime)
+	return deliveryTime
 }
 
+// setTimes must be called in the order of the queue.
 func (p *pipe) setTimes(queued *packet, remainingBytes float64, startTime, previousArrivalTime machine.Time) {
 	queued.departureTime = startTime.Add(time.Duration(remainingBytes / p.rate * float64(time.Second)))
 	queued.arrivalTime = max(queued.departureTime.Add(p.config.Delay+queued.jitter), previousArrivalTime)
+	p.tailDepartureTime, p.tailArrivalTime = queued.departureTime, queued.arrivalTime
 }
 
 func (p *pipe) removeDeparted(now machine.Time) {
 	for !p.queue.IsEmpty() && p.queue.GetHead().departureTime <= now {
-		departed := p.queue.Pop(getTransmitLink)
-		p.lastArrivalTime = departed.arrivalTime
-		p.queuedBytes -= departed.getWireSize()
-		p.queuedPackets--
-		p.counters.TransmittedBytes += uint64(departed.getWireSize())
+		p.removeHead()
 	}
+}
+
+func (p *pipe) removeHead() {
+	departed := p.queue.Pop(getTransmitLink)
+	p.lastArrivalTime, departed.isQueued = departed.arrivalTime, false
+	p.queuedBytes -= departed.getWireSize()
+	p.queuedPackets--
+	p.counters.TransmittedBytes += uint64(departed.getWireSize())
 }
 
 func (p *pipe) updateCounters(now machine.Time) {
@@ -142,10 +151,12 @@ func (p *pipe) reschedule(now machine.Time, rateFactor float64, resumeTime machi
 		queued := previous.nextQueued
 		p.setTimes(queued, float64(queued.getWireSize()), previous.departureTime, previous.arrivalTime)
 	}
+	p.direct.updateDeadline()
+	p.operator.updateDeadline()
 }
 
 func (p *pipe) getDeadline() machine.Time {
-	return min(p.direct.getDeadline(), p.operator.getDeadline())
+	return min(p.direct.deadline, p.operator.deadline)
 }
 
 // popDue returns the next packet that is due and not lost, with its delivery
@@ -153,15 +164,18 @@ func (p *pipe) getDeadline() machine.Time {
 func (p *pipe) popDue(now machine.Time) (*packet, machine.Time) {
 	for {
 		line := &p.direct
-		if p.operator.getDeadline() < line.getDeadline() {
+		if p.operator.deadline < line.deadline {
 			line = &p.operator
 		}
-		deliveryTime := line.getDeadline()
+		deliveryTime := line.deadline
 		if deliveryTime > now {
 			return nil, 0
 		}
-		p.removeDeparted(now)
-		due := line.Pop(getDelayLink)
+		due := line.packets.Pop(getDelayLink)
+		line.updateDeadline()
+		for due.isQueued {
+			p.removeHead()
+		}
 		if !due.isLost {
 			return due, deliveryTime
 		}
@@ -170,11 +184,14 @@ func (p *pipe) popDue(now machine.Time) (*packet, machine.Time) {
 	}
 }
 
-func (p *pipe) discardPackets() {
+func (p *pipe) discardPackets(now machine.Time) {
+	p.removeDeparted(now)
 	p.queue, p.queuedBytes, p.queuedPackets = fifo.Queue[packet]{}, 0, 0
+	p.tailDepartureTime, p.tailArrivalTime = 0, p.lastArrivalTime
 	for _, line := range [...]*delayLine{&p.direct, &p.operator} {
-		for !line.IsEmpty() {
-			p.pool.release(line.Pop(getDelayLink))
+		for !line.packets.IsEmpty() {
+			p.pool.release(line.packets.Pop(getDelayLink))
 		}
+		line.updateDeadline()
 	}
 }

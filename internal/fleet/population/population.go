@@ -72,7 +72,7 @@ type Population struct {
 	relaysByIndex, usersByIndex map[int]eventTarget
 
 	portPools         map[wire.GatewayID]*link.PortPool
-	operatorAddresses map[netip.AddrPort]bool
+	operatorAddresses *link.AddressSet
 	groupIdentities   map[int]map[wire.RelayID]bool
 	// rankedTargets holds, per event that needs ranking, the indexes that match its target.
 	rankedTargets  [][]int
@@ -180,23 +180,21 @@ func (p *Population) makeLinkConfig(parameters *scenario.Link, crossingsPerRound
 		LossFraction: parameters.LossFraction, LossBurstPackets: parameters.LossBurstPackets, MTU: run.MTUBytes,
 		NAT:           link.NATConfig{Kind: kinds[parameters.NAT], Filtering: run.NATFiltering, IdleTimeout: parameters.NATIdleTimeout},
 		OperatorDelay: scenario.ConvertMilliseconds(run.OperatorRTTMs) / 2,
-		IsOperator:    p.isOperator,
+		IsOperator:    p.operatorAddresses.Contains,
 		SharesAddress: sharesAddress,
 	}
 }
 
-func (p *Population) isOperator(peer netip.AddrPort) bool { return p.operatorAddresses[peer] }
-
-func listOperatorAddresses(manifest *identity.Manifest) map[netip.AddrPort]bool {
-	addresses := map[netip.AddrPort]bool{}
+func listOperatorAddresses(manifest *identity.Manifest) *link.AddressSet {
+	addresses := &link.AddressSet{}
 	for _, gateway := range manifest.Gateways {
 		for _, address := range gateway.Addresses {
-			addresses[address] = true
+			addresses.Add(address)
 		}
 	}
 	for _, directory := range manifest.Directories {
 		for _, address := range directory.Addresses {
-			addresses[address] = true
+			addresses.Add(address)
 		}
 	}
 	return addresses

@@ -12,6 +12,7 @@ import (
 	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relay"
+	"lirra.example/lirra/internal/simulation/prefetch"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -128,8 +129,9 @@ func (r *relaySlot) startRelay(now machine.Time) {
 		return
 	}
 	var wrapper *hostile.Wrapper
+	relayIndex := parameters.Index
 	host := r.newHost(p.config.Addresses.GetRelayAddress(parameters, r.generation), func(now machine.Time, datagram []byte) {
-		recorder.RecordRelayInput(now, parameters.Index, wrapper.FindUserIndex(datagram), len(datagram)+wire.IPOverhead)
+		recorder.RecordRelayInput(now, relayIndex, wrapper.FindUserIndex(datagram), len(datagram)+wire.IPOverhead)
 	})
 	if wrapper, err = hostile.NewWrapper(host, r.makeHostileConfig()); p.recordFailure(err) {
 		return
@@ -150,6 +152,7 @@ func (r *relaySlot) startRelay(now machine.Time) {
 	wrapper.SetRelay(r.relay)
 	r.applyRateFactors(now)
 	r.pauseRelay(now, 0)
+	host.SetHandlerMemory(prefetch.GetBytes(wrapper), prefetch.GetBytes(r.relay))
 	host.Start(wrapper)
 }
 

@@ -10,6 +10,7 @@ import (
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/simulation/prefetch"
 	"lirra.example/lirra/internal/window"
 	"lirra.example/lirra/internal/wire"
 )
@@ -56,6 +57,7 @@ func (u *userSlot) startSender(now machine.Time) {
 		Credential: credential, Manifest: p.config.Manifest, Directory: access, Policy: u.newWindowPolicy(),
 		Seed: DeriveSeed(s, "sender seed", index, u.generation), Resources: p.resources,
 	})
+	u.host.SetHandlerMemory(prefetch.GetBytes(access), prefetch.GetBytes(u.sender))
 	u.host.Start(u.sender)
 	if u.applications == nil {
 		u.applications = p.generator.AddUser(index, u.newDialer())

@@ -6,6 +6,7 @@ package virtual
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/netip"
 	"runtime"
 	"time"
@@ -45,6 +46,9 @@ type Config struct {
 	WarmUp time.Duration
 	// ThreadCount defaults to one thread per gateway and per 800 hosts, up to GOMAXPROCS.
 	ThreadCount int
+	// HeapBytes, unless zero, fixes the size of the process's heap, which saves page faults and garbage collections.
+	// It is off by default because it commits that memory at once. Set it for large runs: see journal/fleet-harness.md.
+	HeapBytes int64
 	// Progress, unless nil, is called once per virtual second.
 	Progress func(seconds float64, total checker.Progress)
 }
@@ -68,14 +72,17 @@ type fleet struct {
 	actions []action
 }
 
-// Run simulates the scenario and returns the merged observations.
+// Run simulates the scenario and returns the merged observations. If ctx ends
+// first, it returns those so far, marked invalid, with the error.
 func Run(ctx context.Context, config Config) (*checker.Output, error) {
+	defer prepareHeap(&config)()
 	f, err := startFleet(config)
 	if err != nil {
 		return nil, err
 	}
-	if err := f.runActions(ctx); err != nil {
-		return nil, err
+	runError := f.runActions(ctx)
+	if runError != nil {
+		f.workers[0].recorder.RecordInvalid(fmt.Sprintf("the run ended at second %.0f: %v", f.group.Worlds[0].Now().Sub(f.startTime).Seconds(), runError))
 	}
 	for _, g := range f.deployment.Gateways {
 		f.recordGateway(g)
@@ -91,7 +98,7 @@ func Run(ctx context.Context, config Config) (*checker.Output, error) {
 		w.population.Finish(w.process.Now())
 		output.Merge(w.recorder.Finish())
 	}
-	return output, nil
+	return output, runError
 }
 
 func startFleet(config Config) (*fleet, error) {

@@ -3,6 +3,7 @@ package virtual
 import (
 	"context"
 	"errors"
+	"runtime/debug"
 	"strings"
 	"testing"
 
@@ -49,6 +50,16 @@ func TestResultIsIndependentOfThreadCount(t *testing.T) {
 	}
 }
 
+func TestFixedHeapIsRestored(t *testing.T) {
+	config, expectedLimit := loadConfig(t, "ci"), debug.SetMemoryLimit(-1)
+	config.HeapBytes = 64 << 20
+	restore := prepareHeap(&config)
+	fixedLimit := debug.SetMemoryLimit(-1)
+	if restore(); fixedLimit != config.HeapBytes || debug.SetMemoryLimit(-1) != expectedLimit {
+		t.Errorf("memory limit = %d, then %d, expected %d, then %d", fixedLimit, debug.SetMemoryLimit(-1), config.HeapBytes, expectedLimit)
+	}
+}
+
 func TestEveryEventKeepsThePromises(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the scenario has 320 hosts and lasts 95 s")
@@ -91,8 +102,8 @@ func TestCancellationStopsTheRun(t *testing.T) {
 	defer cancel()
 	config := loadConfig(t, "ci")
 	config.Progress = func(float64, checker.Progress) { cancel() }
-	if _, err := Run(ctx, config); !errors.Is(err, context.Canceled) {
-		t.Fatalf("error = %v, expected context.Canceled", err)
+	if output, err := Run(ctx, config); !errors.Is(err, context.Canceled) || output == nil || len(output.InvalidReasons) != 1 {
+		t.Fatalf("error = %v, expected context.Canceled and an invalid output", err)
 	}
 }
 

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package virtual
+
+func allocateHugePages(uint64) []byte { return nil }
