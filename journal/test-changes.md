@@ -9,6 +9,8 @@ virtual time with seed 1, unless noted.
 | Two gateways for an arrival surge (`29af4cf`) | **Weaker.** The one-gateway run is required again, and it fails |
 | The warm-up grows with the user count (`1b77ef5`) | **Weaker** for the start. `cold-start.toml` restores it. It passes in virtual time, and on real sockets at `e8dbb53` |
 | Two transport tests run more steps (`266f682`) | As strict |
+| `TestDefaultAdmissionLimit` expects 1,024 attachments (`483be7e`) | The right value, but **weaker** by coincidence. A second rate restores it (`c961e83`) |
+| The flooding classes of two hostile-user scenarios are `exclusive` (`89148be`) | As strict for other users; the old versions were wrong. Narrower for the flooding users' own flows |
 
 ## Small requests in `herding.toml`
 
@@ -66,3 +68,31 @@ Both had failed for lack of traffic, not on the property that they test, and nei
 The allocation test now allows fewer packets of warm-up and measures as many. The session must still end one step after the claim. A copy of each datagram in
 `transport/packet.go` fails the first test (529 allocations a step), and removing the check of `skippedNumber` fails the second.
 The old counts also bounded the start of a transfer, by accident: on a lossless 1 ms path, the first 6,664 packets took 200 ms and now take nearly 700.
+
+## The default admission limit
+
+The default doubled to 64 plus 96 per Mbit/s, and the documents changed with it, so 1,024 is right for the test's 10 Mbit/s. The test still bounds the limit from both sides:
+bases of 63 and 65 fail it, and so do the old constants.
+
+But 1,024 is also the limit of a relay without a rate. With the rate's case removed from `computeSenderLimit`, all tests of `internal/relay` and `volunteer` passed.
+The old expectation of 512 excluded that defect. The test now also expects 256 at 2 Mbit/s, which fails with that edit. The reviewer added this case and left the other as it was.
+
+## `exclusive` in the hostile-user scenarios
+
+The scenarios claim that a flood does not harm other users. A gateway cannot tell a flooding user's probe from that user's flood, and must refuse some of both, so counting those probes
+made the defense fail the test. No limit, window or seed changed. Runs at `8ef0ecc`, scale 0.3, where `hostile/none.toml` has a probe p99 of 0.887 s:
+
+| Scenario | Version | Flood requests | Probes | Failed probes | Probe p99 (s) | Broken flows | Longest stall (s) |
+|---|---|---|---|---|---|---|---|
+| Held flows | Old | 71,894 | 1,326 | 0.23% | 0.914 | 0 | 2.3 |
+| | New | 71,894 | 1,323 | 0 | 0.861 | 0 | 2.3 |
+| | New, no per-user flow or open limit, 60,000 flows per gateway | | | 70.5% | Infinite | 0 | 1.8 |
+| Short requests | Old | 36,043 | 1,326 | 0.38% | 0.951 | 0 | 3.7 |
+| | New | 36,043 | 1,321 | 0 | 0.896 | 0 | 3.5 |
+| | New, no rate condition in `AdmitFlow` | | | | 1.094 | 14,839 | 9.4 |
+
+The two runs with a defense removed are at `1771867`. The flood is unchanged, the 3 and 5 removed probes equal the old failure counts, and both scenarios still fail without their defense.
+
+- `exclusive` removes the flooding users from every other class, not only from `probe`. So the promise criteria no longer cover a bulk or idle flow that shares a session with
+  these floods. The old versions kept all five promises here, so the change hides no violation. Excluding those users from the probe class alone would keep that coverage.
+- At scale 0.3 the new short-request scenario misses its p99 limit, with 1.197 times the ideal against 1.19. That limit was derived at scale 1, which we did not run.

@@ -197,7 +197,9 @@ func (l *lab) planRecoveryPhase() step {
 		steps = append(steps, combineParallel(l.planFault(audit.ActionPartition, duration, senders[0]), l.planFault(audit.ActionDropInbound, duration, senders[1])),
 			planDelay(shortFault))
 	}
-	return combineSerial(recoveryDelay, steps...)
+	// Without load, no waiting open makes the second sender probe during the outage.
+	openAfterOutage := combineSerial(0, l.planFault(audit.ActionPartition, longFault, senders[1]), planFlows(senders[1], 1, audit.Plan{DownloadBytes: 20_000}))
+	return combineSerial(recoveryDelay, append(steps, l.planWithIdleFlows(longFault+shortFault, openAfterOutage))...)
 }
 
 // planNoGatewayPhase leaves opens unanswered for longer than the 19 s within which they must be refused.
