@@ -86,9 +86,13 @@ func NewHomeSelector(manifest *identity.Manifest) func(address netip.AddrPort) w
 func getEqualWeight(*cellView) float64 { return 1 }
 
 // getBalanceWeight counts users and load equally. Users differ in their traffic,
-// and the long flows of those who moved stay in their old cell.
+// and the long flows of those who moved stay in their old cell. An impaired
+// gateway underestimates its relays, and could not use more.
 func getBalanceWeight(c *cellView) float64 {
 	supplyRatio := 2 * c.capacityShare / (c.demandShare + c.loadShare)
+	if c.summary.Impaired {
+		supplyRatio = max(supplyRatio, 2*c.relayShare/(c.demandShare+c.loadShare), 1)
+	}
 	if c.demandShare == 0 || math.Abs(supplyRatio-1) <= balanceTolerance {
 		return 1
 	}

@@ -163,6 +163,7 @@ func (t table) addGateway(status *daemon.GatewayStatus) {
 	t.addRow("Manifest serial", status.ManifestSerial)
 	t.addLoad(status.Cell)
 	t.addRow("Saturated", status.Saturated)
+	t.addRow("Impaired", status.Impaired)
 	t.addRow("Sessions", status.SessionCount)
 	t.addField("Open flows", "%d of %d", status.FlowCount, status.MaxFlowCount)
 	t.addRow("Buffered", config.FormatSize(status.BufferedBytes))

@@ -95,6 +95,7 @@ func collectGateway(s admin.Samples, status *GatewayStatus) {
 	s.AddGauge("capacity_bytes_per_second", int64(status.Cell.Capacity), "Estimated capacity of the cell's relays.")
 	s.AddGauge("load_bytes_per_second", int64(status.Cell.Load), "Traffic through the cell's relays.")
 	s.AddBoolean("saturated", status.Saturated, "1 while the cell refuses flows for lack of relay capacity.")
+	s.AddBoolean("impaired", status.Impaired, "1 if the gateway's own machine or link has limited the cell in the last minute.")
 	s.AddBoolean("draining", status.Draining, "1 during a drain.")
 	s.AddCounter("handshakes", status.HandshakeCount, "Session handshakes.")
 	s.AddCounter("blackholes", status.BlackholeCount, "Blackhole verdicts on relays.")

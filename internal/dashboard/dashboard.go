@@ -53,6 +53,8 @@ func renderCellTable(manifest *identity.Manifest, cells []discovery.CellSummary)
 			state = "draining"
 		} else if cell.Saturated {
 			state = "saturated"
+		} else if cell.Impaired {
+			state = "impaired"
 		}
 		rows = append(rows, []string{
 			gateway.Name, gateway.Region, state, strconv.Itoa(cell.RelayCount), strconv.Itoa(cell.ExcludedRelayCount),

@@ -24,6 +24,7 @@ const (
 	liveFlag = 1 << iota
 	drainingFlag
 	saturatedFlag
+	impairedFlag
 )
 
 type feedRecord struct {
@@ -114,7 +115,7 @@ func selectFlag(isSet bool, flag byte) byte {
 }
 
 func appendSummaryRecord(buffer []byte, s *CellSummary, isLive bool) []byte {
-	buffer = append(buffer, selectFlag(isLive, liveFlag)|selectFlag(s.Draining, drainingFlag)|selectFlag(s.Saturated, saturatedFlag))
+	buffer = append(buffer, selectFlag(isLive, liveFlag)|selectFlag(s.Draining, drainingFlag)|selectFlag(s.Saturated, saturatedFlag)|selectFlag(s.Impaired, impairedFlag))
 	for _, value := range [...]uint64{
 		uint64(s.Gateway), uint64(s.RelayCount), uint64(s.UserCount), uint64(s.FlowCount), uint64(s.ExcludedRelayCount),
 		uint64(s.Capacity), uint64(s.Load), s.RefusedFlowCount, s.BlackholeCount,
@@ -126,7 +127,7 @@ func appendSummaryRecord(buffer []byte, s *CellSummary, isLive bool) []byte {
 
 func readSummaryRecord(reader *wire.Reader) (s CellSummary, isLive bool) {
 	flags := reader.ReadUint(1)
-	s.Gateway, s.Draining, s.Saturated = wire.GatewayID(reader.ReadVarint()), flags&drainingFlag != 0, flags&saturatedFlag != 0
+	s.Gateway, s.Draining, s.Saturated, s.Impaired = wire.GatewayID(reader.ReadVarint()), flags&drainingFlag != 0, flags&saturatedFlag != 0, flags&impairedFlag != 0
 	s.RelayCount, s.UserCount, s.FlowCount, s.ExcludedRelayCount = int(reader.ReadVarint()), int(reader.ReadVarint()), int(reader.ReadVarint()), int(reader.ReadVarint())
 	s.Capacity, s.Load, s.RefusedFlowCount, s.BlackholeCount = wire.Rate(reader.ReadVarint()), wire.Rate(reader.ReadVarint()), reader.ReadVarint(), reader.ReadVarint()
 	s.Pressure = float64(math.Float32frombits(uint32(reader.ReadUint(4))))

@@ -64,6 +64,8 @@ type CellSummary struct {
 	Capacity, Load                                       wire.Rate
 	RefusedFlowCount, BlackholeCount                     uint64
 	Saturated, Draining                                  bool
+	// Impaired means that the gateway's own machine or link limits the cell.
+	Impaired bool
 	// Pressure is the number of backlogged sessions, divided by that at which the cell is saturated.
 	Pressure float64
 }

@@ -40,6 +40,9 @@ func (s *session) checkAdmission(now machine.Time) wire.Reason {
 func (s *session) HandleOpen(now machine.Time, flow *transport.Flow, target wire.Target) {
 	s.openedAt = now
 	if reason := s.checkAdmission(now); reason != wire.ReasonNone {
+		if reason == wire.ReasonOverloaded {
+			s.redirectRefusedUser(now)
+		}
 		flow.Fail(now, reason)
 		return
 	}

@@ -81,6 +81,7 @@ type Gateway struct {
 
 	flowCount, sessionCount atomic.Int64
 	overload                overloadController
+	shedder                 loadShedder
 	isDraining              atomic.Bool
 	isAwaitingDirectory     atomic.Bool
 }
@@ -91,6 +92,7 @@ type Status struct {
 	FlowCount      int                `json:"flow_count"`
 	BufferedBytes  int64              `json:"buffered_bytes"`
 	Saturated      bool               `json:"saturated"`
+	Impaired       bool               `json:"impaired"`
 	Draining       bool               `json:"draining"`
 	HandshakeCount uint64             `json:"handshake_count"`
 	BlackholeCount uint64             `json:"blackhole_count"`
@@ -142,7 +144,7 @@ func (g *Gateway) BuildTable(now machine.Time) discovery.CellTable {
 	summary.UserCount, summary.FlowCount = status.activeSessionCount, status.FlowCount
 	summary.RefusedFlowCount, summary.BlackholeCount = status.Transport.RefusedFlows, status.BlackholeCount
 	summary.Pressure = g.overload.getPressure()
-	summary.Saturated, summary.Draining = status.Saturated, status.Draining
+	summary.Saturated, summary.Impaired, summary.Draining = status.Saturated, status.Impaired, status.Draining
 	g.sampler.Store(discovery.NewSampler(table))
 	g.spareRelays.setTable(table)
 	return table
@@ -151,7 +153,7 @@ func (g *Gateway) BuildTable(now machine.Time) discovery.CellTable {
 // SetCells passes on the directories' view of all cells.
 func (g *Gateway) SetCells(now machine.Time, cells []discovery.CellSummary) {
 	g.isAwaitingDirectory.Store(false)
-	g.overload.setCells(g.config.ID, cells)
+	g.shedder.setCells(now, discovery.CellSummary{Gateway: g.config.ID, Pressure: g.overload.getPressure(), Impaired: g.GetStatus().Impaired}, cells)
 	g.registry.SetCells(now, cells)
 }
 
@@ -190,6 +192,7 @@ func (g *Gateway) GetStatus() Status {
 	}
 	for _, shard := range g.shards {
 		shard.statusMutex.Lock()
+		status.Impaired = status.Impaired || shard.status.Impaired
 		status.BufferedBytes += shard.status.BufferedBytes
 		status.HandshakeCount += shard.status.HandshakeCount
 		status.BlackholeCount += shard.status.BlackholeCount

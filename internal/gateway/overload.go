@@ -2,11 +2,9 @@ package gateway
 
 import (
 	"math"
-	"math/rand/v2"
-	"slices"
 	"sync"
+	"sync/atomic"
 
-	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/wire"
@@ -29,16 +27,6 @@ const (
 	minOpenBurst     = 16
 	// onsetUpdateCount is the 4 s for which a burst, or the end of a pause, may exceed a pressure of 1 without refusals.
 	onsetUpdateCount = 16
-
-	// From sheddingPressure on, a cell asks busy users to open new flows in a cell
-	// with less than half its pressure. sheddingShare of them are asked every adviceInterval.
-	sheddingPressure = 0.3
-	sheddingShare    = 0.06
-	// maxSparePressure stops moves while all cells are short of capacity.
-	maxSparePressure = 0.2
-	// The share grows with the pressure, because a move costs less than the refusals that would follow.
-	maxSheddingShare    = 0.5
-	maxSheddingPressure = 1.6
 )
 
 // overloadController limits the rate of new flows in a saturated cell to what
@@ -53,10 +41,10 @@ type overloadController struct {
 	pressure float64
 	// excessCount counts the consecutive updates with a pressure above 1.
 	excessCount int
-	// spareCells are the cells that can take users from this one, and busierCells those that cannot.
-	spareCells, busierCells []wire.GatewayID
-	admittedCount           int
-	admittedRate            float64
+	// canShed is set while most other cells can take users from this one.
+	canShed       atomic.Bool
+	admittedCount int
+	admittedRate  float64
 	// attemptRate includes refused flows, and meanAttemptRate is its mean over about 16 s.
 	attemptCount                 int
 	attemptRate, meanAttemptRate float64
@@ -99,7 +87,7 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 
 // getOnsetCount postpones refusals while moves to other cells may make them unnecessary.
 func (c *overloadController) getOnsetCount() int {
-	if len(c.spareCells) > len(c.busierCells) && c.pressure < maxSheddingPressure {
+	if c.canShed.Load() && c.pressure < maxSheddingPressure {
 		return 8 * onsetUpdateCount
 	}
 	return onsetUpdateCount
@@ -109,42 +97,6 @@ func (c *overloadController) getPressure() float64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.pressure
-}
-
-// setCells compares the other cells' pressure with this one's.
-func (c *overloadController) setCells(own wire.GatewayID, cells []discovery.CellSummary) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.spareCells, c.busierCells = c.spareCells[:0], c.busierCells[:0]
-	for _, cell := range cells {
-		switch {
-		case cell.Gateway == own || cell.Draining || cell.Capacity <= cell.Load:
-		case cell.Pressure < min(c.pressure/2, maxSparePressure):
-			c.spareCells = append(c.spareCells, cell.Gateway)
-		case cell.Pressure > sheddingPressure/3:
-			c.busierCells = append(c.busierCells, cell.Gateway)
-		}
-	}
-}
-
-// isBusier reports whether sending a user home to cell would only be undone by that cell.
-func (c *overloadController) isBusier(cell wire.GatewayID) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return slices.Contains(c.busierCells, cell)
-}
-
-// pickSpareCell returns the cell to which a busy user should move, or zero.
-func (c *overloadController) pickSpareCell(random *rand.Rand) wire.GatewayID {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	severity := c.pressure / sheddingPressure
-	// Many busy cells must not flood a few spare ones.
-	share := min(sheddingShare*severity*severity, maxSheddingShare) * min(float64(len(c.spareCells))/float64(1+len(c.busierCells)), 1)
-	if c.pressure < sheddingPressure || share == 0 || random.Float64() >= share {
-		return 0
-	}
-	return c.spareCells[random.IntN(len(c.spareCells))]
 }
 
 // admit reports whether a new flow fits. A user who already waits for capacity is refused first.

@@ -1,11 +1,9 @@
 package gateway
 
 import (
-	"math/rand/v2"
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/wire"
@@ -50,29 +48,14 @@ func TestOverloadControllerRefusesOnlySustainedExcess(t *testing.T) {
 }
 
 func TestSpareCellsPostponeRefusals(t *testing.T) {
-	for _, spareCells := range [][]wire.GatewayID{nil, {2}} {
+	for _, canShed := range []bool{false, true} {
 		model := &cellModel{now: machine.Time(time.Hour), backlog: 1000}
-		model.controller.spareCells = spareCells
-		if refusedCount := model.offerFlows(400, 20*time.Second); (refusedCount == 0) != (spareCells != nil) {
-			t.Errorf("%d early refusals with %d spare cells", refusedCount, len(spareCells))
+		model.controller.canShed.Store(canShed)
+		if refusedCount := model.offerFlows(400, 20*time.Second); (refusedCount == 0) != canShed {
+			t.Errorf("%d early refusals with canShed = %v", refusedCount, canShed)
 		}
-		if spareCells != nil && model.offerFlows(400, 20*time.Second) == 0 {
+		if canShed && model.offerFlows(400, 20*time.Second) == 0 {
 			t.Error("a backlog that no move reduced caused no refusal")
 		}
-	}
-}
-
-func TestUsersMoveOnlyToCellsWithSpareCapacity(t *testing.T) {
-	controller, random := &overloadController{pressure: 0.6}, rand.New(rand.NewPCG(1, 1))
-	controller.setCells(1, []discovery.CellSummary{
-		{Gateway: 1, Capacity: 1}, {Gateway: 2, Capacity: 1, Pressure: 0.1}, {Gateway: 3, Capacity: 1, Pressure: 0.5},
-		{Gateway: 4, Capacity: 1, Draining: true}, {Gateway: 5},
-	})
-	counts := map[wire.GatewayID]int{}
-	for range 1000 {
-		counts[controller.pickSpareCell(random)]++
-	}
-	if len(counts) != 2 || counts[2] == 0 || counts[0] < 800 {
-		t.Errorf("picks by gateway are %v, expected a few of gateway 2 and otherwise none", counts)
 	}
 }

@@ -13,19 +13,31 @@ const sheddingHoldDownSeconds = 300
 func (s *session) hasMoved() bool { return s.redirectedAt > s.openedAt }
 
 // redirectUser sends the user to its home cell, or out of a busy one. Open flows
-// cannot move, so a busy cell gains only from users who keep opening new ones.
+// cannot move, so a busy cell gains most from users who keep opening new ones.
 func (s *session) redirectUser(now machine.Time) {
 	if s.hasMoved() {
 		return
 	}
 	gateway, holdDownSeconds := s.shard.gateway, uint64(0)
 	target := gateway.registry.PickUserRedirect(now, s.userID)
-	if gateway.overload.isBusier(target) {
+	if gateway.shedder.isBusy(target) {
 		target = 0
 	}
-	if target == 0 && s.IsBusy() && now.Sub(s.openedAt) < adviceInterval {
-		target, holdDownSeconds = gateway.overload.pickSpareCell(s.Random), sheddingHoldDownSeconds
+	if target == 0 {
+		isBusy := s.IsBusy() && now.Sub(s.openedAt) < adviceInterval
+		target, holdDownSeconds = gateway.shedder.pickSpareCell(now, isBusy, s.Random), sheddingHoldDownSeconds
 	}
+	s.sendRedirect(now, target, holdDownSeconds)
+}
+
+// redirectRefusedUser names a cell in which the sender can retry the flows that this one refuses.
+func (s *session) redirectRefusedUser(now machine.Time) {
+	if now.Sub(s.redirectedAt) >= adviceInterval {
+		s.sendRedirect(now, s.shard.gateway.shedder.pickOpenCell(now, s.Random), sheddingHoldDownSeconds)
+	}
+}
+
+func (s *session) sendRedirect(now machine.Time, target wire.GatewayID, holdDownSeconds uint64) {
 	if target != 0 {
 		s.redirectedAt = now
 		s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect, Subject: uint64(target), Value: holdDownSeconds})

@@ -38,6 +38,7 @@ type shard struct {
 	throttled  machine.TimerQueue[*limitedSocket]
 	handshakes handshakeQueue
 	resets     machine.TokenBucket
+	impairment impairmentDetector
 
 	// now is the time of the running Advance.
 	now                    machine.Time
@@ -123,6 +124,7 @@ func (s *shard) Advance(now machine.Time) machine.Time {
 }
 
 func (s *shard) runHousekeeping(now machine.Time) {
+	s.totals.Impaired = s.impairment.recordTick(now, now.Sub(s.housekeepingAt), s.gateway.relayState.IsLinkCongested())
 	s.housekeepingAt = now.Add(relaystate.UpdateInterval)
 	s.resources.RecordTick(now)
 	s.sessions = slices.DeleteFunc(s.sessions, func(session *session) bool { return session.isRemoved })
@@ -143,6 +145,7 @@ func (s *shard) runHousekeeping(now machine.Time) {
 	s.statusMutex.Unlock()
 	if s.index == 0 {
 		s.gateway.relayState.SetJitter(s.resources.Jitter.Get(now))
+		s.gateway.overload.canShed.Store(s.gateway.shedder.canShed(now))
 		s.gateway.overload.update(s.gateway.relayState.Update(now), s.gateway.GetStatus().backloggedCount)
 		s.gateway.users.expire(now)
 	}

@@ -63,6 +63,9 @@ func (c *Cell) RemoveRelay(relay *Relay) { relay.removed.Store(true) }
 // then reach a relay in a burst, whose queue is no sign of a wrong rate.
 func (c *Cell) SetJitter(jitter time.Duration) { c.jitter.Store(int64(jitter)) }
 
+// IsLinkCongested reports whether the cell is slowing all relays for the gateway's own link.
+func (c *Cell) IsLinkCongested() bool { return c.surchargePercent.Load() > 0 }
+
 // Update ages every relay's measurements and returns the cell's totals.
 func (c *Cell) Update(now machine.Time) Totals {
 	c.mutex.Lock()

@@ -34,11 +34,6 @@ const (
 // Route sends the flows for a domain and its subdomains to the gateways of a region.
 type Route struct{ Domain, Region string }
 
-type pendingFlow struct {
-	flow     *transport.Flow
-	deadline machine.Time
-}
-
 // region selects the gateway for new flows among the gateways of one region.
 type region struct {
 	name string
@@ -50,8 +45,10 @@ type region struct {
 	holdDownUntil machine.Time
 	// rotationCount counts the standbys that failed in a row. Each gives the next more time.
 	rotationCount int
-	// pending holds the opens that have not been transmitted. Only those may change gateways.
-	pending []pendingFlow
+	// pending holds the opens that have not been transmitted.
+	pending []*Flow
+	// refused holds the opens that an overloaded gateway refused, until the move away from it has ended.
+	refused []*Flow
 }
 
 // findRegion returns the region of the longest route that matches host, or the default region.
@@ -82,23 +79,27 @@ func (s *Sender) advanceRegion(now machine.Time, r *region) machine.Time {
 			deadline = now.Add(failoverCheckInterval)
 		}
 	}
+	if len(r.refused) > 0 && (!r.isMoving || s.isClosed || now >= r.refused[0].getPendingDeadline()) {
+		r.pending, r.refused = append(r.refused, r.pending...), nil
+	}
 	// An observer may open further flows, which wait for the next Advance.
 	for range len(r.pending) {
 		next := r.pending[0]
 		reason := refusal
 		switch {
 		case reason != wire.ReasonNone || r.active.window.IsDelivering():
-		case now >= next.deadline || len(r.pending) > maxPendingCount:
+		case now >= next.getPendingDeadline() || len(r.pending) > maxPendingCount:
 			reason = wire.ReasonGatewayUnreachable
 		default:
-			return min(deadline, next.deadline)
+			return min(deadline, next.getPendingDeadline())
 		}
-		r.pending[0] = pendingFlow{}
+		r.pending[0] = nil
 		r.pending = r.pending[1:]
 		if reason == wire.ReasonNone {
-			r.active.session.AddFlow(now, next.flow)
+			next.gateway = r.active.gateway.ID
+			r.active.session.AddFlow(now, next.Flow)
 		} else {
-			next.flow.Fail(now, reason)
+			next.Fail(now, reason)
 		}
 	}
 	return deadline

@@ -113,8 +113,7 @@ func (f *forger) HandlePathFailed(now machine.Time, path *transport.Path) {
 
 func (f *forger) openDownload(now machine.Time, byteCount int) {
 	opened := f.addFlow(planDownload(byteCount))
-	opened.handle = transport.NewFlow(f.process.Now(), opened.getTarget(), opened, &f.counters)
-	f.session.AddFlow(now, opened.handle)
+	f.session.AddFlow(now, transport.NewFlow(f.process.Now(), opened.getTarget(), opened, &f.counters))
 }
 
 func (f *forger) repeatAction(interval time.Duration, action func(now machine.Time)) {
