@@ -18,7 +18,7 @@ type calendarEntry struct {
 // because each move in a heap writes to a host, which is rarely in the cache.
 type calendar struct {
 	heap machine.TimerQueue[*Host]
-	// horizon and nextBucketTime are multiples of bucketWidth. No bucket has a deadline before nextBucketTime.
+	// horizon, unless machine.Never, and nextBucketTime are multiples of bucketWidth. No bucket has a deadline before nextBucketTime.
 	horizon, nextBucketTime machine.Time
 	buckets                 [bucketCount][]calendarEntry
 	entryCount              int

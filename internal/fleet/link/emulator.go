@@ -57,10 +57,15 @@ type Emulator struct {
 // time by which a packet's delivery missed its schedule.
 func NewEmulator(network Network, onLag func(now machine.Time, lag time.Duration)) *Emulator {
 	e := &Emulator{network: network, endpoint: network.NewEndpoint(), onLag: onLag}
-	e.timers.horizon = network.Now() &^ (bucketWidth - 1)
+	e.timers.horizon = machine.Never
 	e.endpoint.Start(e)
 	return e
 }
+
+// EnablePrefetching makes the emulator load the hosts that are due in the next millisecond in one batch.
+// It is off by default because it adds wake-ups. Call it before NewHost if the hosts
+// exceed the cache: journal/fleet-harness.md has the gain.
+func (e *Emulator) EnablePrefetching() { e.timers.horizon = e.network.Now() &^ (bucketWidth - 1) }
 
 // Err returns the first failure to open a socket. Such a failure drops packets
 // that the scenario does not drop, so it invalidates the run.

@@ -45,6 +45,8 @@ type Config struct {
 	Manifest  *identity.Manifest
 	// SocketLimit is that of link.Emulator.
 	SocketLimit int
+	// PrefetchesHosts selects link.Emulator.EnablePrefetching.
+	PrefetchesHosts bool
 	// RootKey signs the users' credentials.
 	RootKey  ed25519.PrivateKey
 	Recorder *checker.Recorder
@@ -96,6 +98,9 @@ func Start(config Config) *Population {
 		groupIdentities:   map[int]map[wire.RelayID]bool{},
 	}
 	p.emulator.SocketLimit = config.SocketLimit
+	if config.PrefetchesHosts {
+		p.emulator.EnablePrefetching()
+	}
 	for gateway, ports := range partition.RelayPorts {
 		p.portPools[gateway] = link.NewPortPool(ports)
 	}

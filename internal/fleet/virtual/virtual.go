@@ -136,6 +136,7 @@ func (f *fleet) startWorker(index int) *worker {
 		StartTime: f.startTime, WarmUp: f.WarmUp, Network: link.NewNetwork(process, process.Now, process.ListenUDP),
 		Addresses: population.LoopbackAddresses{Scenario: f.Scenario}, Manifest: f.deployment.Manifest, RootKey: f.deployment.RootKey,
 		Recorder: w.recorder, Origin: w.origin, OriginAddress: netip.AddrPortFrom(originAddress, uint16(index+1)),
+		PrefetchesHosts: true,
 		NewDirectory: func(host machine.Host, meter *population.DirectoryMeter) discovery.Directory {
 			return &operator.DirectoryClient{Deployment: f.deployment, Process: process, Host: host, OnBytes: meter.AddBytes}
 		},
