@@ -78,7 +78,7 @@ func TestDownloadCrossesAnEpochWithoutLoss(t *testing.T) {
 	if counts := secret.sealedCounts; secret.derivationCount != 2 || counts[wire.KeyEpoch{}] > wire.PacketsPerEpoch || counts[wire.KeyEpoch{Packet: 1}] == 0 {
 		t.Errorf("%d keys sealed %v packets, expected 2 keys and at most %d packets each", secret.derivationCount, counts, wire.PacketsPerEpoch)
 	}
-	if sender.Counters.RejectedPackets != 0 || gateway.Counters.LostPackets != 0 || pair.sender.socket.isReset {
+	if sender.Counters.RejectedPackets != 0 || sender.Counters.ReceivedPackets != gateway.Counters.SentPackets || pair.sender.socket.isReset {
 		t.Errorf("expected no rejection, loss or reset; the sender counts %+v and the gateway %+v", *sender.Counters, *gateway.Counters)
 	}
 }
