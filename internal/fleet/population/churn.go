@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/identity"
@@ -50,6 +51,18 @@ func DeriveSeed(s *scenario.Scenario, purpose string, indexes ...int) (seed [32]
 
 func deriveRelayKey(s *scenario.Scenario, relayIndex, generation int) (identity.KeyPair, error) {
 	return identity.GenerateKeyPair(rand.NewChaCha8(DeriveSeed(s, "relay key", relayIndex, generation)))
+}
+
+// GroupIdentities holds, for each hostile group, a function that derives its relay identities once. All are safe for concurrent use.
+type GroupIdentities []func() (map[wire.RelayID]bool, error)
+
+// NewGroupIdentities returns the GroupIdentities of s.
+func NewGroupIdentities(s *scenario.Scenario) GroupIdentities {
+	groups := make(GroupIdentities, len(s.HostileGroups))
+	for index := range groups {
+		groups[index] = sync.OnceValues(func() (map[wire.RelayID]bool, error) { return listGroupIdentities(s, index) })
+	}
+	return groups
 }
 
 // listGroupIdentities returns every identity that a hostile group can have during the run, on any event loop.

@@ -47,6 +47,8 @@ type Config struct {
 	SocketLimit int
 	// PrefetchesHosts selects link.Emulator.EnablePrefetching.
 	PrefetchesHosts bool
+	// GroupIdentities, unless nil, is shared with other populations of the process.
+	GroupIdentities GroupIdentities
 	// RootKey signs the users' credentials.
 	RootKey  ed25519.PrivateKey
 	Recorder *checker.Recorder
@@ -75,7 +77,6 @@ type Population struct {
 
 	portPools         map[wire.GatewayID]*link.PortPool
 	operatorAddresses *link.AddressSet
-	groupIdentities   map[int]map[wire.RelayID]bool
 	// rankedTargets holds, per event that needs ranking, the indexes that match its target.
 	rankedTargets  [][]int
 	sampledSeconds float64
@@ -86,6 +87,9 @@ type Population struct {
 // directories and those for which NeedsRanking holds.
 func Start(config Config) *Population {
 	s, partition := config.Scenario, config.Partition
+	if config.GroupIdentities == nil {
+		config.GroupIdentities = NewGroupIdentities(s)
+	}
 	p := &Population{
 		config:            config,
 		emulator:          link.NewEmulator(config.Network, config.Recorder.RecordLinkLag),
@@ -95,7 +99,6 @@ func Start(config Config) *Population {
 		usersByIndex:      map[int]eventTarget{},
 		portPools:         map[wire.GatewayID]*link.PortPool{},
 		operatorAddresses: listOperatorAddresses(config.Manifest),
-		groupIdentities:   map[int]map[wire.RelayID]bool{},
 	}
 	p.emulator.SocketLimit = config.SocketLimit
 	if config.PrefetchesHosts {

@@ -80,13 +80,8 @@ func (u *userSlot) newWindowPolicy() window.Policy {
 	if groupIndex < 0 {
 		return p.config.Policy.NewWindowPolicy(nil)
 	}
-	identities, found := p.groupIdentities[groupIndex]
-	if !found {
-		var err error
-		identities, err = listGroupIdentities(p.config.Scenario, groupIndex)
-		p.recordFailure(err)
-		p.groupIdentities[groupIndex] = identities
-	}
+	identities, err := p.config.GroupIdentities[groupIndex]()
+	p.recordFailure(err)
 	return p.config.Policy.NewWindowPolicy(func(id wire.RelayID) bool { return identities[id] })
 }
 

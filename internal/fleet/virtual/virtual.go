@@ -120,13 +120,14 @@ func startFleet(config Config) (*fleet, error) {
 	if err != nil {
 		return nil, err
 	}
+	identities := population.NewGroupIdentities(s)
 	for index := range f.workers {
-		f.workers[index] = f.startWorker(index)
+		f.workers[index] = f.startWorker(index, identities)
 	}
 	return f, nil
 }
 
-func (f *fleet) startWorker(index int) *worker {
+func (f *fleet) startWorker(index int, identities population.GroupIdentities) *worker {
 	process := f.group.Worlds[f.GatewayCount+index].NewProcess(0)
 	w, originEndpoint := &worker{process: process, recorder: checker.NewRecorder(f.Scenario, f.startTime)}, process.NewEndpoint()
 	w.origin = origin.NewServer(originEndpoint, w.recorder)
@@ -136,7 +137,7 @@ func (f *fleet) startWorker(index int) *worker {
 		StartTime: f.startTime, WarmUp: f.WarmUp, Network: link.NewNetwork(process, process.Now, process.ListenUDP),
 		Addresses: population.LoopbackAddresses{Scenario: f.Scenario}, Manifest: f.deployment.Manifest, RootKey: f.deployment.RootKey,
 		Recorder: w.recorder, Origin: w.origin, OriginAddress: netip.AddrPortFrom(originAddress, uint16(index+1)),
-		PrefetchesHosts: true,
+		PrefetchesHosts: true, GroupIdentities: identities,
 		NewDirectory: func(host machine.Host, meter *population.DirectoryMeter) discovery.Directory {
 			return &operator.DirectoryClient{Deployment: f.deployment, Process: process, Host: host, OnBytes: meter.AddBytes}
 		},
