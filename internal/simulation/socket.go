@@ -31,6 +31,8 @@ type Socket struct {
 	// DrainsAfterReset lets Read return the bytes and the FIN that arrived before a
 	// reset, as Linux does. Applications and origins set it.
 	DrainsAfterReset bool
+	// WritesImmutableData lets Write keep a single buffer instead of a copy.
+	WritesImmutableData bool
 
 	peer         *Socket
 	config       SocketConfig
@@ -137,9 +139,14 @@ func (s *Socket) Write(buffers [][]byte) (int, error) {
 	if s.isWriteBlocked = size > room; s.isWriteBlocked && room == 0 {
 		return 0, machine.ErrWouldBlock
 	}
-	data := make([]byte, 0, min(size, room))
-	for _, buffer := range buffers {
-		data = append(data, buffer[:min(len(buffer), cap(data)-len(data))]...)
+	var data []byte
+	if s.WritesImmutableData && len(buffers) == 1 {
+		data = buffers[0][:min(size, room)]
+	} else {
+		data = make([]byte, 0, min(size, room))
+		for _, buffer := range buffers {
+			data = append(data, buffer[:min(len(buffer), cap(data)-len(data))]...)
+		}
 	}
 	if len(data) > 0 {
 		s.unsent, s.writtenEnd = append(s.unsent, data), s.writtenEnd+wire.Offset(len(data))

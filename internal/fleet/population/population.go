@@ -45,8 +45,8 @@ type Config struct {
 	Manifest  *identity.Manifest
 	// SocketLimit is that of link.Emulator.
 	SocketLimit int
-	// PrefetchesHosts selects link.Emulator.EnablePrefetching.
-	PrefetchesHosts bool
+	// IsSimulated means that the loop runs in virtual time.
+	IsSimulated bool
 	// GroupIdentities, unless nil, is shared with other populations of the process.
 	GroupIdentities GroupIdentities
 	// RootKey signs the users' credentials.
@@ -101,7 +101,7 @@ func Start(config Config) *Population {
 		operatorAddresses: listOperatorAddresses(config.Manifest),
 	}
 	p.emulator.SocketLimit = config.SocketLimit
-	if config.PrefetchesHosts {
+	if config.IsSimulated {
 		p.emulator.EnablePrefetching()
 	}
 	for gateway, ports := range partition.RelayPorts {
@@ -109,7 +109,7 @@ func Start(config Config) *Population {
 	}
 	generatorEndpoint := config.Network.NewEndpoint()
 	p.generator = workload.New(generatorEndpoint, workload.Config{
-		Scenario: s, Start: config.StartTime, Now: config.Network.Now,
+		Scenario: s, Start: config.StartTime, Now: config.Network.Now, OriginReadsImmediately: config.IsSimulated,
 		Recorder: config.Recorder, Origin: config.Origin, OriginAddress: config.OriginAddress,
 	})
 	warmUpS := config.WarmUp.Seconds()

@@ -137,7 +137,7 @@ func (f *fleet) startWorker(index int, identities population.GroupIdentities) *w
 		StartTime: f.startTime, WarmUp: f.WarmUp, Network: link.NewNetwork(process, process.Now, process.ListenUDP),
 		Addresses: population.LoopbackAddresses{Scenario: f.Scenario}, Manifest: f.deployment.Manifest, RootKey: f.deployment.RootKey,
 		Recorder: w.recorder, Origin: w.origin, OriginAddress: netip.AddrPortFrom(originAddress, uint16(index+1)),
-		PrefetchesHosts: true, GroupIdentities: identities,
+		IsSimulated: true, GroupIdentities: identities,
 		NewDirectory: func(host machine.Host, meter *population.DirectoryMeter) discovery.Directory {
 			return &operator.DirectoryClient{Deployment: f.deployment, Process: process, Host: host, OnBytes: meter.AddBytes}
 		},
@@ -150,7 +150,7 @@ func (f *fleet) dialOrigin(source *operator.Gateway, target wire.Target, done fu
 	w := f.workers[target.Port-1]
 	local, remote := simulation.NewSocketPair(source.Process, w.process,
 		simulation.SocketConfig{SendBufferBytes: socketBufferBytes, ReceiveBufferBytes: socketBufferBytes})
-	remote.DrainsAfterReset = true
+	remote.DrainsAfterReset, remote.WritesImmutableData = true, true
 	source.Process.GetWorld().Call(w.process, 0, func(now machine.Time) { w.origin.Accept(now, remote, source.Address) })
 	source.Process.Schedule(0, func(now machine.Time) { done(now, local, wire.ReasonNone) })
 }

@@ -31,6 +31,8 @@ type Config struct {
 	Origin   *origin.Server
 	// OriginAddress is where gateways reach Origin.
 	OriginAddress netip.AddrPort
+	// OriginReadsImmediately means that Origin has read every acknowledged byte, so no delivery check waits for it.
+	OriginReadsImmediately bool
 }
 
 // task is anything with an entry in the generator's timer queue.

@@ -106,7 +106,7 @@ func (c *deliveryCheck) handleTimer(now machine.Time) {
 	if c.pollTime != 0 && now.Sub(c.pollTime) <= drainPollInterval {
 		c.punctualDuration += drainPollInterval
 	}
-	if !c.isUnread() || c.punctualDuration >= originDrainTimeout {
+	if !c.isUnread() || c.generator.config.OriginReadsImmediately || c.punctualDuration >= originDrainTimeout {
 		c.compareCounts(now)
 		return
 	}

@@ -192,3 +192,19 @@ func TestDeliveryChecksContinueAfterTheEndOfTheRun(t *testing.T) {
 		expectNear(t, "overcounted bytes", result.Evaluate(system.scenario, system.recorder.Finish(), result.RunInfo{}).Summary.OvercountedBytesMax, expected, 0)
 	}
 }
+
+func TestNoDrainTimeoutAppliesIfTheOriginReadsImmediately(t *testing.T) {
+	system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
+	system.generator.config.OriginReadsImmediately = true
+	system.configure = func(connection *testConnection) {
+		var upload []byte
+		connection.deliveredError = 500
+		connection.alterUpload = func(_ int64, data []byte) []byte {
+			upload = append(upload, data...)
+			return nil
+		}
+		system.scheduleBreak(connection, time.Second)
+		system.process.Schedule(1010*time.Millisecond, func(machine.Time) { _, _ = system.connectOrigin(connection.source).Write([][]byte{upload}) })
+	}
+	expectNear(t, "overcounted bytes", system.computeResult(t).Summary.OvercountedBytesMax, 500, 0)
+}
