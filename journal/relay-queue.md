@@ -39,3 +39,10 @@ Signals bypass it too, which would let an attach flood take the whole rate, so t
 
 With an empty queue the state machine takes 68 to 75 ns for two datagrams and one `Advance`, without an allocation and without the system calls
 (`go test -bench Forward ./internal/relay`, three runs, a shared 32-core AMD EPYC). Queued packets come from one pool per process, so a relay without a backlog holds no buffer.
+
+## A standing queue on the owner's link
+
+The documented median of 38 ms at 500 kbit/s came from one seed. Fourteen seeds gave 37 to 94 ms. The rate controller reacted only to delay that the virtual queue
+had not predicted, so at exactly the link's rate about 100 ms stayed in the owner's queue for seconds.
+Five consecutive heartbeats above 60 ms now count as congestion, and the same seeds give 27 to 31 ms.
+The probe p99 of `latency` at scale 0.32, seeds 11 to 13, went from 0.844, 0.819 and 0.905 s to 0.861, 0.819 and 0.905 s.

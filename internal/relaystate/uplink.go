@@ -27,6 +27,10 @@ const (
 	pauseGap = 1500 * time.Millisecond
 
 	largeExcess = 50 * time.Millisecond
+	// A link delay above maxStandingDelay in standingSampleCount consecutive heartbeats counts
+	// as congestion even if it was predicted, because the relay's owner shares that queue.
+	maxStandingDelay    = 60 * time.Millisecond
+	standingSampleCount = 5
 
 	historySlotShift = 25 // 34 ms per slot
 	historySlotCount = 32
@@ -67,6 +71,8 @@ type uplinkEstimator struct {
 	settledAt machine.Time
 	// excesses holds the last two unfiltered samples, newest first.
 	excesses [2]time.Duration
+	// delayedCount is the number of consecutive heartbeats with a link delay above maxStandingDelay.
+	delayedCount int
 	// arrivals holds the last two heartbeats, newest first.
 	arrivals [2]heartbeatArrival
 }
@@ -84,6 +90,17 @@ func (u *uplinkEstimator) isJitter(excess time.Duration, isAtCeiling bool) bool 
 	default:
 		return (isAtCeiling || u.controller.HasFoundLimit()) && previous[0] <= congestion.ExcessThreshold/2
 	}
+}
+
+// addStandingDelay returns excess, raised to cover the part of a standing queue beyond maxStandingDelay.
+func (u *uplinkEstimator) addStandingDelay(excess, linkDelay time.Duration) time.Duration {
+	if u.delayedCount++; linkDelay <= maxStandingDelay {
+		u.delayedCount = 0
+	}
+	if u.delayedCount < standingSampleCount {
+		return excess
+	}
+	return max(excess, linkDelay-maxStandingDelay+congestion.ExcessThreshold)
 }
 
 // SetRTT records the round-trip time between the gateway and the relay.
@@ -125,7 +142,8 @@ func (r *Relay) HandleHeartbeat(now machine.Time, heartbeat Heartbeat) {
 		return
 	}
 	jitter := time.Duration(r.cell.jitter.Load())
-	linkDelay, excess = linkDelay-jitter, excess-jitter
+	linkDelay -= jitter
+	excess = uplink.addStandingDelay(excess-jitter, linkDelay)
 	if linkDelay <= congestion.ExcessThreshold && excess > congestion.ExcessThreshold {
 		// Only the relay's shaper has a queue. Uploads cause that, and the rate is right.
 		r.Pacer.AddBacklog(now, max(0, excess-r.Pacer.GetBacklog(now))/3)

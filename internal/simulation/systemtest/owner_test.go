@@ -22,10 +22,13 @@ func (r *delayRecorder) HandleDatagram(now machine.Time, _ netip.AddrPort, datag
 
 func (*delayRecorder) Advance(machine.Time) machine.Time { return machine.Never }
 
-func TestUnconfiguredRelayAddsLittleDelayForItsOwner(t *testing.T) {
+func TestUnconfiguredRelayAddsLittleDelayForItsOwner(t *testing.T) { runSeeds(t, 4, checkOwnerDelay) }
+
+// checkOwnerDelay uses only even network seeds, which have pooled relay state.
+func checkOwnerDelay(t *testing.T, seed uint64) {
 	for _, isUpload := range []bool{false, true} {
 		for _, rate := range []wire.Rate{500 * wire.Kbit, 4 * wire.Mbit} {
-			n, recorder := newNetwork(t, networkConfig{}), &delayRecorder{}
+			n, recorder := newNetwork(t, networkConfig{seed: 2 * seed}), &delayRecorder{}
 			sink, err := n.world.NewProcess(0).ListenUDP(netip.MustParseAddrPort("192.0.2.9:9"))
 			n.requireNoError(err)
 			sink.Start(recorder)
