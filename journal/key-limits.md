@@ -59,10 +59,10 @@ The ranges overlap, and are too wide to show a change of a few percent. The firs
 
 ## The relay ID in the nonce
 
-The nonce holds only 24 bits of the relay ID. In a test, the gateway accepted a packet sealed for a relay whose ID differs in any of the other 40 bits.
+The nonce held only 24 bits of the relay ID. In a test, the gateway accepted a packet sealed for a relay whose ID differs in any of the other 40 bits.
 An ID is a hash of a key that the relay chooses, so about 2^24 key generations match a chosen relay.
 
-XOR of the whole ID with the packet number rejects all 64 variants. Nonces stay unique, because a path has one relay. The change alters every tag, and
+The nonce now has the XOR of the whole ID and the packet number, which rejects all 64 variants. Nonces stay unique, because a path has one relay. The change alters every tag, and
 with it the course of every simulation seed, and three tests then failed:
 
 | Test | Finding |

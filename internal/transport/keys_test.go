@@ -162,3 +162,13 @@ func TestExhaustedPathIDsEndTheSession(t *testing.T) {
 		t.Errorf("the close reason is %v and isReset is %t, expected a lost session and a reset", sender.GetCloseReason(), pair.sender.socket.isReset)
 	}
 }
+
+func TestPacketIsBoundToEveryBitOfTheRelayID(t *testing.T) {
+	for bit := range 64 {
+		pair := newTestPair(t)
+		pair.sender.session.paths[0].Relay ^= 1 << bit
+		if pair.runSteps(5, nil); len(pair.gateway.session.paths) > 0 {
+			t.Errorf("the gateway accepted a packet for a relay whose ID differs in bit %d", bit)
+		}
+	}
+}

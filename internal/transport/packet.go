@@ -13,7 +13,7 @@ import (
 
 const (
 	packetNumberBits = 24
-	// maxPacketNumber is the last number that fits the 40 bits of the nonce.
+	// maxPacketNumber ends a path long before its packet numbers or key epochs wrap around.
 	maxPacketNumber = 1<<40 - 1
 	// maxPathID ends a session before its path IDs wrap around and repeat nonces.
 	maxPathID = 1<<32 - 1<<16
@@ -30,7 +30,7 @@ const (
 // relay cannot pass its traffic off as another's.
 func (r *Resources) buildNonce(path wire.PathID, relay wire.RelayID, number wire.PacketNumber) []byte {
 	binary.BigEndian.PutUint32(r.nonce[:], uint32(path))
-	binary.BigEndian.PutUint64(r.nonce[4:], uint64(relay)<<40|uint64(number))
+	binary.BigEndian.PutUint64(r.nonce[4:], uint64(relay)^uint64(number))
 	return r.nonce[:]
 }
 
