@@ -124,3 +124,18 @@ The path notice now says when its end's last large packet is paid for. Seconds u
 
 One of 800 further runs took over 3 s, because the budget for small packets withheld the confirmation of a large probe. That echo may now overdraw it.
 Then none of 3,200 runs with a link outage took over 3 s, and 2 of 800 with a paused sender did. Seeds 100,000 to 119,999 of `TestDegradedGatewayWithBlackholes` pass.
+
+## Two documented limits, reproduced and removed
+
+Relays with size thresholds of 50 to 125 bytes pass the smallest probe, and drop both echoes and large probes: 8 of 3,000 seeds had a late eviction.
+A restricted path now confirms a probe of 160 bytes before a large one, and none of 8,000 did. The extra round trips pushed 46 of 2,000 recoveries over 3 s,
+until a confirmed probe also refunded the budget for small packets: 0 of 2,000.
+
+With up to 300 flows that write in bursts, 1 of 3,000 seeds stalled. We attributed that, without a trace, to the limit of 32 flows with a notice on a duplicate.
+Treating the other flows as unlisted would break idle flows, and distrusting every confirmed resend would break slow uploads. The gateway now leaves such a duplicate
+unconfirmed and reports the received prefix, which frees the bytes without restarting the timer.
+
+## Keepalive rotation
+
+After a gateway restart, 18 of 150 seeds evicted an honest relay. A path was unused for 20.04 s, because the keepalive interval followed the current path count,
+and its NAT mapping expired. The next keepalive now also follows the least recently probed path: 0 of 150.

@@ -116,7 +116,12 @@ func (s *Session) handleSegment(now machine.Time, path *Path, segment wire.Segme
 		return responseDiscard
 	}
 	if end <= contiguousEnd {
-		s.recordDuplicate(now, flow)
+		if !s.recordDuplicate(now, flow) {
+			// The flow's state releases the bytes without restarting the sender's stall timer.
+			receive.reportedOffset = contiguousEnd
+			flow.queueState(now.Add(maxAckDelay))
+			return responseDiscard
+		}
 		flow.reportReceivedPrefix(now, end)
 	}
 	if isTail {

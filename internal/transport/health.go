@@ -22,6 +22,7 @@ const (
 	// evictionLoss is the loss, beyond that of the session's other paths, that fails a path.
 	evictionLoss = 0.17
 
+	minKeepaliveInterval = 100 * time.Millisecond
 	maxKeepaliveInterval = 2 * time.Second
 	// keepaliveRotation is the time in which keepalives use every path, which keeps its NAT mappings.
 	// It is just below the shortest supported NAT timeout of 20 s, because keepalives are most of an idle user's traffic.
@@ -54,6 +55,8 @@ type doubt struct {
 	restrictedProbeCount uint8
 	// isSmallConfirmed is set if a later, but smaller, packet has been confirmed since the last outage.
 	isSmallConfirmed bool
+	// isSmallLimitConfirmed is set once a restricted path has confirmed a probe of smallPacketSize.
+	isSmallLimitConfirmed bool
 	// isLargeAtPeer is set while the peer reports a doubt above smallPacketSize.
 	isLargeAtPeer bool
 }
@@ -73,9 +76,13 @@ func (s *Session) resolveDoubt(now machine.Time, path *Path, confirmed *sentPack
 	case confirmed.size >= d.size:
 		if now.Sub(d.since) >= unprovenNoticeAge {
 			// The peer avoids the path until an acknowledgment lacks the notice.
-			s.ackAt = min(s.ackAt, now.Add(gapAckDelay))
+			s.ackAt, path.budget.smallPaidAt = min(s.ackAt, now.Add(gapAckDelay)), 0
 		}
-		d.size, d.number, d.restrictedProbeCount, d.isSmallConfirmed = 0, 0, 0, false
+		d.size, d.number, d.restrictedProbeCount, d.isSmallConfirmed, d.isSmallLimitConfirmed = 0, 0, 0, false, false
+	case confirmed.size == smallPacketSize && d.restrictedProbeCount > 0 && !d.isSmallLimitConfirmed:
+		d.isSmallLimitConfirmed, d.isSmallConfirmed, d.restrictedProbeCount = true, true, 0
+		path.budget.largeProbeAt, path.budget.smallPaidAt = 0, 0
+		s.restartProbes(now, path)
 	case !d.isSmallConfirmed:
 		if d.isSmallConfirmed = true; d.size <= smallPacketSize || path.isRestricted(now) {
 			s.restartProbes(now, path)
@@ -287,21 +294,31 @@ func (s *Session) getKeepaliveDeadline() machine.Time {
 // sendKeepalive probes the healthy path that has gone longest without a probe.
 func (s *Session) sendKeepalive(now machine.Time) {
 	s.keepaliveAt = machine.Never
-	if !s.isGateway() {
-		s.keepaliveAt = now.Add(min(keepaliveRotation/time.Duration(len(s.paths)), maxKeepaliveInterval))
-	}
 	if now.Sub(s.dataExpectedAt) >= expectedDataTimeout {
 		s.dataExpectedAt = 0
 	}
+	if path := s.findLeastRecentlyProbedPath(); path != nil {
+		s.sendSmallProbe(now, path)
+	}
+	if s.isGateway() {
+		return
+	}
+	s.keepaliveAt = now.Add(min(keepaliveRotation/time.Duration(len(s.paths)), maxKeepaliveInterval))
+	if next := s.findLeastRecentlyProbedPath(); next != nil {
+		// A change of the path count must not stretch a rotation.
+		s.keepaliveAt = min(s.keepaliveAt, max(next.doubt.lastProbeAt.Add(keepaliveRotation), now.Add(minKeepaliveInterval)))
+	}
+}
+
+// findLeastRecentlyProbedPath returns a healthy path, or nil.
+func (s *Session) findLeastRecentlyProbedPath() *Path {
 	var oldest *Path
 	for _, path := range s.paths {
 		if path.state == pathHealthy && (oldest == nil || path.doubt.lastProbeAt < oldest.doubt.lastProbeAt) {
 			oldest = path
 		}
 	}
-	if oldest != nil {
-		s.sendSmallProbe(now, oldest)
-	}
+	return oldest
 }
 
 // closeRejectedPaths retires the paths through relays that have left the cell or are excluded.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -171,5 +172,34 @@ func TestSessionWithoutPathsAssumesNoLocalOutage(t *testing.T) {
 	pair.runSteps(10_000, nil)
 	if !pair.sender.socket.isReset {
 		t.Error("the flow is open 10 s after the removal of the last path, expected a reset")
+	}
+}
+
+func TestLateDuplicateIsListedOrUnconfirmed(t *testing.T) {
+	pair := newIdlePair(t)
+	for range 2 * maxOptionalFlowCount {
+		pair.sender.session.AddFlow(pair.now, NewFlow(pair.now, wire.Target{Host: "origin.test", Port: 1}, &pair.sender, &Counters{}))
+	}
+	pair.runSteps(1000, nil)
+	gateway := pair.gateway.session
+	sendFirstByte := func(flow *Flow) response {
+		return gateway.handleSegment(pair.now, gateway.paths[0], wire.Segment{Flow: flow.id, Data: []byte{1}}, true)
+	}
+	for _, flow := range gateway.flows {
+		sendFirstByte(flow)
+	}
+	gateway.serviceFlows(pair.now)
+	pair.now = pair.now.Add(5 * time.Second)
+	var confirmed []*Flow
+	for _, flow := range slices.Backward(gateway.flows) {
+		if sendFirstByte(flow) == responseAck {
+			confirmed = append(confirmed, flow)
+		} else if flow.receive.reportedOffset != 1 {
+			t.Errorf("flow %d: reportedOffset = %d, expected 1", flow.id, flow.receive.reportedOffset)
+		}
+	}
+	gateway.updateOverdueFlows(pair.now)
+	if slices.Reverse(confirmed); len(confirmed) != maxOptionalFlowCount || !slices.Equal(confirmed, gateway.overdue.flows) {
+		t.Errorf("%d duplicates are confirmed, expected those of the %d listed flows", len(confirmed), len(gateway.overdue.flows))
 	}
 }

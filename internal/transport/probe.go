@@ -44,6 +44,7 @@ func (s *Session) ProbePath(now machine.Time, path *Path) { s.restartProbes(now,
 // startProbation restricts a new path, because an earlier one through its relay may have ended with an unproven packet.
 func (s *Session) startProbation(now machine.Time, path *Path) {
 	path.isOnProbation, path.doubt.size, path.doubt.since = true, congestion.PacketSize, now.Add(-maxUnprovenAge)
+	path.doubt.isSmallLimitConfirmed = path.budget.lostSince == 0
 	s.restartProbes(now, path)
 }
 
@@ -116,7 +117,12 @@ func (s *Session) probeRestrictedPath(now machine.Time, path *Path) {
 		s.restartProbes(now.Add(maxKeepaliveInterval), path)
 	default:
 		path.budget.largeProbeAt = now.Add(largeProbeInterval)
-		s.sendProbe(now, path, s.buildProbe(now, path, path.doubt.size))
+		// A relay that drops some of the small packets leaves no allowance for a large one.
+		size := int32(smallPacketSize)
+		if path.doubt.isSmallLimitConfirmed {
+			size = path.doubt.size
+		}
+		s.sendProbe(now, path, s.buildProbe(now, path, size))
 		path.doubt.restrictedProbeCount = min(path.doubt.restrictedProbeCount+1, maxRestrictedProbeCount)
 		if path.doubt.restrictedProbeCount < maxRestrictedProbeCount {
 			s.restartProbes(path.budget.largeProbeAt, path)

@@ -113,26 +113,26 @@ func (s *Session) updateOverdueFlows(now machine.Time) {
 		overdue.unlistedSince = min(overdue.unlistedSince, since)
 	}
 	for _, flow := range s.flows {
-		if flow.hasRecentDuplicate(now) {
-			overdue.addOptional(flow)
+		if flow.hasRecentDuplicate(now) && !slices.Contains(overdue.flows, flow) {
+			overdue.flows = append(overdue.flows, flow)
 		}
 	}
 }
 
 // recordDuplicate lists flow, so that the sender does not take the confirmation of old bytes for progress.
-func (s *Session) recordDuplicate(now machine.Time, flow *Flow) {
+// It reports false if the list is full, in which case the duplicate must remain unconfirmed.
+func (s *Session) recordDuplicate(now machine.Time, flow *Flow) bool {
 	if !s.isGateway() || now.Sub(flow.receive.progressAt) <= wire.ImpliedUnlistedAge {
-		return
+		return true
+	}
+	if overdue := &s.overdue; !slices.Contains(overdue.flows, flow) {
+		if len(overdue.flows) >= maxOptionalFlowCount {
+			return false
+		}
+		overdue.flows = append(overdue.flows, flow)
 	}
 	flow.receive.duplicateAt = now
-	s.overdue.addOptional(flow)
-}
-
-// addOptional lists a flow that is not known to wait, if there is room.
-func (o *overdueFlows) addOptional(flow *Flow) {
-	if len(o.flows) < maxOptionalFlowCount && !slices.Contains(o.flows, flow) {
-		o.flows = append(o.flows, flow)
-	}
+	return true
 }
 
 func (s *Session) appendFlowNotices(now machine.Time, encoded []byte) []byte {

@@ -49,6 +49,13 @@ func TestDegradedGatewayWithBlackholes(t *testing.T) {
 	runSeeds(t, 200, runDegradedGatewayWithBlackholes)
 }
 
+// These relays pass the smallest probes, and drop both acknowledgments and large probes.
+func TestDegradedGatewayWithLowSizeThresholds(t *testing.T) {
+	runSeeds(t, 100, func(t *testing.T, seed uint64) {
+		newNetworkWithBlackholes(t, seed, 50, 70, 100, 125).runDegradedGateway()
+	})
+}
+
 // These seeds once had a late eviction: by a new session's handshakes or first probe, after reordering, or by both probe sizes together.
 func TestDegradedGatewayRegressions(t *testing.T) {
 	t.Parallel()
@@ -58,14 +65,14 @@ func TestDegradedGatewayRegressions(t *testing.T) {
 }
 
 func runDegradedGatewayWithBlackholes(t *testing.T, seed uint64) {
-	newNetworkWithBlackholes(t, seed).runDegradedGateway()
+	newNetworkWithBlackholes(t, seed, 0, 150, 300, 700).runDegradedGateway()
 }
 
-func newNetworkWithBlackholes(t *testing.T, seed uint64) *network {
+func newNetworkWithBlackholes(t *testing.T, seed uint64, minAffectedSizes ...int) *network {
 	n := newNetwork(t, networkConfig{seed: seed})
 	for range 8 {
 		behavior := n.drawBehavior()
-		behavior.Behavior, behavior.AffectedFraction, behavior.MinAffectedSize = dropEverything.Behavior, 1, drawOne(n, 0, 150, 300, 700)
+		behavior.Behavior, behavior.AffectedFraction, behavior.MinAffectedSize = dropEverything.Behavior, 1, drawOne(n, minAffectedSizes...)
 		n.addRelay(n.drawLink(wire.Mbit, 8*wire.Mbit), 0, behavior).isHostile = true
 	}
 	return n

@@ -96,7 +96,7 @@ func TestLossBurstIsNotTakenForLocalOutage(t *testing.T) {
 
 func TestDegradedGatewayWithLocalOutages(t *testing.T) {
 	runSeeds(t, 200, func(t *testing.T, seed uint64) {
-		n := newNetworkWithBlackholes(t, seed)
+		n := newNetworkWithBlackholes(t, seed, 0, 150, 300, 700)
 		for _, delay := range []time.Duration{drawBetween(n, 15*time.Second, 25*time.Second), drawBetween(n, 45*time.Second, 55*time.Second)} {
 			n.world.Schedule(delay, func(machine.Time) {
 				name, outage := drawOne(n, slices.Sorted(maps.Keys(localOutages))...), drawBetween(n, 0, 20*time.Second)
