@@ -46,3 +46,6 @@ The documented median of 38 ms at 500 kbit/s came from one seed. Fourteen seeds 
 had not predicted, so at exactly the link's rate about 100 ms stayed in the owner's queue for seconds.
 Five consecutive heartbeats above 60 ms now count as congestion, and the same seeds give 27 to 31 ms.
 The probe p99 of `latency` at scale 0.32, seeds 11 to 13, went from 0.844, 0.819 and 0.905 s to 0.861, 0.819 and 0.905 s.
+
+That version took the whole delay beyond 44 ms as excess, which lowered goodput from 84 to 87% of the link to 79 to 81%. The smallest decrease, which we kept, gives
+83 to 84% and 28 to 38 ms. Pausing the pacer without a decrease gave about 87% and 41 to 87 ms.

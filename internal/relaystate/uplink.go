@@ -92,7 +92,7 @@ func (u *uplinkEstimator) isJitter(excess time.Duration, isAtCeiling bool) bool 
 	}
 }
 
-// addStandingDelay returns excess, raised to cover the part of a standing queue beyond maxStandingDelay.
+// addStandingDelay returns excess, or the least excess that lowers the rate if the link has a standing queue.
 func (u *uplinkEstimator) addStandingDelay(excess, linkDelay time.Duration) time.Duration {
 	if u.delayedCount++; linkDelay <= maxStandingDelay {
 		u.delayedCount = 0
@@ -100,7 +100,7 @@ func (u *uplinkEstimator) addStandingDelay(excess, linkDelay time.Duration) time
 	if u.delayedCount < standingSampleCount {
 		return excess
 	}
-	return max(excess, linkDelay-maxStandingDelay+congestion.ExcessThreshold)
+	return max(excess, congestion.ExcessThreshold+1)
 }
 
 // SetRTT records the round-trip time between the gateway and the relay.
