@@ -94,3 +94,9 @@ through a relay now starts on probation.
 Probation's own large probes exceeded the probing allowance in 3 of 5,000 random seeds. A short quarantine for retired relays changed nothing and was
 reverted. Sending a large probe only after a small one has been answered removed all three. One of those 5,000 seeds (9843) still ends with
 a flow that is visibly broken after a gateway pause and an address change with no public relay, where the test expects success.
+
+## Growth of a busy window
+
+One 30 MB transfer over relays of 2 Mbit/s had become slower than at the baseline: 25.1 to 26.0 against 27.3 to 27.7 Mbit/s in virtual time. The steady rate was the same.
+The smaller base window, 10 instead of 12, needed two more seconds to reach 16. Adding two relays per busy second gives 26.4 to 27.8 Mbit/s.
+In `latency` at scale 0.5, seeds 11 to 13, the probe p99 went from 0.861, 0.861 and 0.887 s to 0.878, 0.852 and 0.887 s, with the same lookup rates.

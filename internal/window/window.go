@@ -19,6 +19,8 @@ const (
 	reviewInterval = time.Second
 	// busyReviewsPerRedraw is the number of busy seconds after which the worst member is redrawn.
 	busyReviewsPerRedraw = 2
+	// growthStep is the number of relays that each further busy second adds.
+	growthStep = 2
 	// minRedrawAge is the time that a member gets to show its delivery.
 	minRedrawAge = 10 * time.Second
 	// idleShrinkDelay is the idle time after which a grown window returns to its base size.
@@ -207,7 +209,7 @@ func (w *Window) adaptToDemand(now machine.Time, size Size) {
 		return
 	}
 	if wasBusy && now >= w.saturatedUntil {
-		w.targetSize = min(w.targetSize+1, size.Max)
+		w.targetSize = min(w.targetSize+growthStep, size.Max)
 	}
 	if w.cache.busyReviewCount++; w.cache.busyReviewCount%busyReviewsPerRedraw == 0 && len(w.members) == w.targetSize {
 		// The newcomer is drawn, not chosen. Once it delivers, the next review retires the worst member.
