@@ -76,6 +76,9 @@ func (c Client) runFlow(plan Plan) {
 	conn, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(c.Proxy))
 	if err == nil {
 		defer conn.Close()
+		// Without a zero linger time, the kernel of a killed client sends a FIN, which the origin records as a truncation.
+		_ = conn.SetLinger(0)
+		defer func() { _ = conn.SetLinger(-1) }()
 		_ = conn.SetDeadline(time.Now().Add(flowTimeout))
 		record.Reply, err = requestConnect(conn, c.Origin)
 	}
