@@ -88,4 +88,27 @@ its first flow connected 7.57 and 7.53 s after the link returned. In four earlie
 After an outage of one direction it still takes less than 1 s. In the first run the sender reported itself connected after 0.7 s.
 
 The likely cause is the eviction budget: paths become restricted 6 s into the outage, and a large probe follows 13.5 s later, which is 7.5 s after
-the link returns. Only this timing supports it. The regression is not fixed, and the rule is unchanged.
+the link returns. Only this timing supports it. At that commit the regression was not fixed, and no rule reported it.
+
+## Closing the gaps
+
+A model that did not write the system added the rules `recovery` and `reset`, tightened `resolution`, `survival`, `eviction` and `coverage`, and appended ten phases.
+The six earlier phases are unchanged. `recovery` reports 88 and 83 opens in the stored records of `757a619`, and none in four older records.
+The unit test's "own gateway" case now restarts its gateway 3 s before the flow's reset, because its 10 s are what `reset` forbids.
+
+| Violation at `8ef0ecc` or `1771867` | Evidence | After `a801911` |
+|---|---|---|
+| Opens wait after the user's link returns | 7.5 s after a 12 s outage and 3.5 s after a 16 s one, also if only inbound packets were lost. With random loss, also if only outbound ones were. Outages of 7, 25 and 59 s passed | At most 0.57 s |
+| Idle flows break within 60 s | A 59.2 s partition reset all 8 idle flows of a sender without other traffic, 0.14 s after the link returned. The timeout ran from the last confirmation, which precedes the outage | None broke in five runs |
+
+The idle flows of a busy sender survived, and so did the others in a second run. That is why the idle phases use both kinds of sender.
+Full runs at `2eee142` and `086af61`, each with and without random loss, had no violation.
+
+### Errors in the audit itself
+
+- The first `fallback` phase tested nothing: its longest stall was 0.14 s, because earlier outages had left relays attached over TCP. After a restart of the senders it is 2.0 to 2.4 s.
+- With 9 relays a cell, a window is the whole cell. The `window` phase starts 36 more.
+- A revoked user's refused opens satisfied `coverage` for every later fault. They no longer count.
+- A local rehearsal of a sender's power loss reported 4 truncated uploads. The client had been killed too, so its kernel sent a FIN in the middle of each upload,
+  and Lirra delivered it as it must. Killing only the client reproduces the report. The client now keeps `SO_LINGER` at 0 while a flow is open, and the origin then sees a reset.
+  The rule is unchanged. Nobody but its author has reviewed this change.
