@@ -138,7 +138,7 @@ func (s *shard) runHousekeeping(now machine.Time) {
 		s.resources.Trim()
 		clear(s.handshakes.limits)
 	}
-	s.resources.IsCellSaturated = s.gateway.overload.isSaturated() || s.gateway.overload.getPressure() > scarcePressure
+	s.resources.IsCapacityScarce = s.gateway.overload.isSaturated() || s.gateway.overload.getPressure() > scarcePressure
 	s.totals.BufferedBytes = s.resources.GetBufferedBytes()
 	s.statusMutex.Lock()
 	s.status = s.totals

@@ -29,9 +29,10 @@ type Cell struct {
 	// exclusionQuota is the number of further relays that evidence may exclude.
 	exclusionQuota atomic.Int64
 	// settledAt is when failures count as evidence again after a pause or outage of the gateway itself.
-	settledAt   atomic.Int64
-	updatedAt   machine.Time
-	commonDelay commonDelay
+	settledAt      atomic.Int64
+	congestedUntil atomic.Int64
+	updatedAt      machine.Time
+	commonDelay    commonDelay
 	// surchargePercent slows all relays while the gateway's own link is congested.
 	surchargePercent   atomic.Int32
 	commonLossPermille atomic.Int32
@@ -89,6 +90,7 @@ func (c *Cell) Update(now machine.Time) Totals {
 	}
 	c.updatedAt = now
 	c.updateCommonLoss()
+	c.updateCongestion(now)
 	c.commonDelay.relayCount.Store(int32(totals.RelayCount))
 	c.capacityPerAttachment.Store(int64(totals.Capacity) / int64(max(attachmentCount, 1)))
 	c.exclusionQuota.Store(int64(len(c.relays)/3 - excludedCount))

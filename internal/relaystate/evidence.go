@@ -1,7 +1,6 @@
 package relaystate
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -39,34 +38,23 @@ func (u *User) takeAccusation(now machine.Time) bool {
 	return u.accusations.Take(now, accusationLimit, 1)
 }
 
-type accusation struct {
-	user wire.UserID
-	time machine.Time
-}
-
-// addAccusation replaces the entry of added.user, and removes those older than lifetime.
-func addAccusation(entries []accusation, added accusation, lifetime time.Duration) []accusation {
-	return append(slices.DeleteFunc(entries, func(entry accusation) bool {
-		return entry.user == added.user || added.time.Sub(entry.time) > lifetime
-	}), added)
-}
-
-// evidence holds at most one entry per user, which bounds every user's influence.
 type evidence struct {
 	// witnesses has one bit set, by hash, for each user who confirmed data.
 	witnesses      uint64
-	accusations    []accusation
+	accusations    userReports[struct{}]
 	exclusionCount int
 }
 
 // Accuse records that the relay failed user while other relays delivered, unless a pause explains it.
+// The cell's congestion explains it only for a relay through which packets reach the gateway.
 func (r *Relay) Accuse(now machine.Time, user *User) {
-	if r.WasSilent(now) || !user.takeAccusation(now) {
+	if r.WasSilent(now) || r.cell.isCongested(now) && r.attachmentCount.Load() > 0 || !user.takeAccusation(now) {
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.evidence.accusations = addAccusation(r.evidence.accusations, accusation{user.ID, now}, accusationLifetime)
+	r.evidence.accusations.removeExpired(now, accusationLifetime)
+	r.evidence.accusations.add(now, user.ID, struct{}{}, maxAccuserCount)
 	requiredCount := min(max(int(r.attachmentCount.Load())/attachmentsPerAccuser, minAccuserCount), maxAccuserCount)
 	if len(r.evidence.accusations) >= requiredCount {
 		r.exclude(now)
@@ -88,8 +76,9 @@ func (r *Relay) exclude(now machine.Time) {
 func (a *Attachment) ReportTimeout(now machine.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	timeouts := addAccusation(a.timeouts, accusation{a.user.ID, now}, timeoutLifetime)
-	a.setTimeouts(slices.Delete(timeouts, 0, max(len(timeouts)-minAccuserCount, 0)))
+	a.timeouts.removeExpired(now, timeoutLifetime)
+	a.timeouts.add(now, a.user.ID, struct{}{}, minAccuserCount)
+	a.timeoutCount.Store(int32(len(a.timeouts)))
 }
 
 // ReportConfirmation records that a user confirmed a packet of the size of data.
@@ -97,7 +86,7 @@ func (r *Relay) ReportConfirmation() {
 	if r.timeoutCount.Load() > 0 {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.setTimeouts(r.timeouts[:0])
+		r.clearTimeouts()
 	}
 }
 
@@ -105,13 +94,13 @@ func (r *Relay) ReportConfirmation() {
 // then need not lose a window each before the accusations arrive. It is no verdict, so a pause does not excuse it.
 func (r *Relay) isSuspect() bool { return r.timeoutCount.Load() >= minAccuserCount }
 
-func (r *Relay) setTimeouts(timeouts []accusation) {
-	r.timeouts = timeouts
-	r.timeoutCount.Store(int32(len(timeouts)))
+func (r *Relay) clearTimeouts() {
+	r.timeouts = r.timeouts[:0]
+	r.timeoutCount.Store(0)
 }
 
 func (r *Relay) ageTimeouts(now machine.Time) {
 	if count := len(r.timeouts); count > 0 && now.Sub(r.timeouts[count-1].time) > timeoutLifetime {
-		r.setTimeouts(r.timeouts[:0])
+		r.clearTimeouts()
 	}
 }

@@ -1,7 +1,6 @@
 package relaystate
 
 import (
-	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/congestion"
@@ -47,17 +46,14 @@ func (o *Outcomes) getLossFraction() float32 {
 	return float32(o.LostCount) / float32(o.ConfirmedCount+o.LostCount)
 }
 
-type lossReport struct {
-	Outcomes
-	user wire.UserID
-	time machine.Time
-}
-
 // lossEvidence holds the latest report of each of the most recent users.
 type lossEvidence struct {
-	reports []lossReport
+	reports userReports[Outcomes]
 	// settledAt is when reports start to reflect the last reaction to loss.
 	settledAt machine.Time
+	// meanQueueLimit averages the last ten seconds in which the cell was not congested.
+	meanQueueLimit   time.Duration
+	wasCellCongested bool
 }
 
 // GetLossFraction returns the share of data packets that the relay's users did not confirm in time.
@@ -76,16 +72,12 @@ func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes
 		r.evidence.witnesses |= congestion.HashToBit(uint64(user))
 	}
 	e := &r.loss
-	e.reports = slices.DeleteFunc(e.reports, func(report lossReport) bool { return report.user == user })
-	if len(e.reports) == lossReportCount {
-		e.reports = slices.Delete(e.reports, 0, 1)
-	}
-	e.reports = append(e.reports, lossReport{outcomes, user, now})
+	e.reports.add(now, user, outcomes, lossReportCount)
 	r.lossPermille.Store(int32(1000 * getPooledLoss(e.reports)))
 	if outcomes.LostCount == 0 && outcomes.Excess < sharedExcess || now < e.settledAt {
 		return
 	}
-	recent := e.reports[slices.IndexFunc(e.reports, func(report lossReport) bool { return report.time >= e.settledAt }):]
+	recent := e.reports.getSince(e.settledAt)
 	loss, feedbackDelay := getPooledLoss(recent)-r.cell.getCommonLoss(), r.uplink.rtt+lossSampleInterval
 	switch backlog := findOverflowBacklog(recent); {
 	case loss > overflowLoss && backlog > 0 && r.GetQueueLimit() > minQueueLimit*5/4:
@@ -104,11 +96,11 @@ func (r *Relay) reportLoss(now machine.Time, user wire.UserID, outcomes Outcomes
 
 // isExcessShared reports whether nearly all of the latest users met unpredicted
 // delay. It reveals a queue in the relay's downlink, which heartbeats do not cross.
-func isExcessShared(reports []lossReport, threshold time.Duration) bool {
+func isExcessShared(reports userReports[Outcomes], threshold time.Duration) bool {
 	const sampleCount, requiredCount = 7, 6
 	count := 0
 	for _, report := range reports[max(len(reports)-sampleCount, 0):] {
-		if report.Excess >= threshold {
+		if report.value.Excess >= threshold {
 			count++
 		}
 	}
@@ -117,21 +109,21 @@ func isExcessShared(reports []lossReport, threshold time.Duration) bool {
 
 // findOverflowBacklog returns the mean backlog of the lost packets if most users
 // lost theirs at a longer backlog than that of the confirmed ones, else zero.
-func findOverflowBacklog(reports []lossReport) time.Duration {
+func findOverflowBacklog(reports userReports[Outcomes]) time.Duration {
 	var confirmedSum, lostSum time.Duration
 	var confirmingCount, lossyCount, overflowCount time.Duration
 	for _, report := range reports {
-		if report.ConfirmedCount > 0 {
-			confirmedSum += report.ConfirmedBacklog / time.Duration(report.ConfirmedCount)
+		if report.value.ConfirmedCount > 0 {
+			confirmedSum += report.value.ConfirmedBacklog / time.Duration(report.value.ConfirmedCount)
 			confirmingCount++
 		}
 	}
 	for _, report := range reports {
-		if report.LostCount == 0 {
+		if report.value.LostCount == 0 {
 			continue
 		}
 		lossyCount++
-		if backlog := report.LostBacklog / time.Duration(report.LostCount); 4*backlog*confirmingCount > 5*confirmedSum {
+		if backlog := report.value.LostBacklog / time.Duration(report.value.LostCount); 4*backlog*confirmingCount > 5*confirmedSum {
 			lostSum += backlog
 			overflowCount++
 		}
@@ -144,10 +136,10 @@ func findOverflowBacklog(reports []lossReport) time.Duration {
 
 // getPooledLoss averages reports without the two worst, which may come from
 // hostile users or from users with a bad link of their own.
-func getPooledLoss(reports []lossReport) float32 {
+func getPooledLoss(reports userReports[Outcomes]) float32 {
 	var sum, worst, secondWorst float32
 	for index := range reports {
-		fraction := reports[index].getLossFraction()
+		fraction := reports[index].value.getLossFraction()
 		sum += fraction
 		worst, secondWorst = max(worst, fraction), max(secondWorst, min(worst, fraction))
 	}
@@ -156,8 +148,7 @@ func getPooledLoss(reports []lossReport) float32 {
 
 // ageLoss forgets old reports and lets the queue limit grow by 2% per second.
 func (r *Relay) ageLoss(now machine.Time) {
-	if reports := r.loss.reports; len(reports) > 0 && now.Sub(reports[0].time) > lossReportLifetime {
-		r.loss.reports = slices.Delete(reports, 0, 1)
+	if r.loss.reports.removeExpired(now, lossReportLifetime) {
 		r.lossPermille.Store(int32(1000 * getPooledLoss(r.loss.reports)))
 	}
 	r.queueLimit.Store(int64(min(r.GetQueueLimit()*201/200, MaxQueueLimit)))

@@ -41,6 +41,7 @@ type Relay struct {
 	hasLoweredLimit atomic.Bool
 	attachmentCount atomic.Int32
 	resumedAt       atomic.Int64
+	delayedUntil    atomic.Int64
 	history         backlogHistory
 
 	isSilenceBudgetSpent atomic.Bool
@@ -57,11 +58,11 @@ type Relay struct {
 	loss     lossEvidence
 	isFull   bool
 	// timeouts holds the latest users whose data timed out since any user confirmed data.
-	timeouts []accusation
+	timeouts userReports[struct{}]
 	// largestTotals has distinct users, in ascending order of packetCount.
 	largestTotals [minAccuserCount]confirmedTotal
-	// uploadReports holds the latest report of each of the most recent uploaders.
-	uploadReports []uploadReport
+	// uploadReports holds whether each of the most recent uploaders had high loss.
+	uploadReports userReports[bool]
 
 	silenceBudget machine.TokenBucket
 	// load averages over about one second, and meanLoad over ten.
@@ -84,6 +85,7 @@ func newRelay(now machine.Time, cell *Cell, configuredRate wire.Rate) *Relay {
 	relay := &Relay{cell: cell, ceiling: maxRate, updatedAt: now}
 	relay.uplink.rtt = 100 * time.Millisecond
 	relay.queueLimit.Store(int64(MaxQueueLimit))
+	relay.loss.meanQueueLimit = MaxQueueLimit
 	relay.users.limit = initialUserLimit
 	relay.Pacer.SetRate(unconfiguredInitialRate)
 	if configuredRate > 0 {
@@ -157,6 +159,7 @@ func (r *Relay) update(now machine.Time) Snapshot {
 	r.load += (wire.ComputeRate(chargedBytes-r.updatedBytes, now.Sub(r.updatedAt)) - r.load) / 4
 	r.meanLoad += (r.load - r.meanLoad) / 40
 	r.ageLoss(now)
+	r.restoreQueueLimit(now)
 	r.ageTimeouts(now)
 	r.ageUploadReports(now)
 	r.chargeSilence(now)

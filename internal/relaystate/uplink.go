@@ -31,6 +31,8 @@ const (
 	// as congestion even if it was predicted, because the relay's owner shares that queue.
 	maxStandingDelay    = 60 * time.Millisecond
 	standingSampleCount = 5
+	// maxIdleJitterStep keeps a few heartbeats that waited behind a packet from hiding a queue for good.
+	maxIdleJitterStep = 2 * time.Millisecond
 
 	historySlotShift = 25 // 34 ms per slot
 	historySlotCount = 32
@@ -75,6 +77,14 @@ type uplinkEstimator struct {
 	delayedCount int
 	// arrivals holds the last two heartbeats, newest first.
 	arrivals [2]heartbeatArrival
+	// idleJitter is a moving average of the delay of the heartbeats that crossed an idle link.
+	idleJitter time.Duration
+}
+
+func (u *uplinkEstimator) addIdleSample(linkDelay time.Duration) {
+	if linkDelay < largeExcess {
+		u.idleJitter += min((max(linkDelay, 0)-u.idleJitter)/8, maxIdleJitterStep)
+	}
 }
 
 // isJitter reports whether excess is too brief to be a queue. The more likely
@@ -138,10 +148,18 @@ func (r *Relay) HandleHeartbeat(now machine.Time, heartbeat Heartbeat) {
 	rate := r.Pacer.GetRate()
 	predicted := r.history.getBacklog(now.Add(-linkDelay - uplink.rtt))
 	excess := linkDelay + rate.GetDuration(min(max(heartbeat.QueuedBytes, 0), 1<<24)) - predicted
+	if min(linkDelay, excess) > severeExcess {
+		r.delayedUntil.Store(int64(now.Add(delayMemory)))
+	}
 	if r.cell.commonDelay.record(min(linkDelay, excess) > congestion.ExcessThreshold) {
 		return
 	}
 	jitter := time.Duration(r.cell.jitter.Load())
+	chargedRate := wire.ComputeRate(arrival.chargedBytes-older.chargedBytes, now.Sub(older.time))
+	if predicted == 0 && chargedRate < rate/3 && !r.cell.isCongested(now) {
+		uplink.addIdleSample(linkDelay - jitter)
+	}
+	jitter += uplink.idleJitter
 	linkDelay -= jitter
 	excess = uplink.addStandingDelay(excess-jitter, linkDelay)
 	if linkDelay <= congestion.ExcessThreshold && excess > congestion.ExcessThreshold {
@@ -162,7 +180,6 @@ func (r *Relay) HandleHeartbeat(now machine.Time, heartbeat Heartbeat) {
 		FeedbackDelay: uplink.rtt + 100*time.Millisecond,
 	}
 	// The relay's counter can only lower the utilization that the gateway has counted itself.
-	chargedRate := wire.ComputeRate(arrival.chargedBytes-older.chargedBytes, now.Sub(older.time))
 	sample.Utilization = float64(min(chargedRate, sample.Throughput)) / float64(rate)
 	if excess > congestion.ExcessThreshold && (sample.Throughput < min(rate/8, congestion.MinRate) || sample.Utilization < 0.3 && excess < largeExcess) {
 		// Lirra's traffic is too little to have caused the delay.

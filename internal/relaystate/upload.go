@@ -1,11 +1,9 @@
 package relaystate
 
 import (
-	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/wire"
 )
 
 const (
@@ -26,12 +24,6 @@ type uploadCounts struct {
 	receivedCount, missingCount int16
 	// hasLowLossReport exempts the path from Relay.dropsUploads, so false reports limit it for one sample only.
 	hasLowLossReport bool
-}
-
-type uploadReport struct {
-	user    wire.UserID
-	time    machine.Time
-	isLossy bool
 }
 
 // RecordUpload counts one data packet that follows missingCount missing packet
@@ -60,26 +52,22 @@ func (a *Attachment) ReportUploads(now machine.Time, baselineLoss float32) {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	reports := slices.DeleteFunc(a.uploadReports, func(report uploadReport) bool { return report.user == a.user.ID })
-	if len(reports) == lossReportCount {
-		reports = slices.Delete(reports, 0, 1)
-	}
-	a.setUploadReports(append(reports, uploadReport{a.user.ID, now, isLossy}))
+	a.uploadReports.add(now, a.user.ID, isLossy, lossReportCount)
+	a.evaluateUploadReports()
 }
 
-func (r *Relay) setUploadReports(reports []uploadReport) {
+func (r *Relay) evaluateUploadReports() {
 	lossyCount := 0
-	for _, report := range reports {
-		if report.isLossy {
+	for _, report := range r.uploadReports {
+		if report.value {
 			lossyCount++
 		}
 	}
-	r.uploadReports = reports
-	r.dropsUploads.Store(lossyCount >= minAccuserCount && 2*lossyCount > len(reports))
+	r.dropsUploads.Store(lossyCount >= minAccuserCount && 2*lossyCount > len(r.uploadReports))
 }
 
 func (r *Relay) ageUploadReports(now machine.Time) {
-	if reports := r.uploadReports; len(reports) > 0 && now.Sub(reports[0].time) > uploadReportLifetime {
-		r.setUploadReports(slices.Delete(reports, 0, 1))
+	if r.uploadReports.removeExpired(now, uploadReportLifetime) {
+		r.evaluateUploadReports()
 	}
 }

@@ -46,6 +46,8 @@ type limitTrial struct {
 	// endTime is zero unless a trial is running.
 	endTime   machine.Time
 	isProbing bool
+	// isConfounded is set if the cell was congested, whose end also restores the rate.
+	isConfounded bool
 }
 
 func (u *activeUsers) lowerLimit(now machine.Time) {
@@ -55,14 +57,16 @@ func (u *activeUsers) lowerLimit(now machine.Time) {
 
 // continueTrial keeps a limit that restores the rate. If even the lowest does not, crowding was not the cause.
 func (r *Relay) continueTrial(now machine.Time) {
-	switch users, trial := &r.users, &r.users.trial; {
+	users, trial := &r.users, &r.users.trial
+	trial.isConfounded = trial.isConfounded || r.cell.isCongested(now)
+	switch isRestored := r.Pacer.GetRate() >= trial.previousRate.Scale(0.7) || !r.uplink.controller.HasFoundLimit(); {
 	case now < trial.endTime:
 	case !trial.isProbing:
 		trial.endTime, trial.isProbing = now.Add(trialProbeDuration), true
 		r.uplink.controller.Restart()
-	case r.Pacer.GetRate() >= trial.previousRate.Scale(0.7) || !r.uplink.controller.HasFoundLimit():
+	case isRestored && !trial.isConfounded:
 		users.hasCollapsed, users.peakRate, users.trial = true, r.Pacer.GetRate(), limitTrial{}
-	case users.limit > minUserLimit:
+	case !isRestored && users.limit > minUserLimit:
 		users.lowerLimit(now)
 	default:
 		users.limit, users.peakRate, users.trial = trial.previousLimit, r.Pacer.GetRate(), limitTrial{}

@@ -84,7 +84,7 @@ type pendingRepair struct {
 // isRepairable reports whether the flow is sending its first message, and that
 // message is complete and short. An application is then likely to be waiting for it.
 func (f *Flow) isRepairable() bool {
-	return f.send.messageStart == 0 && f.send.buffer.GetEnd() <= repairLimit && !f.send.isReadable && !f.session.Resources.IsCellSaturated
+	return f.send.messageStart == 0 && f.send.buffer.GetEnd() <= repairLimit && !f.send.isReadable && !f.session.Resources.IsCapacityScarce
 }
 
 // prepareRepair encodes the data sent since the last block, once it fills a block or ends the message.

@@ -45,8 +45,9 @@ func (c *Counters) Add(other Counters) {
 
 // Resources holds the buffers and scratch space that all sessions of one event loop share.
 type Resources struct {
-	// IsCellSaturated stops repair symbols, which would displace other users' data.
-	IsCellSaturated bool
+	// IsCapacityScarce is set while every reachable relay of the cell is busy.
+	// It stops repair symbols, which would displace other users' data.
+	IsCapacityScarce bool
 	// Jitter is measured at a gateway only.
 	Jitter congestion.CommonJitter
 
