@@ -45,6 +45,8 @@ type overloadController struct {
 	canShed       atomic.Bool
 	admittedCount int
 	admittedRate  float64
+	// onsetRate is admittedRate at the start of the refusals.
+	onsetRate float64
 	// attemptRate includes refused flows, and meanAttemptRate is its mean over about 16 s.
 	attemptCount                 int
 	attemptRate, meanAttemptRate float64
@@ -74,6 +76,7 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 	rate := c.limit.PerSecond
 	switch {
 	case rate == 0 && c.excessCount > c.getOnsetCount() && totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate*wire.Rate(backloggedCount):
+		c.onsetRate = c.admittedRate
 		rate = c.admittedRate * math.Exp(-proportionalGain*(min(c.pressure, 1.2)-targetPressure))
 	case rate == 0 || c.pressure < targetPressure/3 || c.pressure < 1 && c.attemptRate < c.meanAttemptRate/2:
 		c.limit = machine.RateLimit{}
@@ -81,7 +84,8 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 	default:
 		rate *= max(1-integralGain*(c.pressure-targetPressure)-proportionalGain*change, 0.5)
 	}
-	rate = max(min(rate, 2*c.admittedRate), minOpenRate)
+	// A large backlog drives rate to minOpenRate, from which multiplicative steps would recover long after the backlog.
+	rate = max(min(rate, 2*c.admittedRate), minOpenRate, c.onsetRate*math.Pow(1-c.pressure, 3))
 	c.limit = machine.RateLimit{PerSecond: rate, Burst: 2*rate + minOpenBurst}
 }
 
@@ -104,6 +108,11 @@ func (c *overloadController) admit(now machine.Time, isBacklogged bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.attemptCount++
+	if c.limit.PerSecond > 0 && now < c.bucket.GetAvailableTime(c.limit, 0) {
+		// The bucket stores its deficit as a duration, which a higher rate would turn into more than Burst tokens.
+		c.bucket = machine.TokenBucket{}
+		c.bucket.Take(now, c.limit, c.limit.Burst)
+	}
 	if c.limit.PerSecond > 0 && (isBacklogged && now < c.bucket.GetAvailableTime(c.limit, c.limit.Burst/4) || !c.bucket.Take(now, c.limit, 1)) {
 		return false
 	}

@@ -59,3 +59,16 @@ func TestSpareCellsPostponeRefusals(t *testing.T) {
 		}
 	}
 }
+
+func TestAdmissionRecoversAsALargeBacklogDrains(t *testing.T) {
+	model := &cellModel{now: machine.Time(time.Hour)}
+	model.offerFlows(240, time.Minute)
+	// Accepted flows hold the backlog at five times the saturation threshold for 20 s. It then drains in 5 s, and 5 s pass.
+	for step := range 120 {
+		model.backlog = 250 + min(3800, 190*max(99-step, 0))
+		model.offerFlows(240, relaystate.UpdateInterval)
+	}
+	if refusedCount := model.offerFlows(240, relaystate.UpdateInterval); refusedCount > 48 {
+		t.Errorf("%d of 60 opens were refused after the backlog had drained, expected at most 48", refusedCount)
+	}
+}
