@@ -33,3 +33,18 @@ func (s *Session) AdmitFlow(now machine.Time) bool {
 		return flowRate >= minFlowRate && s.rationedOpens.Take(now, rationedOpenLimit, 1)
 	}
 }
+
+// probeRoundLimit bounds a session's rounds of probes. Overload makes every path suspect, and probes
+// at their usual intervals would sustain it. The burst covers all rounds of a full window.
+var probeRoundLimit = machine.RateLimit{PerSecond: 1.5, Burst: 16 * probeRoundCount}
+
+// admitProbeRound reports whether path may be probed now, and otherwise postpones the round, and with it the verdict.
+// The first round of a new path is exempt, as is the search for the return of a sender's own link.
+func (s *Session) admitProbeRound(now machine.Time, path *Path) bool {
+	if path.doubt.lastProbeAt == 0 || !s.isGateway() && s.isLinkSilent() || s.probeRounds.Take(now, probeRoundLimit, 1) {
+		return true
+	}
+	// The jitter gives every waiting path the same chance of the next token.
+	s.scheduleProbe(path, s.probeRounds.GetAvailableTime(probeRoundLimit, 1).Add(time.Duration(s.Random.Int64N(int64(time.Second)))))
+	return false
+}

@@ -14,9 +14,21 @@ const (
 	maxControlSize = 280
 )
 
+// pendingMessage is a message that the peer has not confirmed.
+type pendingMessage struct {
+	wire.Message
+	isResent bool
+}
+
+// canResend allows an introduction and its decline only one resend. Every copy of an introduction
+// causes an answer or a key exchange, so under delay the copies would multiply. The attach has its own retries.
+func (m *pendingMessage) canResend() bool {
+	return !m.isResent || m.Kind != wire.MessageIntroduce && m.Kind != wire.MessageDecline
+}
+
 // controlItem is one reliable frame: a message, or a version of a flow's state.
 type controlItem struct {
-	message *wire.Message
+	message *pendingMessage
 	flow    *Flow
 	version uint32
 }
@@ -35,7 +47,7 @@ type controlList struct {
 func (s *Session) SendMessage(now machine.Time, message wire.Message) {
 	if s.unconfirmedMessageCount < maxMessageCount {
 		s.unconfirmedMessageCount++
-		s.messages = append(s.messages, &message)
+		s.messages = append(s.messages, &pendingMessage{Message: message})
 		s.controlAt = now
 		s.Owner.Wake()
 	}
@@ -134,12 +146,13 @@ func (s *Session) releaseControls(now machine.Time, packet *sentPacket, isConfir
 
 func (s *Session) resolveControl(now machine.Time, item controlItem, isConfirmed bool) {
 	switch {
-	case item.message != nil && isConfirmed:
+	case item.message != nil && (isConfirmed || !item.message.canResend()):
 		s.unconfirmedMessageCount--
 		if item.message.Kind == wire.MessageClosePath {
 			s.removeClosingPath(wire.PathID(item.message.Subject))
 		}
 	case item.message != nil:
+		item.message.isResent = true
 		s.messages, s.controlAt = append(s.messages, item.message), now
 	case isConfirmed:
 		item.flow.confirmState(item.version)

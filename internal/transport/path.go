@@ -185,6 +185,16 @@ func (s *Session) findPathByShortID(id wire.ShortPathID) *Path {
 	return nil
 }
 
+// GetMinRTT returns the least smoothed round-trip time of the measured paths, or zero if there are none.
+func (s *Session) GetMinRTT() (minRTT time.Duration) {
+	for _, path := range s.paths {
+		if path.rtt.Measured && (minRTT == 0 || path.rtt.Smoothed < minRTT) {
+			minRTT = path.rtt.Smoothed
+		}
+	}
+	return minRTT
+}
+
 // HasHealthyPath reports whether any path is known to deliver.
 func (s *Session) HasHealthyPath() bool { return slices.ContainsFunc(s.paths, (*Path).IsHealthy) }
 

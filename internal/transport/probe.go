@@ -81,6 +81,9 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 		path.doubt.probeAt = machine.Never
 		return
 	}
+	if !s.admitProbeRound(now, path) {
+		return
+	}
 	isRestricted := path.isRestricted(now) || !s.hasDataLease(now)
 	if isRestricted && s.needsLargeProbe(path) && path.doubt.isSmallConfirmed {
 		s.probeRestrictedPath(now, path)

@@ -76,7 +76,8 @@ type Session struct {
 
 	serviceQueue, controlQueue, pollQueue flowQueue
 	shortQueue, bulkQueue                 flowQueue
-	messages                              []*wire.Message
+	messages                              []*pendingMessage
+	probeRounds                           machine.TokenBucket
 	// unconfirmedMessageCount includes the messages in flight.
 	unconfirmedMessageCount int
 

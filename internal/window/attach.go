@@ -14,6 +14,7 @@ import (
 const (
 	// Attach requests follow each other after one, two, three and four attachIntervals.
 	attachInterval    = 300 * time.Millisecond
+	maxAttachInterval = 2 * time.Second
 	maxAttachAttempts = 4
 	// maxMemberCount leaves room for replacements beside a full window that has stopped delivering.
 	maxMemberCount = 24
@@ -200,6 +201,15 @@ func (w *Window) expireAttaches(now machine.Time) {
 	}
 }
 
+// getAttachInterval grows with the round-trip time, or an overloaded network would
+// answer every attach after its timeout, and each replacement would add to the load.
+func (w *Window) getAttachInterval() time.Duration {
+	if w.session == nil {
+		return attachInterval
+	}
+	return min(max(attachInterval, w.session.GetMinRTT()), maxAttachInterval)
+}
+
 // sendAttaches sends the due introductions and attach requests, and returns when the next is due.
 func (w *Window) sendAttaches(now machine.Time) machine.Time {
 	deadline := machine.Never
@@ -217,7 +227,7 @@ func (w *Window) sendAttaches(now machine.Time) machine.Time {
 	for _, member := range w.members {
 		if !member.isAttached && now >= member.attachAt {
 			member.attemptCount++
-			member.attachAt = now.Add(attachInterval * time.Duration(member.attemptCount))
+			member.attachAt = now.Add(w.getAttachInterval() * time.Duration(member.attemptCount))
 			w.sendAttach(member)
 			if member.attemptCount == 3 {
 				// The hop from the gateway to the relay is not reliable.
@@ -276,6 +286,10 @@ func (w *Window) HandleSignal(now machine.Time, source netip.AddrPort, signal wi
 	}
 	switch signal.Type {
 	case wire.TypeChallenge:
+		if member.receiptAt == 0 {
+			// The second round trip takes about as long as the first.
+			member.attachAt = max(member.attachAt, now.Add(now.Sub(member.joinedAt)*5/4))
+		}
 		if member.cookie = signal.Cookie; member.challenges.Take(now, challengeLimit, 1) {
 			w.sendAttach(member)
 		}

@@ -31,6 +31,9 @@ const (
 	maxEvictionCount   = 16
 )
 
+// receiptRequestLimit bounds the requests for unhealthy paths, which under overload are most paths of most senders.
+var receiptRequestLimit = machine.RateLimit{PerSecond: 0.5, Burst: 16}
+
 // Counters are cumulative totals of the windows that share them.
 type Counters struct {
 	Lookups            uint64 `json:"lookups"`
@@ -73,6 +76,7 @@ type Window struct {
 	// rescueSince is when the window last lost, or first lacked, a delivering relay. It is zero while it has one.
 	rescueSince                   machine.Time
 	rescueAttaches, restoredPaths machine.TokenBucket
+	receiptRequests               machine.TokenBucket
 	// hadFewMembers is set if the last review of a delivering window found at most maxRunOutCount members.
 	hadFewMembers               bool
 	isSuspended, hasLostSession bool
@@ -229,7 +233,7 @@ func (w *Window) applyPolicy(now machine.Time, member *member, hasFailed bool) b
 		return false
 	}
 	w.session.SetPreference(now, member.path, decision.Preference)
-	if decision.NeedsReceipt || !member.path.IsHealthy() {
+	if decision.NeedsReceipt || !member.path.IsHealthy() && w.receiptRequests.Take(now, receiptRequestLimit, 1) {
 		w.sendSignal(member, wire.Signal{Type: wire.TypeReceiptRequest})
 	}
 	return true
