@@ -85,7 +85,8 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 		rate *= max(1-integralGain*(c.pressure-targetPressure)-proportionalGain*change, 0.5)
 	}
 	// A large backlog drives rate to minOpenRate, from which multiplicative steps would recover long after the backlog.
-	rate = max(min(rate, 2*c.admittedRate), minOpenRate, c.onsetRate*math.Pow(1-c.pressure, 3))
+	headroom := 1 - c.pressure
+	rate = max(min(rate, 2*c.admittedRate), minOpenRate, c.onsetRate*headroom*headroom*headroom)
 	c.limit = machine.RateLimit{PerSecond: rate, Burst: 2*rate + minOpenBurst}
 }
 
