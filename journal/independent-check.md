@@ -98,7 +98,7 @@ The unit test's "own gateway" case now restarts its gateway 3 s before the flow'
 
 | Violation at `8ef0ecc` or `1771867` | Evidence | After `a801911` |
 |---|---|---|
-| Opens wait after the user's link returns | 7.5 s after a 12 s outage and 3.5 s after a 16 s one, also if only inbound packets were lost. With random loss, also if only outbound ones were. Outages of 7, 25 and 59 s passed | At most 0.57 s |
+| Opens wait after the user's link returns | 7.5 s after a 12 s outage and 3.5 s after a 16 s one, also if only inbound packets were lost. With random loss, also if only outbound ones were. Outages of 7, 25 and 59 s passed | At most 0.98 s |
 | Idle flows break within 60 s | A 59.2 s partition reset all 8 idle flows of a sender without other traffic, 0.14 s after the link returned. The timeout ran from the last confirmation, which precedes the outage | None broke in five runs |
 
 The idle flows of a busy sender survived, and so did the others in a second run. That is why the idle phases use both kinds of sender.
