@@ -49,3 +49,6 @@ The probe p99 of `latency` at scale 0.32, seeds 11 to 13, went from 0.844, 0.819
 
 That version took the whole delay beyond 44 ms as excess, which lowered goodput from 84 to 87% of the link to 79 to 81%. The smallest decrease, which we kept, gives
 83 to 84% and 28 to 38 ms. Pausing the pacer without a decrease gave about 87% and 41 to 87 ms.
+
+Four uploaders used only 45 to 53% of such links. One packet takes 20 ms there, which exceeded the threshold of 16 ms, so a queue in the relay's shaper counted as congestion of its link.
+With a threshold of at least one packet they use 58 to 61%. Their rate hints still oscillate. Three seeds of `load-75` at scale 0.32 did not change.

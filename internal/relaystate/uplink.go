@@ -162,8 +162,8 @@ func (r *Relay) HandleHeartbeat(now machine.Time, heartbeat Heartbeat) {
 	jitter += uplink.idleJitter
 	linkDelay -= jitter
 	excess = uplink.addStandingDelay(excess-jitter, linkDelay)
-	if linkDelay <= congestion.ExcessThreshold && excess > congestion.ExcessThreshold {
-		// Only the relay's shaper has a queue. Uploads cause that, and the rate is right.
+	if linkDelay <= max(congestion.ExcessThreshold, rate.GetDuration(congestion.PacketSize)) && excess > congestion.ExcessThreshold {
+		// Only the relay's shaper has a queue of more than one packet. Uploads cause that, and the rate is right.
 		r.Pacer.AddBacklog(now, max(0, excess-r.Pacer.GetBacklog(now))/3)
 		return
 	}

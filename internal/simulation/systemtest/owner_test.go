@@ -47,6 +47,12 @@ func checkOwnerDelay(t *testing.T, seed uint64) {
 				n.relays[0].host.Send(sink.GetLocalAddress(), binary.BigEndian.AppendUint64(nil, uint64(n.world.Now())))
 				n.world.RunFor(60 * time.Millisecond)
 			}
+			byteCount := 0
+			for _, f := range n.flows {
+				byteCount += f.client.readBytes + f.origin.readBytes
+			}
+			goodput := wire.ComputeRate(int64(byteCount/len(n.relays)), time.Minute)
+			n.require(goodput >= rate.Scale(0.55), "goodput per relay = %d bytes/s, expected at least 55%% of %d", goodput, rate)
 			delays := slices.Sorted(slices.Values(recorder.delays))
 			median, p95 := delays[len(delays)/2]-delays[0], delays[len(delays)*95/100]-delays[0]
 			if t.Logf("upload %t, %d kbit/s: added delay %v, p95 %v", isUpload, rate/wire.Kbit, median, p95); median > 60*time.Millisecond {
