@@ -96,3 +96,11 @@ The two runs with a defense removed are at `1771867`. The flood is unchanged, th
 - `exclusive` removes the flooding users from every other class, not only from `probe`. So the promise criteria no longer cover a bulk or idle flow that shares a session with
   these floods. The old versions kept all five promises here, so the change hides no violation. Excluding those users from the probe class alone would keep that coverage.
 - At scale 0.3 the new short-request scenario misses its p99 limit, with 1.197 times the ideal against 1.19. That limit was derived at scale 1, which we did not run.
+
+## Changes reviewed by someone other than their author
+
+| Change | Verdict |
+|---|---|
+| The audit's client keeps `SO_LINGER` at 0 | As strict. A killed client's FIN was a real EOF that Lirra had to forward; the truncation rule is unchanged |
+| A second rate in `TestDefaultAdmissionLimit` | Stricter: it only adds a case |
+| The origin proxy's drain time replaces the 1 s tolerance | Stricter. What remains is the poll interval of 1 ms and, between machines, the least one-way delay |
