@@ -80,3 +80,40 @@ Utilization misleads, because capacity includes relays that few users can reach.
 measuring it again. The second row failed fewer requests, but it is a single run, and it moves users back and forth.
 
 A pause of 5 s or a synchronized burst also exceeds the backlog target for a moment, so refusals start only after 4 s above it.
+
+## Refusals after a large backlog
+
+After relays had run at a quarter of their rate for 8 s, a cell admitted under 20 flows per second of about 900 until its pressure was down to 0.22. The backlog had driven the limit to 1 per second.
+The token bucket stores its deficit as a time, 18 s at that rate, so it granted nothing when the rate rose, and the rate is capped at twice what is admitted.
+The deficit is now capped at the burst, and the rate has a floor that grows as the pressure falls below 1. In the unit model, 60 of 60 opens are refused without the cap, and 56 without the floor.
+`overload.toml` still passes (seeds 1 and 2).
+
+## Congestion collapse on a starved host
+
+`cold-start.toml` needs about 6 cores. On 4 it carried under a tenth of the offered load, and some runs stayed collapsed after arrivals had stopped. The harness is short of CPU there, but the collapse
+was the product's: the emulator's lag raises round trips to seconds, and any shared bottleneck that does so meets the same reactions. We counted one worker's datagrams (625 senders) by cause:
+
+| Per 10 s | Collapsed | Recovered | Change |
+|---|---|---|---|
+| Packets on suspect paths | 45,000 | 2,800 | 1.5 probe rounds per second and session, after a burst |
+| Receipt requests | 43,000 | 1,200 | 0.5 per second and window, after a burst |
+| Attach requests; 95% of attaches timed out | 55,000 | 5,000 | The timeout follows the session's RTT and the time to the first challenge |
+| Declines received, for 12,000 introductions | 28,000 | 170 | Both are resent once. Each copy of an introduction had drawn its own reliable decline |
+
+Goodput from 35 to 65 s of about 750 Mbit/s offered, real sockets, one run each on a shared machine:
+
+| Build | Mbit/s | Broken flows |
+|---|---|---|
+| [No exclusions in a congested cell](pooled-relay-state.md#lag-that-outlasted-its-cause) | 6 | 20,263 |
+| And the attach timeout by RTT and the single resend | 4 | 21,165 |
+| And budgets for receipts and attaches | 18 | 16,445 |
+| And the probe budget | 146 | 878 |
+| Without the attach budget, and with first probes and silent links exempt from the probe budget (kept) | 291 | 1,365 |
+| The same with a fixed attach timeout | 36 | 11,507 |
+
+Bounding one source only let another fill the CPU. Three pairs of simultaneous runs gave 56, 40 and 50 Mbit/s at `0e62f76`, and 213, 168 and 147 at `9b480dd`, which reached 278 to 310 by second 70.
+Broken flows were 8,981, 9,444 and 3,586 against 457, 1,981 and 3,903.
+
+Not fixed: the first 30 to 40 s are still nearly lost, and the longest stalls were 12.7 to 17.9 s (before: 10.2 to 15.0 s). The stall timers leave 0.6 to 0.8 s for scheduling, and the
+harness's p99 lag is about 0.4 s per step, but we did not show that this explains the longest ones. One of the three runs also had an eviction of 16.4 s.
+`gateway-starved.toml` keeps the promises in virtual time, with 8,130 broken flows instead of 6,800 and 1.44 instead of 1.72 wire bytes per goodput byte.

@@ -82,3 +82,43 @@ the kept rule raises late segments from 0.1% to 2.3%.
 
 Taking the shared delay from raw samples looked equivalent on peak traffic. But when all 40 users of `own-bulk.toml` download at once, their own queues pass for shared delay:
 small requests took 0.32 s at p95 instead of 0.21 s. Subtracting the predicted queue gave 0.225 s, and ignoring peaks under 16 ms as well gave 0.208 s.
+
+## Jitter of one relay
+
+`second-fleet.toml` failed 2% of its requests. Ablations had blamed the fair allowance and the initial user limit, but the cell was short of capacity, and its backlog
+grew throughout the run. Its wireless relays add 0 to 30 ms per crossing, so about half of their heartbeats exceeded the threshold of 16 ms on an empty link.
+Their mean estimate fell to 0.55 of the configured rate. The estimator now subtracts the mean delay of the heartbeats that crossed the link while it was idle.
+
+| Scale 0.3, seed 1 | Failed requests | p99 / ideal | Late segments |
+|---|---|---|---|
+| `8ef0ecc` | 1.75% | 3.53 | 56% |
+| Discount in path windows and users' reports only | 3.88% | 6.69 | 60% |
+| Discount in heartbeats only (kept) | 0.01% | 1.84 | 7.0% |
+| Both | 0 | 1.86 | 7.2% |
+| Both, 1.5 times as large | 0 | 1.86 | 8.6% |
+
+At scale 1 (seed 3), `9b480dd` fails 0.02% instead of 2.19%, and the p99 is 2.03 instead of 5.00 times the ideal. `peak.toml` did not change: 1.09, 1.12 and 1.11 against 1.11, 1.13 and 1.09.
+The first version took a plain mean, and raised the owner's median delay on a 500 kbit/s link from 50 to 67 ms. One sample now adds at most 2 ms, which gives 48 ms.
+
+## Lag that outlasted its cause
+
+`herding.toml` once failed 2% of its requests on a shared CPU. We reproduced lasting damage with three faults from second 30 on, and measured from 50 to 90 s.
+
+| Fault | Failed before | With the rules below |
+|---|---|---|
+| Gateway pauses of 100 to 400 ms for 10 s (`gateway-lagging.toml`), seeds 1 and 2 | 11.4%, 4.2% | 0, 0 |
+| The same pauses in half of the relays | 0.5%; 19% late segments | 0.5%; 7.6% |
+| All relays at a quarter of their rate for 8 s | 34% | 1.0%, with the [changes to admission](overload.md#refusals-after-a-large-backlog) |
+
+Three verdicts took a fault of the whole cell for a property of one relay:
+
+- Probes congested the relays, paths failed, and accusations excluded a third of the cell for a minute, which is the quota.
+- A user limit that was on trial when the fault ended got the credit for the restored rate. Fiber relays then kept 15 to 19 users instead of 36.
+- Their queue limits fell as low as 14 ms and grew by 2% per second.
+
+While the cell is congested, the first now needs a relay that forwards nothing, and the other two are undone afterwards. We did not measure the three separately.
+At first only relays that had delivered data were excused. In a starved cold start none had yet, and 5 of 7 fiber relays were excluded. The cost is that a relay that drops selectively is not excluded
+while the cell is congested; each sender still evicts it. With 20% liars, 0.39% of the bytes were swallowed against 0.34%. The fiber utilization of 11% in the original run did not recur.
+
+We kept both estimates of shared delay. `commonDelay` sees heartbeats on their way to the gateway and acts on the same heartbeat. `CommonJitter` sees data on its way from the gateway,
+a round trip later, and needs traffic of six sessions.
