@@ -113,3 +113,5 @@ Three new cases of `TestPromisesAreMeasuredAtTheProxy` failed before the change:
 
 A failed dial is now retried after 250 ms while the proxy keeps the flow's reports. The dial's own 30 s timeout is gone, because it could abandon a connection that the origin had accepted, which would count as a second connect.
 None of this has run on separate machines.
+
+A direct origin that has read nothing of a flow still gets 1 s on real sockets. `simulate` no longer grants it (`TestNoDrainTimeoutAppliesIfTheOriginReadsImmediately`).

@@ -70,3 +70,66 @@ Two runs of 285 s on the same machines with the proxy were valid and kept the fi
 
 The first three runs had both directory replicas on a machine with one core. They were overloaded by 375 starting users per second and never recovered:
 55 to 75% of the stream and chat requests failed, and in the worst run 138,296 lookups produced 996 sessions. Three cores avoided it.
+
+## Launch counts on one machine
+
+The goal was to check the promises with 40,000 relays and 150,000 users for 930 s, on 26 cores within 45 minutes. That allows 0.55 cores per unit of scale on real sockets,
+or about 1.6 core-seconds per virtual second and unit in virtual time. Every figure is one run on six cores of a busy machine, unless stated.
+
+### Real sockets do not fit
+
+| Rate | Scale | Warm-up | Result |
+|---|---|---|---|
+| 1/16 | 8 | 40 s | 100% CPU, and no flow was accepted. One eviction took 16.2 s in this invalid run |
+| 1/4 | 2 | 15 s | 100% CPU, 1.7 million attaches and no goodput until the end, 50 s later (`9b480dd`) |
+| 1/4 | 1 | 30 s | Valid: 2.7 cores in the workers and 0.57 in the operator's processes |
+
+Forty times the operator's part alone is 23 cores, so no work on the harness could suffice.
+
+### Wrong guess: a lower rate is cheaper
+
+Scale 1 on one thread, as the mean of three 5 s intervals between seconds 35 and 70:
+
+| Rate | Pages and chat | Core-seconds per second | Wire bytes per goodput byte | Goodput / offered | Failed requests |
+|---|---|---|---|---|---|
+| 1/2 | Fewer | 0.94 | 1.17 | 1.00 | 0 |
+| 1/4 | Smaller pages | 1.00 | 1.27 | 1.00 | 0 |
+| 1/4 | Fewer (chosen) | 0.72 | 1.23 | 0.99 | 0 |
+| 1/8 | Smaller pages | 0.80 | 1.47 | 0.86 | 14,950 |
+| 1/8 | Fewer and smaller | 0.84 | 1.42 | 0.90 | 256 |
+| 1/16 | Smaller pages | 1.91 | 5.8 | 0.32 | 44,877 |
+
+Probes, attaches and handshakes keep their size while the relays' rates fall, which is the likely cause. The stall and eviction bounds held in all six.
+
+### The simulator was bound by memory latency
+
+A profile at scale 8 had no item above 5%, and most of the large ones were the first read of an object. With smaller pages at 1/4, from second 20 to 30:
+
+| Version | Core-seconds per second |
+|---|---|
+| `8ef0ecc` | 23.5 |
+| Transparent huge pages for the heap | 16.6 |
+| Also batched prefetching, a calendar queue of hosts, flat hash tables, one outbox per world and shared scope lists | 13.5 |
+
+The changes of the last row were not measured separately. Neither were four later ones:
+
+- The link queue removes departed packets lazily.
+- Each of 48 workers derived the keys of all hostile identities. They now share them.
+- Origins no longer copy their payload, which was the largest source of allocations.
+- A first touch of memory cost about 4 s of system time per GiB, during which all threads wait. `--heap-gib` touches it in parallel at the start.
+
+Not built: longer steps, which add delay to every hop, and thread affinity, because by estimate the worlds of one step exceed a core's L2 cache.
+
+The calendar queue orders simultaneous deadlines differently, which made seed 0 of `TestPathsReturnGraduallyAfterAGatewayRestart` fail at `e7efdfa`. Of 30 seeds, six failed with it, and seeds 2, 4 and 16 without it and before it:
+a sender evicts one honest relay as dead. That defect was not analyzed. The queue is now used only by `simulate`, so the system tests keep their executions.
+
+### At scale 40
+
+| Threads | Seconds | Wall time per virtual second | Observation |
+|---|---|---|---|
+| 22, on cores shared with other jobs | Warm-up only | | The process got 11 cores, so the timing is useless |
+| 6 | 20 to 50 | 7.7 s | Interrupted at second 52, with 536,000 open flows. The promises held |
+| 16, with all other cores busy | 5 to 10 | 4.6 s | Threads worked 90% of the time. The same jobs scheduled on 26 threads would take 3.1 s |
+
+Seconds 5 to 10 cost about 20% more than the steady period. The estimate for the whole run on 26 cores is 35 to 43 minutes; it is not a measurement.
+The whole scenario at scale 4 (`8883fda`, five gateways) kept the promises, with a longest stall of 9.09 s and a longest eviction of 5.8 s, and passed the derived criteria.
