@@ -113,3 +113,29 @@ The differences in p99 are too small to rank the options. Random moves take capa
 
 Users now wait until the cell has half its share, and at most 8% of a cell return per second. That first failed the restart test with 124 of 150
 relays. We blamed the time constant, wrongly: displaced users count as demand in both cells, so the refill ended early. The 90% threshold now lasts 10 s longer, and recovery takes 27.7 s.
+
+## A slow gateway
+
+A gateway without enough CPU time or bandwidth looked like a cell that lacks relays. It shed only a few busy users, and its falling capacity estimates attracted relays.
+
+Four cells at scale 1.3, seed 1, seconds 20 to 120. From second 31 a temporary edit of the simulator slows one gateway, which needs about 270 Mbit/s:
+either its outgoing link is limited, with a queue of 60 ms, or it pauses for 120 ms on average after every 60 ms. Each entry has the fleet's failed requests and probe p99 / ideal.
+
+| Mechanisms | Link of 190 Mbit/s | Link of 120 Mbit/s | Pauses |
+|---|---|---|---|
+| Before (`8ef0ecc`) | 0.13%, 2.46 | 1.33%, 11.6 | 0.03%, 2.08 |
+| A refused open is retried in another cell | No refusals to retry | 0.71%, 3.86 | No refusals to retry |
+| Also: an impaired gateway sheds all busy users and attracts no relays | 0.01%, 2.05 | Not run | 0.02%, 1.97 |
+| Also: it sheds 5% of the other users per second (chosen) | 0.005%, 1.55 | 0.15%, 2.34 | 0.01%, 1.62 |
+
+Moving only busy users took 70 s to end the backlog, because much of the new traffic comes from users who are rarely busy. With the chosen rule the p99 from 30 to 60 s after the onset is
+1.14, 1.63 and 1.23, against 2.75, infinite and 2.12 before. Peak directory requests rise from 0.013 or 0.014 per user and second to between 0.020 and 0.024.
+At 120 Mbit/s the slow cell has 256 relays after 85 s instead of 317. The rule for relays was not measured alone.
+
+Utilization cannot identify such a gateway: it was 0.55 to 0.76, and 0.74 in a healthy cell without fast relays. The estimate of shared delay stayed near zero in both models.
+The cell's congestion control and the lateness of the gateway's own timer each recognize one model, within 4 and 10 s.
+
+Limits: open flows cannot move, and at 120 Mbit/s they alone fill the link. A congested link that delays packets without dropping any sets neither signal.
+A gateway that is slow only under load gets its users back after their 5 minutes; no run was long enough to show that cycle.
+
+With the change, `overload.toml` (scale 0.6, two gateways) kept its goodput of 543 Mbit/s. `gateway-killed`, `gateway-paused`, `gateway-starved` and `cell-reconnect` at scales 0.6 to 0.8 kept their shares of failed requests.

@@ -112,3 +112,47 @@ The cache alone covers two minutes, because the batches here are only 20 s old a
 
 In virtual time the failed commit gives 1.02 at scale 0.8 and 0.96 at scale 1. All cells share the workers' cores, so their delay is the likely cause of the
 failure. That is not proven: both the code and the machine's load changed before the later runs.
+
+## The launch run's faults without congested links
+
+The launch-size run failed 0.9 to 4.9% of the requests in every period after the gateways restarted, while links between its machines were saturated.
+We expected product faults in each period. With healthy links, only the loss of the fiber relays fails more than 0.1%.
+
+The first two columns run the faults of `launch.toml` in virtual time at 40, 150 and 240 s, with cells of 325 to 333 relays and one gateway killed. The third is all of `launch.toml` on real sockets
+(`--scale 0.8 --gateways 3 --directories 3 --workers 5 --gateway-loops 1 --warm-up 15s`, 6 cores, valid). Each entry has failed requests, p99 and peak requests. Misses are bold.
+
+| Period | 6 cells, `9729e14` | 10 cells, seed 3, `0e62f76` | 3 cells on real sockets, `0e62f76` |
+|---|---|---|---|
+| First 10 s without the gateway | 8.5%, **infinite**, **0.034** | 4.7%, **infinite**, 0.024 | **17%**, **infinite**, **0.073** |
+| Still down | 0, 1.14, 0.003 | 0, 1.12, 0.003 | 0, 1.19, 0.022 |
+| Restarted | 0, 1.16, 0.018 | 0.001%, 1.14, 0.011 | 0, 1.35, **0.041** |
+| No directory | 0, 1.14, 0.009 | 0.025%, 1.17, 0.008 | 0, 1.26, 0.028 |
+| Directories restarted | 0, 1.15, 0.009 | 0.032%, 1.13, 0.005 | 0, 1.22, 0.013 |
+| No fiber relay | 0.037%, 1.36, 0.016 | **0.24%**, 1.65, 0.019 | 0.031%, 1.52, 0.025 |
+| Returned | 0.029%, 1.26, 0.021 | **0.18%**, 1.42, 0.026 | 0.048%, **1.48**, 0.024 |
+
+The limits assume that a tenth of the gateways die, not a sixth or a third. No flow broke after the first period. In the run with 10 cells, one probe took 24 s without the fiber relays.
+The simulations have one directory, so a failed lookup counts once there and three times on real sockets.
+
+The infinite p99 remains by design. An open that was sent to a dead gateway may have reached the origin, and a flow must not connect twice.
+
+From second 150 to 460 of the real run, the gateways went from 214 to 215 MiB and the workers from 959 to 1,060 MiB. The memory growth is in the workers, which hold the senders, the relays and the checker.
+
+### Without the fiber relays
+
+Four cells, with the relays down for 60 s: public relays run at 97 to 100% of their estimated capacity, cone relays at 85 to 96%, and symmetric ones, which only public users reach, at 7 to 38%.
+No open is refused. The failures are timeouts and the requests queued behind them, and 59 of 63 timeouts belong to users with an activity weight of at least 20, who ask for more than an equal share.
+
+| Change | Timeouts, seed 1 | Seed 2 |
+|---|---|---|
+| None | 63 | 74 |
+| Users move to any cell with two thirds of the backlog, 2.5 times as often | 59 | |
+| Backlog counts as load for arriving relays | 57 | 75 |
+| Public users weight symmetric relays 16 times instead of 4 | 69 | |
+
+None was kept. We first suspected that users behind a symmetric NAT starve, because most fiber relays are public, but cone users time out as well.
+
+### Moves without a directory
+
+A gateway kept its last list of spare cells, and sent users to cells that they could not look up. The list now expires after 2 s.
+With one congested gateway of four and the directory down for 40 s, that alone lowers the peak from 0.033 to 0.022 requests. Failed requests stay at 0.68%, because nobody can move.
