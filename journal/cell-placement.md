@@ -139,3 +139,6 @@ Limits: open flows cannot move, and at 120 Mbit/s they alone fill the link. A co
 A gateway that is slow only under load gets its users back after their 5 minutes; no run was long enough to show that cycle.
 
 With the change, `overload.toml` (scale 0.6, two gateways) kept its goodput of 543 Mbit/s. `gateway-killed`, `gateway-paused`, `gateway-starved` and `cell-reconnect` at scales 0.6 to 0.8 kept their shares of failed requests.
+
+The retry, which `9729e14` has, was then removed. It cannot connect twice, but the design's invariant that a transmitted open never moves to another session has no exception for refusals.
+A refusal still redirects the user's later opens. The figures at 120 Mbit/s include the retry and were not measured without it.

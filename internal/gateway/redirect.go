@@ -30,7 +30,7 @@ func (s *session) redirectUser(now machine.Time) {
 	s.sendRedirect(now, target, holdDownSeconds)
 }
 
-// redirectRefusedUser names a cell in which the sender can retry the flows that this one refuses.
+// redirectRefusedUser names a cell for the later opens of a user whom this one refuses.
 func (s *session) redirectRefusedUser(now machine.Time) {
 	if now.Sub(s.redirectedAt) >= adviceInterval {
 		s.sendRedirect(now, s.shard.gateway.shedder.pickOpenCell(now, s.Random), sheddingHoldDownSeconds)

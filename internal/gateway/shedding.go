@@ -110,7 +110,7 @@ func (s *loadShedder) pickSpareCell(now machine.Time, isBusy bool, random *rand.
 	return s.drawCell(now, s.spareCells, s.idleShare, random)
 }
 
-// pickOpenCell returns the cell in which a user should retry a refused flow, or zero.
+// pickOpenCell returns the cell to which a refused user should move, or zero.
 func (s *loadShedder) pickOpenCell(now machine.Time, random *rand.Rand) wire.GatewayID {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -34,6 +34,11 @@ const (
 // Route sends the flows for a domain and its subdomains to the gateways of a region.
 type Route struct{ Domain, Region string }
 
+type pendingFlow struct {
+	flow     *transport.Flow
+	deadline machine.Time
+}
+
 // region selects the gateway for new flows among the gateways of one region.
 type region struct {
 	name string
@@ -45,10 +50,8 @@ type region struct {
 	holdDownUntil machine.Time
 	// rotationCount counts the standbys that failed in a row. Each gives the next more time.
 	rotationCount int
-	// pending holds the opens that have not been transmitted.
-	pending []*Flow
-	// refused holds the opens that an overloaded gateway refused, until the move away from it has ended.
-	refused []*Flow
+	// pending holds the opens that have not been transmitted. Only those may change gateways.
+	pending []pendingFlow
 }
 
 // findRegion returns the region of the longest route that matches host, or the default region.
@@ -79,27 +82,23 @@ func (s *Sender) advanceRegion(now machine.Time, r *region) machine.Time {
 			deadline = now.Add(failoverCheckInterval)
 		}
 	}
-	if len(r.refused) > 0 && (!r.isMoving || s.isClosed || now >= r.refused[0].getPendingDeadline()) {
-		r.pending, r.refused = append(r.refused, r.pending...), nil
-	}
 	// An observer may open further flows, which wait for the next Advance.
 	for range len(r.pending) {
 		next := r.pending[0]
 		reason := refusal
 		switch {
 		case reason != wire.ReasonNone || r.active.window.IsDelivering():
-		case now >= next.getPendingDeadline() || len(r.pending) > maxPendingCount:
+		case now >= next.deadline || len(r.pending) > maxPendingCount:
 			reason = wire.ReasonGatewayUnreachable
 		default:
-			return min(deadline, next.getPendingDeadline())
+			return min(deadline, next.deadline)
 		}
-		r.pending[0] = nil
+		r.pending[0] = pendingFlow{}
 		r.pending = r.pending[1:]
 		if reason == wire.ReasonNone {
-			next.gateway = r.active.gateway.ID
-			r.active.session.AddFlow(now, next.Flow)
+			r.active.session.AddFlow(now, next.flow)
 		} else {
-			next.Fail(now, reason)
+			next.flow.Fail(now, reason)
 		}
 	}
 	return deadline

@@ -92,6 +92,15 @@ func New(host machine.Host, config Config) *Sender {
 	return sender
 }
 
+// Open starts a flow to target. The observer learns its outcome.
+func (s *Sender) Open(now machine.Time, target wire.Target, observer transport.FlowObserver) *transport.Flow {
+	flow := transport.NewFlow(now, target, &recordingObserver{observer, s}, &s.counters.Transport)
+	region := s.findRegion(target.Host)
+	region.pending = append(region.pending, pendingFlow{flow, now.Add(pendingTimeout)})
+	s.host.Wake()
+	return flow
+}
+
 // SetManifest replaces the manifest.
 func (s *Sender) SetManifest(manifest *identity.Manifest) {
 	s.config.Manifest = manifest

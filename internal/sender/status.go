@@ -77,9 +77,18 @@ func (s *Sender) GetStatus(now machine.Time) Status {
 	return status
 }
 
-func (s *Sender) recordBrokenFlow(now machine.Time, result transport.FlowResult) {
-	if len(s.brokenFlows) == maxBrokenFlowCount {
-		s.brokenFlows = slices.Delete(s.brokenFlows, 0, 1)
+// recordingObserver adds broken flows to the sender's status.
+type recordingObserver struct {
+	transport.FlowObserver
+	sender *Sender
+}
+
+func (o *recordingObserver) HandleFlowClosed(now machine.Time, result transport.FlowResult) {
+	if sender := o.sender; result.Opened && result.Reason != wire.ReasonNone {
+		if len(sender.brokenFlows) == maxBrokenFlowCount {
+			sender.brokenFlows = slices.Delete(sender.brokenFlows, 0, 1)
+		}
+		sender.brokenFlows = append(sender.brokenFlows, BrokenFlow{now, result.Reason.String(), result.DeliveredOffset})
 	}
-	s.brokenFlows = append(s.brokenFlows, BrokenFlow{now, result.Reason.String(), result.DeliveredOffset})
+	o.FlowObserver.HandleFlowClosed(now, result)
 }

@@ -2,15 +2,19 @@ package workload
 
 import (
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
-// NewSenderDialer returns a dialer that attaches applications directly to the flows of a sender on the same loop.
-func NewSenderDialer(sender *sender.Sender) Dialer { return senderDialer{sender} }
+// Sender is the part of *sender.Sender that applications use.
+type Sender interface {
+	Open(now machine.Time, target wire.Target, observer transport.FlowObserver) *transport.Flow
+}
 
-type senderDialer struct{ sender *sender.Sender }
+// NewSenderDialer returns a dialer that attaches applications directly to the flows of a sender on the same loop.
+func NewSenderDialer(sender Sender) Dialer { return senderDialer{sender} }
+
+type senderDialer struct{ sender Sender }
 
 func (d senderDialer) Open(now machine.Time, target wire.Target, application *Socket) Connection {
 	connection := &senderConnection{application: application}
@@ -21,7 +25,7 @@ func (d senderDialer) Open(now machine.Time, target wire.Target, application *So
 type senderConnection struct {
 	application *Socket
 	// flow is nil after its end, when result is valid.
-	flow   *sender.Flow
+	flow   *transport.Flow
 	result transport.FlowResult
 }
 

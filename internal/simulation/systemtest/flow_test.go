@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/simulation"
 	"lirra.example/lirra/internal/simulation/operator"
 	"lirra.example/lirra/internal/transport"
@@ -43,7 +42,7 @@ type flow struct {
 	plan           flowPlan
 	client, origin application
 	senderProcess  *simulation.Process
-	handle         *sender.Flow
+	handle         *transport.Flow
 	gateway        *operator.Gateway
 
 	startTime, endTime machine.Time

@@ -113,7 +113,8 @@ func (f *forger) HandlePathFailed(now machine.Time, path *transport.Path) {
 
 func (f *forger) openDownload(now machine.Time, byteCount int) {
 	opened := f.addFlow(planDownload(byteCount))
-	f.session.AddFlow(now, transport.NewFlow(f.process.Now(), opened.getTarget(), opened, &f.counters))
+	opened.handle = transport.NewFlow(f.process.Now(), opened.getTarget(), opened, &f.counters)
+	f.session.AddFlow(now, opened.handle)
 }
 
 func (f *forger) repeatAction(interval time.Duration, action func(now machine.Time)) {

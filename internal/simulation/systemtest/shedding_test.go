@@ -10,29 +10,15 @@ import (
 
 var oneFlowPerGateway = cluster{gatewayCount: 2, limits: gateway.Limits{MaxFlowCount: 1}}
 
-func TestRefusedOpenIsRetriedOnceAtAnotherGateway(t *testing.T) {
+func TestRefusalMovesOnlyLaterOpensToAnotherGateway(t *testing.T) {
 	oneFlowPerGateway.runTest(t, func(n *network, user *userNode) {
-		first := user.openIdleFlow()
-		user.allowFailures(2 * time.Second)
-		second, third := user.openFlow(idlePlan), user.openFlow(idlePlan)
-		third.expectEnd(2*time.Second, wire.ReasonOverloaded)
+		first, refused := user.openIdleFlow(), user.openFlow(idlePlan)
+		refused.expectEnd(100*time.Millisecond, wire.ReasonOverloaded)
 		n.world.RunFor(time.Second)
-		n.require(second.result == nil && second.gateway != nil && second.gateway != first.gateway, "the open was not retried: %v", second)
+		later := user.openIdleFlow()
+		n.require(refused.gateway == nil && later.gateway != first.gateway, "expected only the later open at another gateway: %v; %v", refused, later)
 		first.origin.expectDelivery(10_000, time.Second)
-		second.origin.expectDelivery(10_000, time.Second)
-	})
-}
-
-func TestAbortCancelsTheRetryOfAnOpen(t *testing.T) {
-	oneFlowPerGateway.runTest(t, func(n *network, user *userNode) {
-		user.openIdleFlow()
-		user.allowFailures(2 * time.Second)
-		f := user.openFlow(idlePlan)
-		f.waitUntil(time.Second, "the refusal", func() bool { return user.getStatus().Counters.Transport.RefusedFlows > 0 })
-		user.host.Post(f.handle.Abort)
-		f.expectEnd(time.Second, wire.ReasonAborted)
-		n.world.RunFor(2 * time.Second)
-		n.require(f.gateway == nil, "an aborted open reached the origin: %v", f)
+		later.origin.expectDelivery(10_000, time.Second)
 	})
 }
 
