@@ -51,6 +51,8 @@ type Flow struct {
 	reason                         wire.Reason
 	isAccepted, isOpenReported     bool
 	isResetByPeer, isClosed        bool
+	// isResetListed is set if acknowledgments report the reset whatever its age.
+	isResetListed bool
 }
 
 func newFlow(counters *Counters) *Flow {
@@ -165,6 +167,7 @@ func (f *Flow) finalize(now machine.Time) {
 	case f.reason != wire.ReasonNone:
 		f.target = nil
 		f.queueEnd(now, overdueSince)
+		f.session.listReset(f)
 	}
 	if f.confirmedVersion == f.stateVersion {
 		f.session.removeFlow(f)

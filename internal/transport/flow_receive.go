@@ -107,6 +107,9 @@ func (s *Session) handleSegment(now machine.Time, path *Path, segment wire.Segme
 	end := segment.Offset + wire.Offset(len(segment.Data))
 	flow := s.findReceivingFlow(now, segment.Flow, end)
 	if flow == nil {
+		if index, found := s.searchFlow(segment.Flow); found && !s.listReset(s.flows[index]) {
+			return responseDiscard
+		}
 		return responseAck
 	}
 	receive := &flow.receive

@@ -203,3 +203,18 @@ func TestLateDuplicateIsListedOrUnconfirmed(t *testing.T) {
 		t.Errorf("%d duplicates are confirmed, expected those of the %d listed flows", len(confirmed), len(gateway.overdue.flows))
 	}
 }
+
+func TestConfirmationOfDiscardedBytesCarriesTheReset(t *testing.T) {
+	pair := newIdlePair(t)
+	gateway, flow := pair.gateway.session, pair.sender.session.flows[0]
+	gateway.flows[0].Fail(pair.now, wire.ReasonStalled)
+	gateway.Advance(pair.now)
+	pair.gateway.sent, pair.gateway.sentSizes = nil, nil
+	pair.injectFrames(append(wire.AppendSegmentHeader(nil, wire.FrameStreamTail, flow.id, 0), 1))
+	gateway.updateOverdueFlows(pair.now)
+	gateway.transmitAck(pair.now)
+	pair.deliver(&pair.gateway, &pair.sender, nil)
+	if flow.reason != wire.ReasonStalled {
+		t.Errorf("the sender's reason = %v, expected %v", flow.reason, wire.ReasonStalled)
+	}
+}

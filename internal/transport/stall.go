@@ -36,7 +36,7 @@ const (
 
 	maxListedFlowCount = 8
 	maxNoticesPerFlow  = 4
-	// maxOptionalFlowCount is the length up to which flows with a recent duplicate extend the list.
+	// maxOptionalFlowCount is the length up to which flows with false progress extend the list.
 	maxOptionalFlowCount = 32
 )
 
@@ -73,10 +73,12 @@ type overdueFlows struct {
 	unlistedSince, updatedAt machine.Time
 }
 
-// hasRecentDuplicate reports whether the confirmation of a duplicate segment could still extend the sender's stall timer.
-func (f *Flow) hasRecentDuplicate(now machine.Time) bool {
+// hasFalseProgress reports whether a confirmation could extend the sender's stall timer although
+// the origin got no byte, because the segment was a duplicate or the flow has been reset.
+func (f *Flow) hasFalseProgress(now machine.Time) bool {
 	receive := &f.receive
-	return !f.isClosed && receive.isWritable && receive.duplicateAt > receive.progressAt && now.Sub(receive.duplicateAt) < receiveStallTimeout
+	return f.isResetListed ||
+		!f.isClosed && receive.isWritable && receive.duplicateAt > receive.progressAt && now.Sub(receive.duplicateAt) < receiveStallTimeout
 }
 
 // getOverdueSince returns the start of the flow's oldest wait of which the sender may not know, or now.
@@ -113,7 +115,7 @@ func (s *Session) updateOverdueFlows(now machine.Time) {
 		overdue.unlistedSince = min(overdue.unlistedSince, since)
 	}
 	for _, flow := range s.flows {
-		if flow.hasRecentDuplicate(now) && !slices.Contains(overdue.flows, flow) {
+		if flow.hasFalseProgress(now) && !slices.Contains(overdue.flows, flow) {
 			overdue.flows = append(overdue.flows, flow)
 		}
 	}
@@ -125,13 +127,31 @@ func (s *Session) recordDuplicate(now machine.Time, flow *Flow) bool {
 	if !s.isGateway() || now.Sub(flow.receive.progressAt) <= wire.ImpliedUnlistedAge {
 		return true
 	}
-	if overdue := &s.overdue; !slices.Contains(overdue.flows, flow) {
-		if len(overdue.flows) >= maxOptionalFlowCount {
-			return false
-		}
-		overdue.flows = append(overdue.flows, flow)
+	if !s.overdue.addOptional(flow) {
+		return false
 	}
 	flow.receive.duplicateAt = now
+	return true
+}
+
+// listReset lists a flow that the gateway has reset, so that the sender does not take the
+// confirmation of discarded bytes for progress. It reports false if the list is full.
+func (s *Session) listReset(flow *Flow) bool {
+	if !s.isGateway() || flow.reason == wire.ReasonNone || !flow.isAccepted {
+		return true
+	}
+	flow.isResetListed = s.overdue.addOptional(flow)
+	return flow.isResetListed
+}
+
+// addOptional lists a flow that is not known to wait, and reports false if there is no room.
+func (o *overdueFlows) addOptional(flow *Flow) bool {
+	if !slices.Contains(o.flows, flow) {
+		if len(o.flows) >= maxOptionalFlowCount {
+			return false
+		}
+		o.flows = append(o.flows, flow)
+	}
 	return true
 }
 
@@ -161,14 +181,13 @@ func (f *Flow) appendNotices(now machine.Time, encoded []byte) []byte {
 		}
 	}
 	if f.reason != wire.ReasonNone {
-		addNotice(wire.NoticeReset, f.getOverdueSince(now), wire.Offset(f.reason))
-		return encoded
+		return appendNotices(encoded, wire.Notice{Kind: wire.NoticeReset, Age: now.Sub(f.getOverdueSince(now)), Subject: uint64(f.id), Value: uint64(f.reason)})
 	}
 	addNotice(wire.NoticeFinished, f.endedAt, f.send.buffer.GetEnd())
 	if f.isClosed {
 		return encoded
 	}
-	if f.receive.waitingSince != 0 || f.hasRecentDuplicate(now) {
+	if f.receive.waitingSince != 0 || f.hasFalseProgress(now) {
 		addNotice(wire.NoticeDataAwaited, f.receive.progressAt, f.receive.buffer.GetContiguousEnd())
 	}
 	if f.send.hasPendingBytes() {
