@@ -111,4 +111,4 @@ Full runs at `2eee142` and `086af61`, each with and without random loss, had no 
 - A revoked user's refused opens satisfied `coverage` for every later fault. They no longer count.
 - A local rehearsal of a sender's power loss reported 4 truncated uploads. The client had been killed too, so its kernel sent a FIN in the middle of each upload,
   and Lirra delivered it as it must. Killing only the client reproduces the report. The client now keeps `SO_LINGER` at 0 while a flow is open, and the origin then sees a reset.
-  The rule is unchanged. Nobody but its author has reviewed this change.
+  The rule is unchanged. `test-changes.md` has the review of this change.

@@ -104,3 +104,29 @@ The two runs with a defense removed are at `1771867`. The flood is unchanged, th
 | The audit's client keeps `SO_LINGER` at 0 | As strict. A killed client's FIN was a real EOF that Lirra had to forward; the truncation rule is unchanged |
 | A second rate in `TestDefaultAdmissionLimit` | Stricter: it only adds a case |
 | The origin proxy's drain time replaces the 1 s tolerance | Stricter. What remains is the poll interval of 1 ms and, between machines, the least one-way delay |
+
+## Changes from `8ef0ecc` to `95c57a7`
+
+| Change | Verdict |
+|---|---|
+| `TestDownloadCrossesAnEpochWithoutLoss` counts received packets (`086af61`) | **Weaker**, see below |
+| `TestSpareCellsPostponeRefusals` sets `canShed` instead of the spare cells | Same limits, but **narrower**: all tests of `internal/gateway` pass if `loadShedder.canShed` always returns false |
+| `TestUsersMoveOnlyToCellsWithSpareCapacity` and `TestVerificationDetectsWrongBytes` moved | As strict: every input and assertion remains |
+| `owner_test.go` has four seeds and a goodput minimum | Stricter. Seed 0 and the 60 ms remain. It skips odd seeds, but 1, 3, 5 and 7 pass too, with medians up to 53 ms |
+| `degraded_test.go` and `impairment_test.go` apply one-way partitions | As strict. Only the new tests set a partition, and the check draws no random number. The thresholds and seeds are the same, but `6ed4875` changed every tag, so the eight regression seeds may no longer reach their defects |
+| `systemtest/shedding_test.go` lost its two tests of a retried open (`d96d9e6`) | Right: the retry is gone. The replacement requires the refusal within 100 ms, and that the refused open reaches no origin |
+| The origin proxy's fixtures have a clock, failed dials and drain reports | Stricter: six more cases, and the old ones keep their expectations. The fixture's drain time is ideal; two new tests cover the real one |
+| A failed dial of the origin proxy no longer invalidates a run | As strict. The dial is retried with its reports, and one that is incomplete at the end still invalidates the run |
+| `TestCancellationStopsTheRun` | Stricter: the same error, and an output that is marked invalid |
+| `simulate` checks delivered counts at once | Stricter |
+| The fleet's batched link counters, timer queue and flat maps | No rule or limit changed. The last batch is flushed before the evaluation |
+| The audit's "own gateway" case restarts later | Stricter: the old input now violates `reset`. The new exemptions apply only to new actions |
+| New keys and signatures in the forger, padding flood, handshake, session and offer fixtures | As strict. The flood must still get 10 MB accepted |
+
+### The epoch test
+
+The test failed on a real, small defect, and the test was changed instead of the product. At `95c57a7` the gateway still declares 9 of 295,225 packets lost on a
+lossless path, and resends 10,440 bytes. That happens near packet 129,000, with all six ranges of the acknowledgment in use. The epoch ends at 262,144, so the keys are not the cause.
+
+The new assertion no longer covers acknowledgments. If the receiver omits the first 50 packets of the new epoch from its ranges, the test passes with 59 lost packets.
+Requiring that `LostPackets` does not grow from shortly before the boundary would restore that coverage.
