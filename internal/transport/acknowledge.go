@@ -173,7 +173,7 @@ func appendAckHeader(now machine.Time, packet []byte) []byte {
 // beginAckPacket starts a packet on path with an acknowledgment, and leaves room for a probe frame.
 func (s *Session) beginAckPacket(now machine.Time, path *Path, mode ackMode) []byte {
 	packet := s.beginPacket(path)
-	if !path.isLimitedToSmall(now) {
+	if !s.isLimitedToSmall(now, path) {
 		return s.appendAck(now, packet, maxUnsealedSize-1, mode)
 	}
 	if mode == ackStandalone {
@@ -265,7 +265,7 @@ func (s *Session) transmitAck(now machine.Time) {
 func (s *Session) sendEcho(now machine.Time, path *Path) {
 	packet := s.beginAckPacket(now, path, ackWithProbe)
 	var controls *controlList
-	if path.isLimitedToSmall(now) {
+	if s.isLimitedToSmall(now, path) {
 		packet, controls = s.appendStateCopies(now, packet)
 	} else if s.controlAt == machine.Never {
 		packet, controls = s.appendControls(packet, min(len(packet)+maxControlSize/2, maxUnsealedSize-1))

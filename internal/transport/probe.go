@@ -81,9 +81,6 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 		path.doubt.probeAt = machine.Never
 		return
 	}
-	if !s.admitProbeRound(now, path) {
-		return
-	}
 	isRestricted := path.isRestricted(now) || !s.hasDataLease(now)
 	if isRestricted && s.needsLargeProbe(path) && path.doubt.isSmallConfirmed {
 		s.probeRestrictedPath(now, path)
@@ -91,6 +88,9 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 	}
 	if allowedAt := path.doubt.lastProbeAt.Add(silentProbeInterval); now < allowedAt && s.isSilentAtGateway(now, path) {
 		s.scheduleProbe(path, allowedAt)
+		return
+	}
+	if !s.admitProbeRound(now, path) {
 		return
 	}
 	// Three large probes stay within 4 KiB, which is all that a blackhole gets to swallow.
@@ -140,7 +140,7 @@ func (s *Session) probeRestrictedPath(now machine.Time, path *Path) {
 // previous echo. If all paths wait, only these packets carry the resets that keep Session.attestedAt old.
 func (s *Session) probeLimitedPaths(now machine.Time) {
 	for _, path := range s.paths {
-		if s.outageSince == 0 && path.isLimitedToSmall(now) && (path.IsHealthy() || path.doubt.isSmallConfirmed) && now >= path.getSmallPacketTime(now) {
+		if s.outageSince == 0 && s.isLimitedToSmall(now, path) && (path.IsHealthy() || path.doubt.isSmallConfirmed) && now >= path.getSmallPacketTime(now) {
 			packet, controls := s.appendStateCopies(now, s.beginAckPacket(now, path, ackWithProbe))
 			packet = path.appendProbe(packet, 0)
 			path.chargeSmallPacket(now, packet)
@@ -189,7 +189,11 @@ func (s *Session) sendSmallProbe(now machine.Time, path *Path) bool {
 func (s *Session) buildProbe(now machine.Time, path *Path, size int32) []byte {
 	packet := s.beginPacket(path)
 	if path.state == pathHealthy || !path.isRestricted(now) {
-		packet = s.appendAck(now, packet, maxUnsealedSize-1, ackWithProbe)
+		sizeLimit := maxUnsealedSize
+		if s.isLimitedToSmall(now, path) {
+			sizeLimit = maxSmallUnsealedSize
+		}
+		packet = s.appendAck(now, packet, sizeLimit-1, ackWithProbe)
 	}
 	return path.appendProbe(packet, size)
 }

@@ -127,8 +127,9 @@ func (p *Path) isRestricted(now machine.Time) bool {
 }
 
 // isLimitedToSmall reports whether large probes, of either end, may use all of the relay's allowance.
-func (p *Path) isLimitedToSmall(now machine.Time) bool {
-	return p.isRestricted(now) && (p.doubt.size > smallPacketSize || p.doubt.isLargeAtPeer)
+// That begins earlier in an outage, because any larger packet would postpone the probe that follows it.
+func (s *Session) isLimitedToSmall(now machine.Time, path *Path) bool {
+	return (path.doubt.size > smallPacketSize || path.doubt.isLargeAtPeer) && (s.outageSince != 0 || path.isRestricted(now))
 }
 
 // getSmallPacketTime returns when a small probe or an acknowledgment may next use the path.

@@ -107,3 +107,37 @@ func TestDegradedGatewayWithLocalOutages(t *testing.T) {
 		n.runDegradedGateway()
 	})
 }
+
+// Many overdue flows make acknowledgments larger than a small packet.
+func TestNewFlowWorksSoonAfterRepeatedOutagesWithManyFlows(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"partition", "inbound", "outbound"} {
+		t.Run(name, func(t *testing.T) {
+			cluster{relayCount: 9, relayRate: 4 * wire.Mbit}.runTest(t, func(n *network, user *userNode) {
+				const stepDuration, activeFlowCount = time.Second / 6, 15
+				user.allowFailures(2 * time.Minute)
+				runLoad := func(duration time.Duration) {
+					for range duration / stepDuration {
+						user.openFlow(idlePlan)
+						for _, f := range n.flows[max(len(n.flows)-activeFlowCount, 0):] {
+							if f.client.socket != nil && !f.isResolved() {
+								drawOne(n, &f.client, &f.origin).appendBytes(drawOne(n, 100, 1000, 20_000))
+							}
+						}
+						n.world.RunFor(stepDuration)
+					}
+				}
+				runLoad(5 * time.Second)
+				for _, outage := range []time.Duration{7 * time.Second, drawBetween(n, 12*time.Second, 17*time.Second), 25 * time.Second} {
+					n.logEvent("outage of %v", outage)
+					localOutages[name](user, outage)
+					runLoad(outage + stepDuration)
+					f := user.openFlow(idlePlan)
+					runLoad(3*time.Second - stepDuration)
+					n.require(f.client.socket != nil, "no connection 3 s after an outage of %v: %v", outage, f)
+					runLoad(5 * time.Second)
+				}
+			})
+		})
+	}
+}
