@@ -25,6 +25,8 @@ type peerState struct {
 	clockLead       wire.Ticks
 	ackTime         wire.Ticks
 	hasUnprovenPath bool
+	// omitsFlowNotices describes the acknowledgment that is being processed.
+	omitsFlowNotices bool
 }
 
 func convertToDuration(difference wire.Ticks) time.Duration {
@@ -84,6 +86,12 @@ func appendNotices(encoded []byte, notices ...wire.Notice) []byte {
 		encoded[0]++
 	}
 	return encoded
+}
+
+// omitsFlowNotices reports whether the notice list at reader covers no flow.
+func omitsFlowNotices(reader wire.Reader) bool {
+	count, first := reader.ReadUint(1), reader.ReadNotice()
+	return count > 0 && first.Kind == wire.NoticePartial && first.Value != wire.PartialCoversFlows
 }
 
 // handleNotices reads and applies the count notices of an acknowledgment that the peer sent at ackTime.

@@ -218,3 +218,30 @@ func TestConfirmationOfDiscardedBytesCarriesTheReset(t *testing.T) {
 		t.Errorf("the sender's reason = %v, expected %v", flow.reason, wire.ReasonStalled)
 	}
 }
+
+func TestAckWithoutFlowNoticesDoesNotRestartTheStallTimer(t *testing.T) {
+	pair := newIdlePair(t)
+	sender, gateway := pair.sender.session, pair.gateway.session
+	for range maxOptionalFlowCount {
+		sender.AddFlow(pair.now, NewFlow(pair.now, wire.Target{Host: "origin.test", Port: 1}, &pair.sender, &Counters{}))
+	}
+	pair.runSteps(10_000, nil)
+	flow, path := sender.flows[0], gateway.paths[0]
+	path.state, path.doubt.size, path.doubt.since = pathSuspect, 2*smallPacketSize, pair.now.Add(-maxUnprovenAge)
+	for _, reset := range gateway.flows {
+		reset.Fail(pair.now, wire.ReasonStalled)
+	}
+	gateway.Advance(pair.now)
+	pair.sender.socket.isSource = true
+	flow.HandleSocketEvents(pair.now, machine.Readable)
+	sender.Advance(pair.now)
+	pair.deliver(&pair.sender, &pair.gateway, nil)
+	pendingSince := pair.now.Add(-5 * time.Second)
+	flow.startStallTimer(pendingSince)
+	pair.gateway.sent, pair.gateway.sentSizes, path.budget.smallPaidAt = nil, nil, 0
+	gateway.transmitAck(pair.now)
+	pair.deliver(&pair.gateway, &pair.sender, nil)
+	if start := flow.send.buffer.GetStart(); start == 0 || flow.progressAt != pendingSince {
+		t.Errorf("%d bytes are confirmed and the timer moved by %v, expected a confirmation and 0s", start, flow.progressAt.Sub(pendingSince))
+	}
+}

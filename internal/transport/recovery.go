@@ -102,6 +102,7 @@ func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
 			reader.Fail()
 			return
 		}
+		s.peer.omitsFlowNotices = countAndFlag == wire.AckHasNotices|1 && omitsFlowNotices(*reader)
 		s.confirmUntracked(now, path, &block, ackTime)
 		if path.oldest != nil && path.oldest.number <= block.Ranges[0].Last {
 			s.confirmTracked(now, path, &block, ackTime)
@@ -219,7 +220,11 @@ func (s *Session) confirmPacket(now machine.Time, path *Path, packet *sentPacket
 		path.shared.ReportConfirmation()
 	}
 	if packet.flow != nil {
-		packet.flow.confirm(now, packet.sendTime, packet.data)
+		arrivalTime := packet.sendTime
+		if s.peer.omitsFlowNotices && !s.isGateway() {
+			arrivalTime = 0 // The bytes may have been discarded, so they do not restart the stall timer.
+		}
+		packet.flow.confirm(now, arrivalTime, packet.data)
 	}
 	if packet.controls != nil {
 		s.releaseControls(now, packet, true)

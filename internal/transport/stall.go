@@ -31,7 +31,7 @@ const (
 	// RecoveryDelay is the time that a session gets after the sender's link returns or its process resumes.
 	RecoveryDelay = 4 * time.Second
 	// openTimeout includes the wait for a session. It exceeds stallTimeout plus the gateway's connect timeout of 8 s.
-	openTimeout        = 19 * time.Second
+	openTimeout        = 19*time.Second - stallCheckInterval
 	stallCheckInterval = 100 * time.Millisecond
 
 	maxListedFlowCount = 8
