@@ -139,3 +139,21 @@ unconfirmed and reports the received prefix, which frees the bytes without resta
 
 After a gateway restart, 18 of 150 seeds evicted an honest relay. A path was unused for 20.04 s, because the keepalive interval followed the current path count,
 and its NAT mapping expired. The next keepalive now also follows the least recently probed path: 0 of 150.
+
+## Confirmed bytes of a reset flow
+
+`gateway-starved` at scale 0.6 stalled two uploads for 11.9 s, and 2 of 20 more seeds at scale 0.3 exceeded 10 s. In a trace, the gateway reset the flow, confirmed its next segment
+0.25 s later and paused again. The reset had no notice yet, so the sender restarted its timer. Backdating the reset was rejected, because more than eight such flows would break the idle ones.
+A reset is now listed at once. The longest stall of 96 seeds is 9.5 s.
+
+A review then found that a partial acknowledgment can omit that notice, and constructed a stall of 13.2 s with 12 flows. Such an acknowledgment no longer restarts a timer.
+
+## Recovery with many flows
+
+The audit at `95c57a7` failed: new flows waited up to 4.9 s after an outage of 16 s. Paths that only waited for their large probe took tokens from the new limit on probe rounds.
+We had noticed that and left it, because the test with two flows passed. A test with 15 active flows and repeated outages failed 108 of 120 runs.
+
+| Change | Runs over 3 s |
+|---|---|
+| Only a round that sends takes a token | 12 of 300, all after an inbound outage of 12 to 14 s |
+| Also: during an outage, a path that needs a large probe gets only small packets, so that notices do not postpone that probe | 0 of 300 |

@@ -32,6 +32,16 @@ func TestUsersMoveOnlyToCellsWithSpareCapacity(t *testing.T) {
 	}
 }
 
+func TestSheddingNeedsAMajorityOfSpareCells(t *testing.T) {
+	cells := []discovery.CellSummary{{Gateway: 1, Capacity: 1, Pressure: 0.6}, {Gateway: 2, Capacity: 1}, {Gateway: 3, Capacity: 1, Pressure: 0.5}}
+	for cellCount, expected := range map[int]bool{1: false, 2: true, 3: false} {
+		var shedder loadShedder
+		if shedder.setCells(0, cells[0], cells[:cellCount]); shedder.canShed(0) != expected {
+			t.Errorf("canShed = %v with %d cells, expected %v", !expected, cellCount, expected)
+		}
+	}
+}
+
 func TestImpairedCellShedsAllBusyUsersAndGetsNone(t *testing.T) {
 	cells := []discovery.CellSummary{
 		{Gateway: 1, Capacity: 1, Pressure: 0.2, Impaired: true}, {Gateway: 2, Capacity: 1, Pressure: 0.05}, {Gateway: 3, Capacity: 1, Impaired: true},
