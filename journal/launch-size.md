@@ -90,3 +90,13 @@ The launch run's upload stalls were probably our own doing. An hour earlier we h
 ([pooled-relay-state.md](pooled-relay-state.md)). Where the tunnel was a real bottleneck, the gateway then drove it to about 20% loss, and the TCP connections from the origin proxy
 backed off for up to a minute. The model with a bottleneck had shown 16% loss, and we had accepted that because goodput was unchanged. The same stalls appeared at scales 10 and 2,
 and not in one run at scale 2 with the cell's congestion control. The machine time did not allow a second run at launch size.
+
+## Without a second run at launch size
+
+A repeat costs about 390 core-hours, and about 25 were left. Real sockets at the full counts do not fit one machine: at a quarter of the rate the operator alone needs about 23 cores,
+and at lower rates the relays cannot carry their keepalives and probes. We ran the full counts in virtual time instead, and spent 9 core-hours on the three faults at scale 2.
+
+Both kept the promises. Compared with the launch run, failed requests after the gateways' restart and around the directory outage fell from about 1% to at most 0.06%.
+The product, the checker and the tunnels all differ, so this does not say which of them caused the earlier failures. The loss of the fastest relays still failed 2.5% of the requests in virtual time.
+
+Item 1 of the projections now has a remedy, in [cell-placement.md](cell-placement.md), which has been measured only in virtual time.
