@@ -112,3 +112,33 @@ Full runs at `2eee142` and `086af61`, each with and without random loss, had no 
 - A local rehearsal of a sender's power loss reported 4 truncated uploads. The client had been killed too, so its kernel sent a FIN in the middle of each upload,
   and Lirra delivered it as it must. Killing only the client reproduces the report. The client now keeps `SO_LINGER` at 0 while a flow is open, and the origin then sees a reset.
   The rule is unchanged. `test-changes.md` has the review of this change.
+
+## Both runs at `95c57a7` failed
+
+They ran one after the other, on two cores that a fleet run also used. Neither was repeated.
+
+| Random loss | Flows | `recovery` | `availability` | `survival` | Other rules | Longest stall (s) |
+|---|---|---|---|---|---|---|
+| None | 13,010 | 132 | 4 | 0 | 0 | 9.30 |
+| 1.5% | 13,939 | 313 | 33 | 26 | 0 | 9.30 |
+
+- Without loss, two senders first connected 3.7 and 4.9 s after a 16 s outage. Four opens were refused as overloaded about 5 s after the next one.
+- With loss, two recoveries took 5.2 and 5.6 s, and one sender made no connection in either 8 s interval between its three outages.
+- With loss, flows of all three senders stalled when a third of the relays restarted, and broke. Each other third had had a fault in the preceding 7 s.
+
+We guessed `maxRefillAge`, because the first connections came 19.8 and 21.0 s after the outage began. Two imitations in virtual time, with 20 seeds each, took at most 1.4 s.
+`promise-bounds.md` has the causes of the late recovery.
+
+A comparison of `docs/guarantees.md` with the code led to two constructed transport tests. An acknowledgment without flow notices extended a stall to 13.2 s,
+and an open was refused after 19.095 s.
+
+### After the fixes
+
+At `aaccec7` those two tests give 8.5 and 18.995 s. One full run with loss and one without had no violation.
+
+The broken flows were reproducible. Ten runs per commit of `--phases directory,relay --loss-per-mille 15`, side by side:
+
+| Commit | Runs that violate `survival` and `availability` | Longest stall (s) |
+|---|---|---|
+| `95c57a7` | 9 | 9.42 |
+| `aaccec7` | 0 | 4.40 |
