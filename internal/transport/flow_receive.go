@@ -40,7 +40,7 @@ type receiveSide struct {
 	// tailOffset is the end of the last data after which the peer had nothing to send.
 	tailOffset  wire.Offset
 	finalOffset wire.Offset
-	// reportedOffset is the contiguous end as of the last reportReceivedPrefix.
+	// reportedOffset is the contiguous end as of the last queueReceivedPrefix.
 	reportedOffset wire.Offset
 	// announcedOffset is the highest offset that a notice has reported as pending.
 	announcedOffset wire.Offset
@@ -121,8 +121,7 @@ func (s *Session) handleSegment(now machine.Time, path *Path, segment wire.Segme
 	if end <= contiguousEnd {
 		if !s.recordDuplicate(now, flow) {
 			// The flow's state releases the bytes without restarting the sender's stall timer.
-			receive.reportedOffset = contiguousEnd
-			flow.queueState(now.Add(maxAckDelay))
+			flow.queueReceivedPrefix(now)
 			return responseDiscard
 		}
 		flow.reportReceivedPrefix(now, end)
@@ -141,9 +140,13 @@ func (s *Session) handleSegment(now machine.Time, path *Path, segment wire.Segme
 func (f *Flow) reportReceivedPrefix(now machine.Time, duplicateEnd wire.Offset) {
 	receive := &f.receive
 	if end := receive.buffer.GetContiguousEnd(); end > max(duplicateEnd, receive.reportedOffset) && now.Sub(receive.progressAt) > duplicateReportDelay {
-		receive.reportedOffset = end
-		f.queueState(now.Add(maxAckDelay))
+		f.queueReceivedPrefix(now)
 	}
+}
+
+func (f *Flow) queueReceivedPrefix(now machine.Time) {
+	f.receive.reportedOffset = f.receive.buffer.GetContiguousEnd()
+	f.queueState(now.Add(maxAckDelay))
 }
 
 func (s *Session) handleRepair(now machine.Time, repair wire.Repair) {

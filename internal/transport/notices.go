@@ -25,8 +25,6 @@ type peerState struct {
 	clockLead       wire.Ticks
 	ackTime         wire.Ticks
 	hasUnprovenPath bool
-	// omitsFlowNotices describes the acknowledgment that is being processed.
-	omitsFlowNotices bool
 }
 
 func convertToDuration(difference wire.Ticks) time.Duration {
@@ -88,10 +86,14 @@ func appendNotices(encoded []byte, notices ...wire.Notice) []byte {
 	return encoded
 }
 
+// coversFlows reports whether a notice list that starts with first has all flow notices.
+func coversFlows(first wire.Notice) bool {
+	return first.Kind != wire.NoticePartial || first.Value == wire.PartialCoversFlows
+}
+
 // omitsFlowNotices reports whether the notice list at reader covers no flow.
 func omitsFlowNotices(reader wire.Reader) bool {
-	count, first := reader.ReadUint(1), reader.ReadNotice()
-	return count > 0 && first.Kind == wire.NoticePartial && first.Value != wire.PartialCoversFlows
+	return reader.ReadUint(1) > 0 && !coversFlows(reader.ReadNotice())
 }
 
 // handleNotices reads and applies the count notices of an acknowledgment that the peer sent at ackTime.
@@ -111,7 +113,7 @@ func (s *Session) handleNotices(now machine.Time, reader *wire.Reader, count uin
 			peer.ackTime, path.doubt.partialAckSentAt = ackTime, sentAt
 			s.applyPathNotice(now, sentAt, path, notices)
 		}
-		if notices[0].Value != wire.PartialCoversFlows {
+		if !coversFlows(notices[0]) {
 			return
 		}
 	} else if isNewest {

@@ -108,10 +108,10 @@ func (s *Session) probePath(now machine.Time, path *Path) {
 // probeRestrictedPath sends a large probe if the relay's budget allows it. Only one
 // end spends the budget at a time: the gateway waits until the sender's direction is proven.
 func (s *Session) probeRestrictedPath(now machine.Time, path *Path) {
-	switch {
-	case !path.isOnProbation && now.Sub(path.doubt.since) >= minRefillAge && now < s.getRefillTime(path):
+	switch refillTime := s.getRefillTime(path); {
+	case !path.isOnProbation && now.Sub(path.doubt.since) >= minRefillAge && now < refillTime:
 		// A newer report of the peer may allow an earlier probe.
-		s.restartProbes(min(s.getRefillTime(path), now.Add(probeInterval)), path)
+		s.restartProbes(min(refillTime, now.Add(probeInterval)), path)
 	case now < path.budget.refilledAt && now.Sub(path.budget.lostSince) >= minRefillAge:
 		s.restartProbes(path.budget.refilledAt, path)
 	case now < path.budget.largeProbeAt:

@@ -102,10 +102,11 @@ func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
 			reader.Fail()
 			return
 		}
-		s.peer.omitsFlowNotices = countAndFlag == wire.AckHasNotices|1 && omitsFlowNotices(*reader)
 		s.confirmUntracked(now, path, &block, ackTime)
 		if path.oldest != nil && path.oldest.number <= block.Ranges[0].Last {
-			s.confirmTracked(now, path, &block, ackTime)
+			// A partial acknowledgment has one block, so its notices are next in reader.
+			mayHideDiscard := !s.isGateway() && countAndFlag == wire.AckHasNotices|1 && omitsFlowNotices(*reader)
+			s.confirmTracked(now, path, &block, ackTime, mayHideDiscard)
 			rtt = path.rtt.Smoothed
 		} else if path.state == pathHealthy {
 			s.verifyDoubt(now, path)
@@ -158,7 +159,7 @@ func (s *Session) confirmUntracked(now machine.Time, path *Path, block *wire.Ack
 
 // confirmTracked resolves every packet up to the block's highest number. A path
 // rarely reorders, so a packet missing below that number is lost.
-func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBlock, ackTime wire.Ticks) {
+func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBlock, ackTime wire.Ticks, mayHideDiscard bool) {
 	var feedback congestion.Feedback
 	var confirmedBytes, lostBytes int
 	for path.oldest != nil && path.oldest.number <= block.Ranges[0].Last {
@@ -182,7 +183,7 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 			if packet.number == block.Ranges[0].Last {
 				feedback.Excess = s.sampleDelay(now, path, packet.transmission, block, ackTime)
 			}
-			s.confirmPacket(now, path, packet)
+			s.confirmPacket(now, path, packet, mayHideDiscard)
 		} else {
 			s.Counters.LostPackets++
 			lostBytes += int(packet.size)
@@ -214,14 +215,14 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 	}
 }
 
-func (s *Session) confirmPacket(now machine.Time, path *Path, packet *sentPacket) {
+func (s *Session) confirmPacket(now machine.Time, path *Path, packet *sentPacket, mayHideDiscard bool) {
 	s.resolveDoubt(now, path, packet)
 	if path.isPooled() && packet.size > smallPacketSize {
 		path.shared.ReportConfirmation()
 	}
 	if packet.flow != nil {
 		arrivalTime := packet.sendTime
-		if s.peer.omitsFlowNotices && !s.isGateway() {
+		if mayHideDiscard {
 			arrivalTime = 0 // The bytes may have been discarded, so they do not restart the stall timer.
 		}
 		packet.flow.confirm(now, arrivalTime, packet.data)

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -39,14 +38,7 @@ func TestDrainTimeAdvancesWhileTheProxyIsIdle(t *testing.T) {
 
 func TestDrainTimePrecedesBytesThatWaitForALaggingProxy(t *testing.T) {
 	const connectionCount = 100 // More than a loop accepts in one iteration.
-	loopback := netip.MustParseAddrPort("127.0.0.1:0")
-	serverListener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback))
-	requireNoError(t, err)
-	defer func() { _ = serverListener.Close() }()
-	loop, err := netio.NewLoop(netio.LoopConfig{})
-	requireNoError(t, err)
-	proxyListener, err := NewProxy(loop).ForwardPort(loopback, serverListener.Addr().(*net.TCPAddr).AddrPort())
-	requireNoError(t, err)
+	loop, proxyListener, serverListener := createProxy(t)
 	for range connectionCount {
 		gateway, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(proxyListener.GetLocalAddress()))
 		requireNoError(t, err)

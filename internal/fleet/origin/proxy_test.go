@@ -23,19 +23,26 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// connectThroughProxy returns the gateway's and the server's end of one proxied connection.
-func connectThroughProxy(t *testing.T) (gateway, server *net.TCPConn) {
+// createProxy returns a loop that is not running yet, its proxy's listener and the server's listener.
+func createProxy(t *testing.T) (*netio.Loop, *netio.Listener, *net.TCPListener) {
 	t.Helper()
 	loopback := netip.MustParseAddrPort("127.0.0.1:0")
 	serverListener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback))
 	requireNoError(t, err)
-	defer func() { _ = serverListener.Close() }()
+	t.Cleanup(func() { _ = serverListener.Close() })
 	loop, err := netio.NewLoop(netio.LoopConfig{})
 	requireNoError(t, err)
 	proxyListener, err := NewProxy(loop).ForwardPort(loopback, serverListener.Addr().(*net.TCPAddr).AddrPort())
 	requireNoError(t, err)
+	return loop, proxyListener, serverListener
+}
+
+// connectThroughProxy returns the gateway's and the server's end of one proxied connection.
+func connectThroughProxy(t *testing.T) (gateway, server *net.TCPConn) {
+	t.Helper()
+	loop, proxyListener, serverListener := createProxy(t)
 	go func() { _ = loop.Run(t.Context()) }()
-	gateway, err = net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(proxyListener.GetLocalAddress()))
+	gateway, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(proxyListener.GetLocalAddress()))
 	requireNoError(t, err)
 	server, err = serverListener.AcceptTCP()
 	requireNoError(t, err)

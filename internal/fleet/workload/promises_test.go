@@ -148,19 +148,25 @@ func TestFaultySystemViolatesItsPromise(t *testing.T) {
 	}
 }
 
+// withholdUpload makes connection count 500 bytes as delivered, and returns the callback that gives the origin its upload.
+func (s *testSystem) withholdUpload(connection *testConnection) func(machine.Time) {
+	var upload []byte
+	connection.deliveredError = 500
+	connection.alterUpload = func(_ int64, data []byte) []byte {
+		upload = append(upload, data...)
+		return nil
+	}
+	return func(machine.Time) { _, _ = s.connectOrigin(connection.source).Write([][]byte{upload}) }
+}
+
 func TestLagDoesNotCountTowardTheDrainTimeout(t *testing.T) {
 	for pauseDuration, expected := range map[time.Duration]float64{0: 500, 2 * time.Second: 0} {
 		system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
 		system.configure = func(connection *testConnection) {
-			var upload []byte
-			connection.deliveredError = 500
-			connection.alterUpload = func(_ int64, data []byte) []byte {
-				upload = append(upload, data...)
-				return nil
-			}
+			deliverUpload := system.withholdUpload(connection)
 			system.scheduleBreak(connection, time.Second)
 			system.world.Schedule(1100*time.Millisecond, func(machine.Time) { system.process.Pause(pauseDuration) })
-			system.process.Schedule(3*time.Second, func(machine.Time) { _, _ = system.connectOrigin(connection.source).Write([][]byte{upload}) })
+			system.process.Schedule(3*time.Second, deliverUpload)
 		}
 		expectNear(t, "overcounted bytes", system.computeResult(t).Summary.OvercountedBytesMax, expected, 0)
 	}
@@ -197,14 +203,9 @@ func TestNoDrainTimeoutAppliesIfTheOriginReadsImmediately(t *testing.T) {
 	system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
 	system.generator.config.OriginReadsImmediately = true
 	system.configure = func(connection *testConnection) {
-		var upload []byte
-		connection.deliveredError = 500
-		connection.alterUpload = func(_ int64, data []byte) []byte {
-			upload = append(upload, data...)
-			return nil
-		}
+		deliverUpload := system.withholdUpload(connection)
 		system.scheduleBreak(connection, time.Second)
-		system.process.Schedule(1010*time.Millisecond, func(machine.Time) { _, _ = system.connectOrigin(connection.source).Write([][]byte{upload}) })
+		system.process.Schedule(1010*time.Millisecond, deliverUpload)
 	}
 	expectNear(t, "overcounted bytes", system.computeResult(t).Summary.OvercountedBytesMax, 500, 0)
 }
