@@ -157,3 +157,8 @@ We had noticed that and left it, because the test with two flows passed. A test 
 |---|---|
 | Only a round that sends takes a token | 12 of 300, all after an inbound outage of 12 to 14 s |
 | Also: during an outage, a path that needs a large probe gets only small packets, so that notices do not postpone that probe | 0 of 300 |
+
+## Two late evictions after a sender's pause
+
+At `aaccec7`, seeds 1000054 and 1002070 of 7,000 fail `TestDegradedGatewayWithLocalOutages`. We first assumed an early large probe. Traces show that the sender transmitted
+the packets before a pause of 15 or 17 s, and only small ones after it. Its emulated link runs in the paused process and released them late. The test is unchanged.
