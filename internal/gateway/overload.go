@@ -3,7 +3,6 @@ package gateway
 import (
 	"math"
 	"sync"
-	"sync/atomic"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relaystate"
@@ -40,9 +39,7 @@ type overloadController struct {
 	// pressure is the backlog relative to that of a saturated cell.
 	pressure float64
 	// excessCount counts the consecutive updates with a pressure above 1.
-	excessCount int
-	// canShed is set while most other cells can take users from this one.
-	canShed       atomic.Bool
+	excessCount   int
 	admittedCount int
 	admittedRate  float64
 	// onsetRate is admittedRate at the start of the refusals.
@@ -58,7 +55,8 @@ func (c *overloadController) isSaturated() bool {
 	return c.limit.PerSecond > 0
 }
 
-func (c *overloadController) update(totals relaystate.Totals, backloggedCount int) {
+// update adapts the limit. canShed is set while most other cells can take users from this one.
+func (c *overloadController) update(totals relaystate.Totals, backloggedCount int, canShed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	pressure := float64(backloggedCount) / (minSaturatedSessionCount + saturatedSessionsPerRelay*float64(totals.RelayCount))
@@ -75,7 +73,7 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 
 	rate := c.limit.PerSecond
 	switch {
-	case rate == 0 && c.excessCount > c.getOnsetCount() && totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate*wire.Rate(backloggedCount):
+	case rate == 0 && c.excessCount > c.getOnsetCount(canShed) && totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate*wire.Rate(backloggedCount):
 		c.onsetRate = c.admittedRate
 		rate = c.admittedRate * math.Exp(-proportionalGain*(min(c.pressure, 1.2)-targetPressure))
 	case rate == 0 || c.pressure < targetPressure/3 || c.pressure < 1 && c.attemptRate < c.meanAttemptRate/2:
@@ -91,8 +89,8 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 }
 
 // getOnsetCount postpones refusals while moves to other cells may make them unnecessary.
-func (c *overloadController) getOnsetCount() int {
-	if c.canShed.Load() && c.pressure < maxSheddingPressure {
+func (c *overloadController) getOnsetCount(canShed bool) int {
+	if canShed && c.pressure < maxSheddingPressure {
 		return 8 * onsetUpdateCount
 	}
 	return onsetUpdateCount
@@ -109,13 +107,11 @@ func (c *overloadController) admit(now machine.Time, isBacklogged bool) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.attemptCount++
-	if c.limit.PerSecond > 0 && now < c.bucket.GetAvailableTime(c.limit, 0) {
-		// The bucket stores its deficit as a duration, which a higher rate would turn into more than Burst tokens.
-		c.bucket = machine.TokenBucket{}
-		c.bucket.Take(now, c.limit, c.limit.Burst)
-	}
-	if c.limit.PerSecond > 0 && (isBacklogged && now < c.bucket.GetAvailableTime(c.limit, c.limit.Burst/4) || !c.bucket.Take(now, c.limit, 1)) {
-		return false
+	if c.limit.PerSecond > 0 {
+		c.bucket.ClampDeficit(now, c.limit)
+		if isBacklogged && now < c.bucket.GetAvailableTime(c.limit, c.limit.Burst/4) || !c.bucket.Take(now, c.limit, 1) {
+			return false
+		}
 	}
 	c.admittedCount++
 	return true

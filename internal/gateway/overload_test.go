@@ -14,6 +14,7 @@ type cellModel struct {
 	controller overloadController
 	now        machine.Time
 	backlog    int
+	canShed    bool
 }
 
 // offerFlows offers openRate flows per second for duration and returns how many were refused.
@@ -28,7 +29,7 @@ func (m *cellModel) offerFlows(openRate int, duration time.Duration) (refusedCou
 			}
 		}
 		m.backlog = max(m.backlog-100, 0)
-		m.controller.update(relaystate.Totals{Capacity: 1000 * wire.Mbit, Load: 900 * wire.Mbit, RelayCount: 1000}, m.backlog)
+		m.controller.update(relaystate.Totals{Capacity: 1000 * wire.Mbit, Load: 900 * wire.Mbit, RelayCount: 1000}, m.backlog, m.canShed)
 	}
 	return refusedCount
 }
@@ -49,8 +50,7 @@ func TestOverloadControllerRefusesOnlySustainedExcess(t *testing.T) {
 
 func TestSpareCellsPostponeRefusals(t *testing.T) {
 	for _, canShed := range []bool{false, true} {
-		model := &cellModel{now: machine.Time(time.Hour), backlog: 1000}
-		model.controller.canShed.Store(canShed)
+		model := &cellModel{now: machine.Time(time.Hour), backlog: 1000, canShed: canShed}
 		if refusedCount := model.offerFlows(400, 20*time.Second); (refusedCount == 0) != canShed {
 			t.Errorf("%d early refusals with canShed = %v", refusedCount, canShed)
 		}

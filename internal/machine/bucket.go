@@ -33,3 +33,9 @@ func (b *TokenBucket) Take(now Time, limit RateLimit, tokens float64) bool {
 	b.fullAt = max(b.fullAt, now).Add(limit.getRefillDuration(tokens))
 	return true
 }
+
+// ClampDeficit leaves the bucket at most empty under limit. Call it if limit.PerSecond may have risen:
+// the deficit is stored as a duration, which a higher rate turns into more than limit.Burst tokens.
+func (b *TokenBucket) ClampDeficit(now Time, limit RateLimit) {
+	b.fullAt = min(b.fullAt, now.Add(limit.getRefillDuration(limit.Burst)))
+}

@@ -52,3 +52,13 @@ func TestTokenBucketGrantsBurstPlusRate(t *testing.T) {
 		t.Fatalf("granted %d tokens in 10 s, expected 47", grantedCount)
 	}
 }
+
+func TestClampedTokenBucketRefillsAtTheNewRate(t *testing.T) {
+	var bucket TokenBucket
+	now, raisedLimit := Time(time.Hour), RateLimit{PerSecond: 8, Burst: 16}
+	bucket.Take(now, RateLimit{PerSecond: 1, Burst: 16}, 16)
+	bucket.ClampDeficit(now, raisedLimit)
+	if delay := bucket.GetAvailableTime(raisedLimit, 1).Sub(now); delay != time.Second/8 {
+		t.Fatalf("the next token is available after %v, expected 125ms", delay)
+	}
+}
