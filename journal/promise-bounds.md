@@ -161,4 +161,4 @@ We had noticed that and left it, because the test with two flows passed. A test 
 ## Two late evictions after a sender's pause
 
 At `aaccec7`, seeds 1000054 and 1002070 of 7,000 fail `TestDegradedGatewayWithLocalOutages`. We first assumed an early large probe. Traces show that the sender transmitted
-the packets before a pause of 15 or 17 s, and only small ones after it. Its emulated link runs in the paused process and released them late. The test is unchanged.
+the packets before a pause of 15 or 17 s, and only small ones after it. Its emulated link runs in the paused process and released them late. [The uplink now keeps running](test-changes.md#a-paused-senders-uplink).

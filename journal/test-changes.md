@@ -132,3 +132,20 @@ The new assertion no longer covers acknowledgments. If the receiver omits the fi
 Requiring that `LostPackets` does not grow from shortly before the boundary would restore that coverage.
 
 `aaccec7` adds that requirement and a test of `canShed`. Each of the two edits above now fails its test. The 9 spurious losses remain.
+
+## A paused sender's uplink
+
+Seeds 1000054 and 1002070 of `TestDegradedGatewayWithLocalOutages` reported late evictions. A temporary hook recorded when the sender passed each dropped datagram to `Host.Send`:
+
+| Seed | Pause | The late datagrams were sent at | Dropped at, before | Dropped at, now |
+|---|---|---|---|---|
+| 1000054 | 21.412 to 36.803 s | 21.410 s (3 of 1,228 bytes) | 36.833 to 36.837 s | 21.453 to 21.457 s |
+| 1002070 | 22.168 to 39.252 s | 22.166 s (3 of 1,228 bytes) | 39.290 s | 22.209 to 22.214 s |
+
+The link emulator runs on the sender's event loop, so `pauseSender` also stopped the datagrams that were already crossing the link. SIGSTOP does not, and no sender can recall a datagram.
+
+`pauseSender` now lets the uplink drain on its schedule. The eviction check, its limits, the seeds and the drawn faults are unchanged, and no datagram is exempt: those above still count against the allowance.
+If they are a relay's first drops, the 15 s now start at the beginning of the pause instead of its end, which is stricter. Inbound datagrams wait for the process as before.
+What is lost is that they reached the gateway a whole pause late. `TestRandomFaults` still replays datagrams after up to 20 s, and its paused relays hold them for up to 12 s.
+
+Dating each drop by its send time was rejected, because that would also excuse queueing on the uplink. The new `TestPausedSenderSendsNoDataIntoANewBlackhole` covers the stricter case, and fails without the draining.

@@ -241,7 +241,7 @@ func (h *Host) run(now machine.Time) {
 		return
 	}
 	h.runTime = now
-	h.transmitDue(now)
+	h.TransmitDue(now)
 	if now >= h.resumeTime {
 		h.deliverDue(now)
 	}
@@ -267,7 +267,9 @@ func (h *Host) run(now machine.Time) {
 	h.emulator.timers.setDeadline(h, min(handlerDeadline, h.uplink.getDeadline(), h.nat.sweepTime, h.collapse.rotationTime))
 }
 
-func (h *Host) transmitDue(now machine.Time) {
+// TransmitDue sends the packets that have crossed the uplink, and returns when the next one will have, or machine.Never.
+// The emulator calls it. A simulation that pauses the emulator's event loop calls it to keep the uplink running.
+func (h *Host) TransmitDue(now machine.Time) machine.Time {
 	for due, deliveryTime := h.uplink.popDue(now); due != nil; due, deliveryTime = h.uplink.popDue(now) {
 		h.emulator.sampleLag(deliveryTime)
 		h.nat.send(now, due.peer, due.payload[:due.size])
@@ -276,6 +278,7 @@ func (h *Host) transmitDue(now machine.Time) {
 		}
 		h.emulator.pool.release(due)
 	}
+	return h.uplink.getDeadline()
 }
 
 func (h *Host) deliverDue(now machine.Time) {

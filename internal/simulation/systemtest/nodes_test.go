@@ -130,6 +130,17 @@ func (u *userNode) changeAddress(outage time.Duration) {
 func (u *userNode) pauseSender(duration time.Duration) {
 	u.markUnavailable(duration)
 	u.process.Pause(duration)
+	drainUplink(u.process, u.host)
+}
+
+// drainUplink delivers the datagrams that a paused process has already sent. Its link emulator is paused with it, but a real link is not.
+func drainUplink(process *simulation.Process, host *link.Host) {
+	if process.IsKilled() {
+		return
+	}
+	if deadline := host.TransmitDue(process.Now()); deadline != machine.Never {
+		process.GetWorld().Schedule(deadline.Sub(process.Now()), func(machine.Time) { drainUplink(process, host) })
+	}
 }
 
 // listWindowRelays returns the relays in the user's windows.

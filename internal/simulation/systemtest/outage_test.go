@@ -108,6 +108,42 @@ func TestDegradedGatewayWithLocalOutages(t *testing.T) {
 	})
 }
 
+// The relay's first drops are datagrams that were on the uplink when the pause began, so the sender resumes without any sign of them.
+func TestPausedSenderSendsNoDataIntoANewBlackhole(t *testing.T) {
+	t.Parallel()
+	for _, pause := range []time.Duration{8 * time.Second, 14 * time.Second, 16 * time.Second, 30 * time.Second} {
+		for _, minAffectedSize := range []int{0, 700} {
+			behavior := dropEverything
+			behavior.MinAffectedSize = minAffectedSize
+			t.Run(fmt.Sprint(pause, "_size=", minAffectedSize), func(t *testing.T) {
+				cluster{behavior: behavior, relayCount: 4}.runTest(t, func(n *network, user *userNode) {
+					user.allowFailures(pause)
+					user.openFlow(planUpload(100_000_000))
+					n.world.RunFor(time.Second)
+					offeredBytes := user.host.GetCounters(user.process.Now()).PeerBytes
+					n.world.RunUntil(time.Second, func() bool {
+						return user.host.GetCounters(user.process.Now()).PeerBytes > offeredBytes+wire.MaxDatagramSize
+					})
+					for _, r := range n.relays {
+						r.isHostile = true
+					}
+					user.pauseSender(pause)
+					n.world.RunFor(time.Second)
+					n.require(user.host.TransmitDue(0) == machine.Never, "the uplink holds datagrams during the pause")
+					for _, r := range n.relays {
+						r.isHostile = r.drops[user.label] != nil
+					}
+					n.require(slices.ContainsFunc(n.relays, func(r *relayNode) bool { return r.isHostile }), "no relay dropped a datagram")
+					n.world.RunFor(pause - time.Second)
+					user.allowFailures(time.Second)
+					user.openFlow(planUpload(2_000_000))
+					n.world.RunFor(2 * maxEviction)
+				})
+			})
+		}
+	}
+}
+
 // Many overdue flows make acknowledgments larger than a small packet.
 func TestNewFlowWorksSoonAfterRepeatedOutagesWithManyFlows(t *testing.T) {
 	t.Parallel()
