@@ -70,3 +70,16 @@ with it the course of every simulation seed, and three tests then failed:
 | `TestPathsReturnGraduallyAfterAGatewayRestart` | Fails on 17 of 150 seeds, including the default. Without the change it fails on 18, not including the default |
 | `TestUnconfiguredRelayAddsLittleDelayForItsOwner` | A median of 94 ms at 500 kbit/s, against a limit of 60 ms. Not examined |
 | `TestDownloadCrossesAnEpochWithoutLoss` | All 295,225 packets arrived, but the gateway declared 9 lost, probably because skipped numbers exceeded an ack's six ranges. The test now compares sent and received packets |
+
+## Spurious losses from skipped numbers
+
+A receiver keeps six ranges per path, and acknowledged only after a whole batch of input. With more gaps in one batch, it forgot packets before it had reported them.
+A skipped number between two acknowledgment-only packets also put the path in doubt, which cost a probe. Packets declared lost although they arrived:
+
+| Version | Lossless download of 295,225 | Lossless burst of 12,288, only its last ack arrives | 60 packets, every other one dropped |
+|---|---|---|---|
+| Before | 9 | 9,447 | 24 |
+| No skip while a packet before the last one is outstanding | 0 | 0 | 24 |
+| Also an ack before an unreported range is displaced | 0 | 0 | 0 |
+
+The first rule costs no protection, because a path only ever remembered its last skipped number. More ranges were not tried: they enlarge every path, and only move the limit.

@@ -131,7 +131,7 @@ lossless path, and resends 10,440 bytes. That happens near packet 129,000, with 
 The new assertion no longer covers acknowledgments. If the receiver omits the first 50 packets of the new epoch from its ranges, the test passes with 59 lost packets.
 Requiring that `LostPackets` does not grow from shortly before the boundary would restore that coverage.
 
-`aaccec7` adds that requirement and a test of `canShed`. Each of the two edits above now fails its test. The 9 spurious losses remain.
+`aaccec7` adds that requirement and a test of `canShed`. Each of the two edits above now fails its test. The 9 spurious losses [were fixed later](key-limits.md#spurious-losses-from-skipped-numbers), and the test again requires none.
 
 ## A paused sender's uplink
 

@@ -85,6 +85,11 @@ func (r *receivedPackets) add(number wire.PacketNumber) {
 	}
 }
 
+// isFullAndUnreported reports whether one more gap would displace packets that no acknowledgment has reported.
+func (r *receivedPackets) isFullAndUnreported() bool {
+	return int(r.rangeCount) == len(r.ranges) && r.ranges[len(r.ranges)-1].Last > r.reportedHighest[0]
+}
+
 func convertToTicks(instant machine.Time) wire.Ticks {
 	return wire.Ticks(instant / machine.Time(wire.TickDuration))
 }
@@ -92,6 +97,9 @@ func convertToTicks(instant machine.Time) wire.Ticks {
 func (s *Session) recordArrival(now machine.Time, path *Path, number wire.PacketNumber, required response) {
 	received := &path.received
 	highest := received.ranges[0].Last
+	if number != highest+1 && s.ackAt != machine.Never && received.isFullAndUnreported() {
+		s.transmitAck(now)
+	}
 	received.add(number)
 	if number > highest {
 		received.highestAt = now

@@ -72,18 +72,14 @@ func TestDownloadCrossesAnEpochWithoutLoss(t *testing.T) {
 	pair := newTestPair(t)
 	sender, gateway := pair.sender.session, pair.gateway.session
 	secret := instrumentSecret(&gateway.SendKey)
-	var earlierLossCount uint64
 	for stepCount := 0; gateway.Counters.SentPackets < wire.PacketsPerEpoch*9/8 && stepCount < 60_000; stepCount++ {
-		if gateway.Counters.SentPackets < wire.PacketsPerEpoch*7/8 {
-			earlierLossCount = gateway.Counters.LostPackets
-		}
 		pair.runSteps(1, nil)
 	}
 	if counts := secret.sealedCounts; secret.derivationCount != 2 || counts[wire.KeyEpoch{}] > wire.PacketsPerEpoch || counts[wire.KeyEpoch{Packet: 1}] == 0 {
 		t.Errorf("%d keys sealed %v packets, expected 2 keys and at most %d packets each", secret.derivationCount, counts, wire.PacketsPerEpoch)
 	}
 	if sender.Counters.RejectedPackets != 0 || sender.Counters.ReceivedPackets != gateway.Counters.SentPackets ||
-		gateway.Counters.LostPackets != earlierLossCount || pair.sender.socket.isReset {
+		gateway.Counters.LostPackets != 0 || pair.sender.socket.isReset {
 		t.Errorf("expected no rejection, loss or reset; the sender counts %+v and the gateway %+v", *sender.Counters, *gateway.Counters)
 	}
 }

@@ -64,7 +64,7 @@ func (s *Session) sealPacket(now machine.Time, path *Path, packet []byte) (trans
 	s.Host.Send(path.Address, packet)
 
 	path.nextNumber++
-	if tag%skipInterval == 0 {
+	if tag%skipInterval == 0 && !path.isSkipOutstanding() {
 		path.skippedNumber = path.nextNumber
 		path.nextNumber++
 	}

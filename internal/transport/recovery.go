@@ -48,6 +48,19 @@ func (p *Path) getUntrackedAge(now machine.Time) time.Duration {
 	return now.Sub(p.untrackedSince)
 }
 
+// isSkipOutstanding reports whether a packet before skippedNumber is unconfirmed. Further
+// skips would use up the acknowledgment's ranges, and the peer would forget that packet.
+func (p *Path) isSkipOutstanding() bool {
+	return p.oldest != nil && p.oldest.number < p.skippedNumber || p.untrackedSince != 0 && p.untracked.oldestNumber < p.skippedNumber
+}
+
+// isRangeConfirmed reports whether block contains all of numbers but skippedNumber.
+func (p *Path) isRangeConfirmed(block *wire.AckBlock, numbers wire.PacketRange) bool {
+	below := wire.PacketRange{First: numbers.First, Last: min(numbers.Last, max(p.skippedNumber, 1)-1)}
+	above := wire.PacketRange{First: max(numbers.First, p.skippedNumber+1), Last: numbers.Last}
+	return (below.First > below.Last || block.ContainsRange(below)) && (above.First > above.Last || block.ContainsRange(above))
+}
+
 func (s *Session) sendUntracked(now machine.Time, path *Path, packet []byte) {
 	untracked := &path.untracked
 	untracked.newest, _ = s.sealPacket(now, path, packet)
@@ -145,7 +158,7 @@ func (s *Session) confirmUntracked(now machine.Time, path *Path, block *wire.Ack
 		return
 	}
 	since, reported := path.untrackedSince, wire.PacketRange{First: untracked.oldestNumber, Last: min(highest, untracked.newest.number)}
-	if !block.ContainsRange(reported) && (untracked.newestSize < untracked.maxSize || !block.Contains(untracked.newest.number)) {
+	if !path.isRangeConfirmed(block, reported) && (untracked.newestSize < untracked.maxSize || !block.Contains(untracked.newest.number)) {
 		path.doubt.add(&sentPacket{transmission: transmission{number: reported.Last, sendTime: since}, size: untracked.maxSize})
 	}
 	path.untrackedSince = 0
