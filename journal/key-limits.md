@@ -11,7 +11,7 @@ RFC 9001 (read in the working group's repository), for packets of up to 2^11 byt
 | Forgery attempts | 2^57 | 450 years at 10 million per second | No counter needed |
 | Packet numbers of a path | 2^40 | 1.3 PB through one relay | Already guarded; now tested |
 | Path IDs | 2^32 | 136 years at one per second | Unguarded: a wrap would repeat nonces. Now ends the session |
-| Relay control channel (ChaCha20-Poly1305), forgery attempts | 2^36 | 19 hours at a million per second against one registration | Not counted and not changed. It carries no user data in clear, and the advantage grows only linearly |
+| Relay control channel (ChaCha20-Poly1305), forgery attempts | 2^36 | 19 hours at a million per second against one registration | Reachable by someone who sees the channel ID and can forge the source address, because a registration has no maximum age. At first left alone; now counted, and the channel then times out. A renewal without the timeout was not built: it would save 6 to 8 s per 19 hours of flooding |
 
 The excess was a loss of margin, not a practical attack: by the RFC's formula, 10 TB under one key gives an advantage of about 2^-49.
 

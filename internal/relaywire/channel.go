@@ -15,6 +15,8 @@ const (
 	counterSize      = 5
 	sealedHeaderSize = 1 + channelIDSize + counterSize
 	minSealedSize    = sealedHeaderSize + 1 + chacha20poly1305.Overhead
+	// maxForgeryCount is the integrity limit of ChaCha20-Poly1305 (RFC 9001, section 6.6).
+	maxForgeryCount = 1 << 36
 )
 
 // ErrRejected reports a sealed datagram that is forged, corrupt, replayed or reordered.
@@ -28,6 +30,7 @@ type Channel struct {
 	id                          ChannelID
 	sendCipher, receiveCipher   cipher.AEAD
 	sendCounter, receiveCounter uint64
+	forgeryCount                uint64
 	nonce                       [chacha20poly1305.NonceSize]byte
 }
 
@@ -69,9 +72,10 @@ func (c *Channel) Seal(buffer []byte, message Message) []byte {
 	return c.sendCipher.Seal(buffer[:body], c.buildNonce(c.sendCounter), buffer[body:], buffer[start:body])
 }
 
-// Open decrypts datagram in place. It accepts only increasing counters.
+// Open decrypts datagram in place. It accepts only increasing counters. After maxForgeryCount failed
+// authentications it accepts nothing, so the registration times out and the next one has new keys.
 func (c *Channel) Open(datagram []byte) (Message, error) {
-	if ParseChannelID(datagram) != c.id {
+	if ParseChannelID(datagram) != c.id || c.forgeryCount >= maxForgeryCount {
 		return Message{}, ErrRejected
 	}
 	header, body := datagram[:sealedHeaderSize], datagram[sealedHeaderSize:]
@@ -82,6 +86,7 @@ func (c *Channel) Open(datagram []byte) (Message, error) {
 	}
 	plaintext, err := c.receiveCipher.Open(body[:0], c.buildNonce(counter), body, header)
 	if err != nil {
+		c.forgeryCount++
 		return Message{}, ErrRejected
 	}
 	c.receiveCounter = counter

@@ -158,3 +158,23 @@ func TestAnswersToUnverifiedAddressesDoNotAmplify(t *testing.T) {
 		t.Errorf("Unregistered has %d bytes, more than the smallest forwarded datagram", size)
 	}
 }
+
+func TestChannelEndsAtTheIntegrityLimit(t *testing.T) {
+	h := startHandshake(t)
+	sender, _, err := h.initiator.Finish(h.reply)
+	if err != nil {
+		t.Fatal(err)
+	}
+	receiver := h.responder.Channel
+	receiver.forgeryCount = maxForgeryCount - 2
+	for _, isAcceptanceExpected := range []bool{true, false} {
+		forged := sender.Seal(nil, testMessages[0])
+		forged[len(forged)-1] ^= 1
+		if _, err := receiver.Open(forged); err == nil {
+			t.Fatal("Open accepted a forged datagram")
+		}
+		if _, err := receiver.Open(sender.Seal(nil, testMessages[0])); (err == nil) != isAcceptanceExpected {
+			t.Errorf("Open of an authentic datagram after %d forgeries = %v", receiver.forgeryCount, err)
+		}
+	}
+}
