@@ -23,7 +23,7 @@ func TestBytesBeforeResetCountAsRead(t *testing.T) {
 
 func TestDrainReadsAConnectionInTheAcceptQueue(t *testing.T) {
 	checkResetConnectionIsRead(t, func(_ context.Context, loop *netio.Loop, server *Server) {
-		server.DrainUntagged(netio.Now(), 0)
+		server.drainUntagged(netio.Now())
 		loop.Close()
 	})
 }

@@ -59,8 +59,8 @@ func deliverResponse(s *proxiedSystem) {
 func breakFlow(deliveredBytes int64) testStep {
 	return func(s *proxiedSystem) {
 		s.exchange.Monitor.RecordEnd(s.world.Now(), "timeout")
+		s.exchange.CheckDelivered(s.world.Now(), deliveredBytes, false)
 		s.exchange.Release(s.world.Now())
-		s.exchange.Monitor.CheckDelivered(s.world.Now(), deliveredBytes, false)
 	}
 }
 

@@ -30,9 +30,8 @@ type Server struct {
 	recorder  *checker.Recorder
 	timers    machine.TimerQueue[*connection]
 	exchanges map[uint32]*Exchange
-	// untagged holds the open connections whose tag has not been read. All were last read at drainTime.
-	untagged  map[*connection]bool
-	drainTime machine.Time
+	// untagged holds the open connections whose tag has not been read.
+	untagged map[*connection]bool
 	// hasConnected is indexed by serial number minus one, and outlives the exchanges.
 	hasConnected    []bool
 	connectionCount int
@@ -91,12 +90,25 @@ func (s *Server) NewExchange() *Exchange {
 // AddRequest announces a request before its bytes are sent.
 func (e *Exchange) AddRequest(request Request) { e.requests = append(e.requests, request) }
 
-// Release reads what has arrived for the flow, then stops accepting a connection for it
-// unless its evaluation waits for the reports of a Proxy.
-func (e *Exchange) Release(now machine.Time) {
+func (e *Exchange) drainConnection(now machine.Time) {
 	if e.connection != nil && e.Monitor.Upload.HasPendingBytes() {
 		e.connection.HandleSocketEvents(now, machine.Readable)
 	}
+}
+
+// CheckDelivered compares the system's count for an ended flow with the bytes that the origin's kernel has received so far.
+func (e *Exchange) CheckDelivered(now machine.Time, deliveredBytes int64, endedCleanly bool) {
+	if e.connection == nil && deliveredBytes > 0 && !e.server.usesProxy() {
+		e.server.drainUntagged(now)
+	}
+	e.drainConnection(now)
+	e.Monitor.CheckDelivered(now, deliveredBytes, endedCleanly)
+}
+
+// Release reads what has arrived for the flow, then stops accepting a connection for it
+// unless its evaluation waits for the reports of a Proxy.
+func (e *Exchange) Release(now machine.Time) {
+	e.drainConnection(now)
 	e.releaseTime = now
 	e.deleteIfEvaluated()
 }
@@ -120,13 +132,9 @@ func (s *Server) Accept(_ machine.Time, socket machine.Socket, remote netip.Addr
 	socket.SetHandler(accepted)
 }
 
-// DrainUntagged reads every connection whose flow is unknown, unless that has happened after minTime.
-// An event loop can be seconds behind its sockets while its timers are punctual.
-func (s *Server) DrainUntagged(now, minTime machine.Time) {
-	if s.drainTime > minTime {
-		return
-	}
-	if s.drainTime = now; s.AcceptPending != nil {
+// drainUntagged reads every connection whose flow is unknown. An event loop can be seconds behind its sockets.
+func (s *Server) drainUntagged(now machine.Time) {
+	if s.AcceptPending != nil {
 		s.AcceptPending()
 	}
 	for untagged := range s.untagged {

@@ -109,7 +109,7 @@ func Start(config Config) *Population {
 	}
 	generatorEndpoint := config.Network.NewEndpoint()
 	p.generator = workload.New(generatorEndpoint, workload.Config{
-		Scenario: s, Start: config.StartTime, Now: config.Network.Now, OriginReadsImmediately: config.IsSimulated,
+		Scenario: s, Start: config.StartTime, Now: config.Network.Now,
 		Recorder: config.Recorder, Origin: config.Origin, OriginAddress: config.OriginAddress,
 	})
 	warmUpS := config.WarmUp.Seconds()
@@ -134,7 +134,7 @@ func Start(config Config) *Population {
 	return p
 }
 
-// HasPendingChecks reports whether Finish would compare a delivered count before the origin has read its connection.
+// HasPendingChecks reports whether Finish would compare a delivered count before the origin proxy's reports have arrived.
 func (p *Population) HasPendingChecks() bool { return p.generator.HasPendingChecks() }
 
 // Finish completes the checks after Stop. Call the recorder's Finish afterwards.

@@ -122,7 +122,7 @@ func (w *worker) scheduleReports() {
 	})
 }
 
-// sendOutputWhenChecked lets a lagging origin read the connections that its kernel has acknowledged.
+// sendOutputWhenChecked waits for the origin proxy's last reports.
 func (w *worker) sendOutputWhenChecked(now machine.Time) {
 	if w.population.HasPendingChecks() {
 		w.loop.Schedule(checkPollInterval, w.sendOutputWhenChecked)

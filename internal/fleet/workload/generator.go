@@ -31,8 +31,6 @@ type Config struct {
 	Origin   *origin.Server
 	// OriginAddress is where gateways reach Origin.
 	OriginAddress netip.AddrPort
-	// OriginReadsImmediately means that Origin has read every acknowledged byte, so no delivery check waits for it.
-	OriginReadsImmediately bool
 }
 
 // task is anything with an entry in the generator's timer queue.
@@ -53,8 +51,7 @@ type Generator struct {
 	idealPathRTT       time.Duration
 	meanActivityWeight float64
 	// zipfWeights holds the cumulative weights of the destinations.
-	zipfWeights       []float64
-	pendingCheckCount int
+	zipfWeights []float64
 }
 
 // New returns a generator that uses host for its timers.
@@ -95,8 +92,8 @@ func (g *Generator) Advance(now machine.Time) machine.Time {
 	return g.timers.GetNextDeadline()
 }
 
-// EndFlows evaluates the unfinished requests and aborts all flows. Call it at
-// drain_end_s, before closing the senders. Only delivery checks continue.
+// EndFlows evaluates the unfinished requests, aborts all flows and cancels
+// all timers. Call it at drain_end_s, before closing the senders.
 func (g *Generator) EndFlows(now machine.Time) {
 	g.Advance(now)
 	for _, user := range g.users {
@@ -104,34 +101,20 @@ func (g *Generator) EndFlows(now machine.Time) {
 			flow.finishRun(now)
 		}
 	}
-	for _, check := range g.takePendingChecks() {
-		g.timers.Schedule(&check.timer, check.pollTime)
+	for found := true; found; {
+		_, found = g.timers.PopExpired(machine.Never)
 	}
-	g.host.Wake()
 }
 
-// takePendingChecks cancels all timers and returns the delivery checks among them.
-func (g *Generator) takePendingChecks() (checks []*deliveryCheck) {
-	for pending, found := g.timers.PopExpired(machine.Never); found; pending, found = g.timers.PopExpired(machine.Never) {
-		if check, isCheck := pending.(*deliveryCheck); isCheck {
-			checks = append(checks, check)
-		}
-	}
-	return checks
-}
-
-// HasPendingChecks reports whether a check is waiting for the origin to read a connection or a proxy's reports.
+// HasPendingChecks reports whether a check is waiting for an origin proxy's reports.
 func (g *Generator) HasPendingChecks() bool {
 	now, deadline := g.config.Now(), g.getTime(g.config.Scenario.Run.DrainEndS).Add(origin.ReportTimeout)
-	return g.pendingCheckCount > 0 || (now < deadline && g.config.Origin.IsAwaitingReports(now))
+	return now < deadline && g.config.Origin.IsAwaitingReports(now)
 }
 
 // Finish ends all flows and completes the pending checks with what the origin has read. Call it once.
 func (g *Generator) Finish(now machine.Time) {
 	g.EndFlows(now)
-	for _, check := range g.takePendingChecks() {
-		check.compareCounts(now)
-	}
 	g.config.Origin.Finish(now)
 }
 

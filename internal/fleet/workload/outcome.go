@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/fleet/checker"
-	"lirra.example/lirra/internal/fleet/origin"
 	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/machine"
 )
@@ -76,67 +75,15 @@ func (f *flow) finishRun(now machine.Time) {
 		f.recordSuccess(unfinished)
 	}
 	if !socket.hasEnded {
+		socket.monitor.RecordEnd(now, "") // Only an ended flow waits for the reports of an origin proxy.
 		socket.checkDelivered(now, false)
 	}
 	socket.releaseConnection(now)
 }
 
-// originDrainTimeout is how long the origin may take to accept a connection
-// whose bytes its kernel has already acknowledged.
-// It counts only the time in which the event loop, which also runs the origin, keeps up with drainPollInterval.
-const (
-	originDrainTimeout = time.Second
-	drainPollInterval  = 50 * time.Millisecond
-)
-
-// deliveryCheck compares the system's delivered count of an ended flow with the origin's.
-type deliveryCheck struct {
-	timer          machine.Timer[task]
-	exchange       *origin.Exchange
-	endTime        machine.Time
-	deliveredBytes int64
-	endedCleanly   bool
-	generator      *Generator
-	pollTime       machine.Time
-	// punctualDuration is the sum of the intervals before the polls that did not run late.
-	punctualDuration time.Duration
-}
-
-func (c *deliveryCheck) handleTimer(now machine.Time) {
-	if c.pollTime != 0 && now.Sub(c.pollTime) <= drainPollInterval {
-		c.punctualDuration += drainPollInterval
-	}
-	if !c.isUnread() || c.generator.config.OriginReadsImmediately || c.punctualDuration >= originDrainTimeout {
-		c.compareCounts(now)
-		return
-	}
-	c.pollTime = now.Add(drainPollInterval)
-	c.generator.timers.Schedule(&c.timer, c.pollTime)
-}
-
-// isUnread reports whether the origin has read none of the bytes that count as delivered.
-func (c *deliveryCheck) isUnread() bool {
-	return c.deliveredBytes > 0 && c.exchange.Monitor.Upload.GetReceivedBytes() == 0
-}
-
-func (c *deliveryCheck) compareCounts(now machine.Time) {
-	c.generator.pendingCheckCount--
-	if c.isUnread() {
-		c.generator.config.Origin.DrainUntagged(now, c.endTime)
-	}
-	c.exchange.Release(now)
-	c.exchange.Monitor.CheckDelivered(c.endTime, c.deliveredBytes, c.endedCleanly)
-}
-
-// checkDelivered hands the exchange to a deliveryCheck if the dialer can read the delivered count.
+// checkDelivered compares an ended flow's delivered count, if the dialer can read it, with the origin's.
 func (s *Socket) checkDelivered(now machine.Time, endedCleanly bool) {
-	deliveredBytes, isKnown := s.connection.GetDeliveredBytes()
-	if !isKnown || !s.isAccepted() {
-		return
+	if deliveredBytes, isKnown := s.connection.GetDeliveredBytes(); isKnown && s.isAccepted() {
+		s.exchange.CheckDelivered(now, deliveredBytes, endedCleanly)
 	}
-	check := &deliveryCheck{exchange: s.exchange, endTime: now, deliveredBytes: deliveredBytes, endedCleanly: endedCleanly}
-	check.timer.Owner, s.exchange = check, nil
-	check.generator = s.flow.user.generator
-	check.generator.pendingCheckCount++
-	check.handleTimer(now)
 }

@@ -1,11 +1,14 @@
 package workload
 
 import (
+	"fmt"
 	"io"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/fleet/checker"
 	"lirra.example/lirra/internal/fleet/result"
 	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/machine"
@@ -148,64 +151,68 @@ func TestFaultySystemViolatesItsPromise(t *testing.T) {
 	}
 }
 
-// withholdUpload makes connection count 500 bytes as delivered, and returns the callback that gives the origin its upload.
-func (s *testSystem) withholdUpload(connection *testConnection) func(machine.Time) {
+// withholdUpload makes connection count 500 bytes as delivered, and returns the callback that writes its upload to a socket.
+func withholdUpload(connection *testConnection) func(machine.Socket) {
 	var upload []byte
-	connection.deliveredError = 500
+	connection.fixedDeliveredBytes = 500
 	connection.alterUpload = func(_ int64, data []byte) []byte {
 		upload = append(upload, data...)
 		return nil
 	}
-	return func(machine.Time) { _, _ = s.connectOrigin(connection.source).Write([][]byte{upload}) }
+	return func(socket machine.Socket) { _, _ = socket.Write([][]byte{upload}) }
 }
 
-func TestLagDoesNotCountTowardTheDrainTimeout(t *testing.T) {
-	for pauseDuration, expected := range map[time.Duration]float64{0: 500, 2 * time.Second: 0} {
-		system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
-		system.configure = func(connection *testConnection) {
-			deliverUpload := system.withholdUpload(connection)
-			system.scheduleBreak(connection, time.Second)
-			system.world.Schedule(1100*time.Millisecond, func(machine.Time) { system.process.Pause(pauseDuration) })
-			system.process.Schedule(3*time.Second, deliverUpload)
-		}
-		expectNear(t, "overcounted bytes", system.computeResult(t).Summary.OvercountedBytesMax, expected, 0)
-	}
-}
-
-func TestDeliveryChecksContinueAfterTheEndOfTheRun(t *testing.T) {
-	for acceptDelay, expected := range map[time.Duration]float64{0: 0, 2 * originDrainTimeout: 500} {
-		system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
-		endTime := system.world.Now().Add(scenario.ConvertSeconds(system.scenario.Run.DrainEndS))
-		system.configure = func(connection *testConnection) {
-			var upload []byte
-			connection.deliveredError = 500
-			connection.alterUpload = func(_ int64, data []byte) []byte {
-				upload = append(upload, data...)
-				return nil
+func TestOnlyBytesInTheOriginsKernelCountAsDelivered(t *testing.T) {
+	for _, isBroken := range []bool{true, false} {
+		for lateness, expected := range map[time.Duration]float64{-time.Millisecond: 0, time.Millisecond: 500} {
+			system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
+			system.scenario.TrafficClasses[0].RequestTimeoutS = 0
+			runEnd := system.world.Now().Add(scenario.ConvertSeconds(system.scenario.Run.DrainEndS))
+			var acceptQueue []machine.Socket
+			system.origin.AcceptPending = func() {
+				for _, socket := range acceptQueue {
+					system.origin.Accept(system.world.Now(), socket, netip.MustParseAddrPort("127.0.0.1:1"))
+				}
+				acceptQueue = nil
 			}
-			system.process.Schedule(endTime.Add(acceptDelay).Sub(system.world.Now()), func(machine.Time) {
-				_, _ = system.connectOrigin(connection.source).Write([][]byte{upload})
-			})
+			system.configure = func(connection *testConnection) {
+				writeUpload, lifetime := withholdUpload(connection), runEnd.Sub(system.world.Now())
+				if isBroken {
+					lifetime = time.Second
+					system.scheduleBreak(connection, lifetime)
+				}
+				system.process.Schedule(lifetime+lateness-testLatency, func(machine.Time) {
+					local, remote := system.newSocketPair()
+					writeUpload(local)
+					acceptQueue = append(acceptQueue, remote)
+				})
+			}
+			system.world.RunFor(runEnd.Sub(system.world.Now()))
+			system.generator.EndFlows(runEnd)
+			expectNear(t, fmt.Sprintf("overcounted bytes (broken: %t, lateness: %v)", isBroken, lateness), system.computeResult(t).Summary.OvercountedBytesMax, expected, 0)
 		}
-		system.scenario.TrafficClasses[0].RequestTimeoutS = 0
-		system.world.RunFor(endTime.Sub(system.world.Now()))
-		for system.generator.EndFlows(endTime); system.generator.HasPendingChecks(); {
-			// Lag that recurs within originDrainTimeout must not postpone the check indefinitely.
-			system.process.Pause(3 * drainPollInterval)
-			system.world.RunFor(originDrainTimeout / 2)
-		}
-		system.generator.Finish(system.world.Now())
-		expectNear(t, "overcounted bytes", result.Evaluate(system.scenario, system.recorder.Finish(), result.RunInfo{}).Summary.OvercountedBytesMax, expected, 0)
 	}
 }
 
-func TestNoDrainTimeoutAppliesIfTheOriginReadsImmediately(t *testing.T) {
+func TestUploadAtTheEndOfTheRunAwaitsTheProxysReports(t *testing.T) {
 	system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
-	system.generator.config.OriginReadsImmediately = true
+	system.scenario.TrafficClasses[0].RequestTimeoutS, system.recorder.UsesOriginProxy = 0, true
+	var monitors []*checker.FlowMonitor
 	system.configure = func(connection *testConnection) {
-		deliverUpload := system.withholdUpload(connection)
-		system.scheduleBreak(connection, time.Second)
-		system.process.Schedule(1010*time.Millisecond, deliverUpload)
+		withholdUpload(connection)
+		monitors = append(monitors, connection.application.monitor)
 	}
-	expectNear(t, "overcounted bytes", system.computeResult(t).Summary.OvercountedBytesMax, 500, 0)
+	system.world.RunFor(scenario.ConvertSeconds(system.scenario.Run.DrainEndS))
+	now := system.world.Now()
+	reportReads := func(endOffset int64) {
+		for _, monitor := range monitors {
+			for upload, readTime := &monitor.Upload, now.Add(-time.Second); upload.GetReceivedBytes() < endOffset; {
+				monitor.RecordProxyRead(now, readTime, readTime, upload.Payload.GetBytes(upload.GetReceivedBytes(), 1))
+			}
+		}
+	}
+	reportReads(100)
+	system.generator.EndFlows(now)
+	reportReads(500)
+	expectNear(t, "overcounted bytes", system.computeResult(t).Summary.OvercountedBytesMax, 0, 0)
 }

@@ -100,9 +100,7 @@ func (s *Socket) releaseConnection(now machine.Time) {
 		s.monitor.RecordEnd(now, "")
 		s.connection.Abort(now)
 	}
-	if s.exchange != nil {
-		s.exchange.Release(now)
-	}
+	s.exchange.Release(now)
 }
 
 // SetHandler implements machine.Socket.

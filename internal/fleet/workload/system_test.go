@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"net/netip"
@@ -107,6 +108,8 @@ type testConnection struct {
 	alterUpload    func(offset int64, data []byte) []byte
 	alterDownload  func(data []byte) (int, error)
 	deliveredError int64
+	// fixedDeliveredBytes, unless zero, is the delivered count whatever the origin has read.
+	fixedDeliveredBytes int64
 }
 
 // faultySocket applies a testConnection's faults to its socket.
@@ -136,7 +139,7 @@ func (s faultySocket) Read(buffers [][]byte) (int, error) {
 }
 
 func (c *testConnection) GetDeliveredBytes() (int64, bool) {
-	return c.application.monitor.Upload.GetReceivedBytes() + c.deliveredError, true
+	return cmp.Or(c.fixedDeliveredBytes, c.application.monitor.Upload.GetReceivedBytes()+c.deliveredError), true
 }
 
 func (s *testSystem) Open(_ machine.Time, _ wire.Target, application *Socket) Connection {
