@@ -227,6 +227,7 @@ func (s *Session) AddPath(now machine.Time, relay wire.RelayID, address netip.Ad
 func (s *Session) insertPath(path *Path) {
 	path.window, path.rtt, path.nextNumber = congestion.NewWindow(), congestion.NewRTT(), 1
 	path.doubt.probeAt = machine.Never
+	path.budget.pathCount++
 	s.pathIDs.add(path.ID)
 	s.shortPathIDs[len(s.paths)] = path.getShortID()
 	s.paths = append(s.paths, path)

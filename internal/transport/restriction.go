@@ -59,8 +59,25 @@ type ProbeBudget struct {
 	// handshakePaidAt is when smallPacketRate has paid for the last handshake.
 	handshakePaidAt machine.Time
 	handshakeSize   int32
+	pathCount       int16
 	isUsed          bool
 }
+
+// NewExpiredProbeBudget returns a budget that is at least as restrictive as an expired one with the given result of IsUnproven.
+func NewExpiredProbeBudget(now machine.Time, isUnproven bool) *ProbeBudget {
+	if isUnproven {
+		return &ProbeBudget{isUsed: true, lostSince: now.Add(-maxRefillAge)}
+	}
+	return &ProbeBudget{isUsed: true}
+}
+
+// IsExpired reports whether the budget has no path, and none of its times can delay a packet.
+func (b *ProbeBudget) IsExpired(now machine.Time) bool {
+	return b.pathCount == 0 && now.Sub(max(b.largeProbeAt, b.smallPaidAt, b.lostSince, b.refilledAt, b.handshakeSentAt, b.handshakePaidAt)) >= maxRefillAge
+}
+
+// IsUnproven reports whether an ended path or a handshake left an unproven packet.
+func (b *ProbeBudget) IsUnproven() bool { return b.lostSince != 0 || b.handshakeSentAt != 0 }
 
 // TakeHandshake reports whether the relay may get a handshake request now. No
 // acknowledgment covers the request, so it becomes an unproven packet of the relay's next path.
@@ -79,6 +96,7 @@ func (b *ProbeBudget) TakeHandshake(now machine.Time, datagramSize int) bool {
 // recordEnd passes the doubts of a removed path, at either end, to the relay's later paths.
 func (p *Path) recordEnd() {
 	budget, largeSince := p.budget, machine.Never
+	budget.pathCount--
 	if p.doubt.size > smallPacketSize && !p.isOnProbation {
 		largeSince = p.doubt.since
 	}

@@ -108,3 +108,16 @@ func TestProbationFrameImpliesAPathNotice(t *testing.T) {
 		t.Error("isUnprovenAtPeer = false, expected true")
 	}
 }
+
+func TestBudgetExpiresOnlyAfterItsPathsAndDelays(t *testing.T) {
+	pair := newIdlePair(t)
+	sender, path := pair.sender.session, pair.sender.session.paths[0]
+	if path.budget.IsExpired(pair.now.Add(time.Hour)) {
+		t.Error("the budget of a live path expired")
+	}
+	pair.dropLargePacket()
+	sender.RemovePath(pair.now, path)
+	if budget := path.budget; budget.IsExpired(budget.refilledAt) || !budget.IsExpired(pair.now.Add(time.Minute)) || !budget.IsUnproven() {
+		t.Errorf("budget = %+v, expected it to be unproven, and to expire between refilledAt and one minute", *budget)
+	}
+}

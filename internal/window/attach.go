@@ -365,7 +365,7 @@ func (w *Window) restorePaths(now machine.Time) {
 
 func (w *Window) addPath(now machine.Time, member *member) {
 	if w.session != nil && member.isAttached {
-		member.path = w.session.AddPath(now, member.candidate.ID, member.address, member.attachment, w.History.add(member.candidate.ID))
+		member.path = w.session.AddPath(now, member.candidate.ID, member.address, member.attachment, w.History.getBudget(now, member.candidate.ID))
 	}
 }
 
@@ -373,7 +373,7 @@ func (w *Window) addPath(now machine.Time, member *member) {
 func (w *Window) SendHandshake(now machine.Time, tag wire.SessionID, request []byte, count int) int {
 	sentCount := 0
 	for _, index := range w.Random.Perm(len(w.members)) {
-		if member := w.members[index]; member.isAttached && sentCount < count && w.History.add(member.candidate.ID).TakeHandshake(now, wire.RouteSize+len(request)) {
+		if member := w.members[index]; member.isAttached && sentCount < count && w.History.getBudget(now, member.candidate.ID).TakeHandshake(now, wire.RouteSize+len(request)) {
 			route := wire.Route{Type: wire.TypeHandshakeRequest, Attachment: member.attachment, Session: tag}
 			w.Host.Send(member.address, append(route.Append(w.Host.GetSendBuffer()), request...))
 			sentCount++

@@ -12,6 +12,9 @@ const (
 	initialQuarantine      = 30 * time.Second
 	maxQuarantineDoublings = 7
 	maxQuarantineCount     = 128
+	// An entry is kept for retentionFactor times its quarantine after that has ended.
+	// Doubling would not have delayed a relay that was not drawn for so long.
+	retentionFactor = 8
 	// depletedQuarantine replaces initialQuarantine in a depleted window, for a relay that was silent or detached.
 	depletedQuarantine = time.Second
 )
@@ -21,6 +24,12 @@ type quarantineEntry struct {
 	until, depletedUntil machine.Time
 	offenseCount         int
 	verdict              wire.Verdict
+}
+
+func (e quarantineEntry) getDoublingCount() int { return min(e.offenseCount-1, maxQuarantineDoublings) }
+
+func (e quarantineEntry) isExpired(now machine.Time) bool {
+	return now.Sub(e.until) >= retentionFactor*initialQuarantine<<e.getDoublingCount()
 }
 
 // quarantine remembers the most recently evicted relays, oldest first.
@@ -35,15 +44,14 @@ func (q quarantine) find(relay wire.RelayID) quarantineEntry {
 }
 
 func (q *quarantine) add(now machine.Time, relay wire.RelayID, verdict wire.Verdict, wasAbsent bool) {
-	count := q.find(relay).offenseCount
-	*q = slices.DeleteFunc(*q, func(entry quarantineEntry) bool { return entry.relay == relay })
+	entry := quarantineEntry{relay: relay, offenseCount: q.find(relay).offenseCount + 1, verdict: verdict}
+	*q = slices.DeleteFunc(*q, func(other quarantineEntry) bool { return other.relay == relay || other.isExpired(now) })
 	if len(*q) == maxQuarantineCount {
 		*q = slices.Delete(*q, 0, 1)
 	}
-	doublingCount := min(count, maxQuarantineDoublings)
-	entry := quarantineEntry{relay: relay, until: now.Add(initialQuarantine << doublingCount), offenseCount: count + 1, verdict: verdict}
+	entry.until = now.Add(initialQuarantine << entry.getDoublingCount())
 	if entry.depletedUntil = entry.until; wasAbsent {
-		entry.depletedUntil = now.Add(depletedQuarantine << doublingCount)
+		entry.depletedUntil = now.Add(depletedQuarantine << entry.getDoublingCount())
 	}
 	*q = append(*q, entry)
 }
