@@ -13,6 +13,9 @@ import (
 // collapseResolution hides the timer lag in a collapsed duration, which would split an interval needlessly.
 const collapseResolution = 20 * time.Millisecond
 
+// trimIntervalS is the period at which unused buffers are released. A sender does not trim shared resources.
+const trimIntervalS = 10
+
 // linkSampler turns a host's cumulative counters into intervals.
 type linkSampler struct {
 	previous     link.Counters
@@ -53,6 +56,9 @@ func (p *Population) samplePeriodically(now machine.Time) {
 	}
 	for _, slot := range p.users {
 		slot.sampleLink(now, endTime)
+	}
+	if int(p.sampledSeconds)%trimIntervalS == 0 {
+		p.resources.Trim()
 	}
 	p.sampledSeconds++
 	p.scheduleAt(p.sampledSeconds, p.samplePeriodically)
