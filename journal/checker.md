@@ -114,4 +114,12 @@ Three new cases of `TestPromisesAreMeasuredAtTheProxy` failed before the change:
 A failed dial is now retried after 250 ms while the proxy keeps the flow's reports. The dial's own 30 s timeout is gone, because it could abandon a connection that the origin had accepted, which would count as a second connect.
 None of this has run on separate machines.
 
-A direct origin that has read nothing of a flow still gets 1 s on real sockets. `simulate` no longer grants it (`TestNoDrainTimeoutAppliesIfTheOriginReadsImmediately`).
+## Removing the direct origin's drain timeout
+
+A direct origin that had read nothing of a flow still got 1 s on real sockets. The timeout predates the synchronous drain of the accept queue and of all unidentified connections.
+A byte that the origin's TCP has acknowledged is in one of those, so the wait could excuse only real overcounts. The check now drains and compares at the flow's end.
+
+`gateway-killed` at scale 0.15 on four busy cores, with one of two workers stopped for 1.5 s of every 1.58 s: 1,299 of 7,339 flows broke, the generator's p99 lag was 21 s, and `overcounted_bytes` was 0 (one run, invalid by design).
+
+The rewrite exposed a false violation with the origin proxy. A flow that was still open at `drain_end_s` was compared before its end was recorded, so it did not wait for the proxy's reports,
+and upload bytes on the hop counted as overcounted: 400 of 500 in `TestUploadAtTheEndOfTheRunAwaitsTheProxysReports`.

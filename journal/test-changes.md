@@ -149,3 +149,22 @@ If they are a relay's first drops, the 15 s now start at the beginning of the pa
 What is lost is that they reached the gateway a whole pause late. `TestRandomFaults` still replays datagrams after up to 20 s, and its paused relays hold them for up to 12 s.
 
 Dating each drop by its send time was rejected, because that would also excuse queueing on the uplink. The new `TestPausedSenderSendsNoDataIntoANewBlackhole` covers the stricter case, and fails without the draining.
+
+## The regression seeds no longer reach their defects
+
+We removed each eviction fix that `TestDegradedGatewayRegressions` was written for, one at a time, with `go test -overlay`. All eight seeds passed every time. They remain, as ordinary seeds.
+
+| Removed rule | Directed test that fails |
+|---|---|
+| A new path's large probe waits for `refilledAt` | `TestNextPathWaitsForTheAllowanceToRefill` |
+| The rate limit in `TakeHandshake` | `TestHandshakesAreLimitedOnlyLongAfterAnUnprovenPacket` |
+| Another probe after repeated large losses | `TestRepeatedLargeLossIsRecheckedAfterTheReorderDelay` |
+| The probation frame implies a path notice | `TestProbationFrameImpliesAPathNotice` |
+| An overdue small packet cancels `isSmallConfirmed` | None in `transport` or `window`. New: `TestOverdueSmallPacketPreventsALargeProbe` |
+| The window calls `TakeHandshake` | None there. New: `TestRelaysThatDropHandshakesStayWithinTheAllowance` |
+| A handshake is an unproven packet of the next path | None there. The same new test |
+
+## The delivery check without a drain timeout
+
+Three tests described the 1 s that an origin got for a flow of which it had read nothing. Two of them expected bytes that were written after the flow's end to count as delivered.
+`TestOnlyBytesInTheOriginsKernelCountAsDelivered` replaces all three and is stricter: at a break and at the end of the run, bytes that reach the accept queue 1 ms before count, and those 1 ms after do not.

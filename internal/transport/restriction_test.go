@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -119,5 +120,22 @@ func TestBudgetExpiresOnlyAfterItsPathsAndDelays(t *testing.T) {
 	sender.RemovePath(pair.now, path)
 	if budget := path.budget; budget.IsExpired(budget.refilledAt) || !budget.IsExpired(pair.now.Add(time.Minute)) || !budget.IsUnproven() {
 		t.Errorf("budget = %+v, expected it to be unproven, and to expire between refilledAt and one minute", *budget)
+	}
+}
+
+func TestOverdueSmallPacketPreventsALargeProbe(t *testing.T) {
+	for _, isSmallDropped := range []bool{false, true} {
+		pair := newIdlePair(t)
+		pair.dropLargePacket()
+		sender, path := pair.sender.session, pair.sender.session.paths[0]
+		sender.suspectPath(pair.now, path)
+		path.doubt.isSmallConfirmed, path.doubt.isSmallLimitConfirmed = true, true
+		if pair.now = pair.now.Add(maxUnprovenAge); isSmallDropped {
+			sender.sendSmallProbe(pair.now, path)
+		}
+		sender.probePath(pair.now.Add(time.Second), path)
+		if sizes := pair.sender.sentSizes; slices.Max(sizes) > smallPacketSize == isSmallDropped {
+			t.Errorf("isSmallDropped = %t: the sender sent packets of %v bytes, expected a large one only without the drop", isSmallDropped, sizes)
+		}
 	}
 }

@@ -64,6 +64,36 @@ func TestDegradedGatewayRegressions(t *testing.T) {
 	}
 }
 
+// These relays pass small probes and drop handshakes. One of them recovers, and lets the sender open paths through all.
+func TestRelaysThatDropHandshakesStayWithinTheAllowance(t *testing.T) {
+	t.Parallel()
+	behavior := dropEverything
+	behavior.MinAffectedSize = 150
+	for _, relayCount := range []int{2, 6} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprint("relays=", relayCount, "_restart=", isRestarted), func(t *testing.T) {
+				cluster{behavior: behavior, relayCount: relayCount}.runTest(t, func(n *network, user *userNode) {
+					const stepDuration, stepCount = time.Second, 120
+					for _, r := range n.relays {
+						r.isHostile = true
+					}
+					if isRestarted {
+						user.restartSender()
+					}
+					user.allowFailures(stepCount * stepDuration)
+					for range stepCount {
+						user.openFlow(planUpload(100_000))
+						n.world.RunFor(stepDuration)
+					}
+					n.relays[0].isHostile = false
+					n.waitUntil(3*time.Minute, "a session", user.isConnected)
+					user.openFlow(planUpload(1_000_000)).expectSuccess(time.Minute)
+				})
+			})
+		}
+	}
+}
+
 func runDegradedGatewayWithBlackholes(t *testing.T, seed uint64) {
 	newNetworkWithBlackholes(t, seed, 0, 150, 300, 700).runDegradedGateway()
 }
