@@ -1,4 +1,4 @@
-// Package payload generates and verifies the byte streams of the benchmarks.
+// Package payload generates and verifies the byte streams of the benchmarks and the fleet.
 package payload
 
 import (
@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// PatternPeriod is prime, so misplacing a whole packet or buffer changes the bytes.
+	// PatternPeriod is the period of the default Pattern.
 	PatternPeriod = 1_048_573
 	// MaxChunkSize is the most bytes that Stream.GetNextChunk returns.
 	MaxChunkSize = 256 << 10
@@ -21,18 +21,37 @@ const (
 // ErrCorrupt reports bytes that differ from a stream or exceed it.
 var ErrCorrupt = errors.New("the received bytes differ from the sent bytes")
 
-// getPattern returns one period of the pattern, followed by MaxChunkSize bytes of the next.
-var getPattern = sync.OnceValue(func() []byte {
-	pattern := make([]byte, PatternPeriod+MaxChunkSize)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(pattern[:PatternPeriod]) // ChaCha8.Read never fails.
-	copy(pattern[PatternPeriod:], pattern)
-	return pattern
-})
+// Pattern returns one period of fixed random bytes, followed by MaxChunkSize bytes of the next.
+type Pattern func() []byte
+
+// NewPattern returns a pattern that is generated at its first use. period must exceed
+// MaxChunkSize and should be prime, so that a shift by a packet or buffer size changes the bytes.
+func NewPattern(period int) Pattern {
+	return sync.OnceValue(func() []byte {
+		pattern := make([]byte, period+MaxChunkSize)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(pattern[:period]) // ChaCha8.Read never fails.
+		copy(pattern[period:], pattern)
+		return pattern
+	})
+}
+
+var defaultPattern = NewPattern(PatternPeriod)
+
+// GetChunk returns a read-only prefix of the size bytes at offset, which is empty only if size is zero.
+// A nil Pattern has PatternPeriod.
+func (p Pattern) GetChunk(offset, size uint64) []byte {
+	if p == nil {
+		p = defaultPattern
+	}
+	pattern := p()
+	return pattern[offset%uint64(len(pattern)-MaxChunkSize):][:min(size, MaxChunkSize)]
+}
 
 // Stream is the part of a byte stream that has not been transferred yet. Unless NewRandomStream
-// created it, it is a range of a fixed periodic pattern, which costs no CPU time to generate.
+// created it, it is a range of Pattern, which costs no CPU time to generate.
 type Stream struct {
 	Offset, Size uint64
+	Pattern      Pattern
 
 	generator *rand.ChaCha8
 	// generated is the suffix of buffer that starts at Offset.
@@ -47,7 +66,7 @@ func NewRandomStream(seed [32]byte, size uint64) *Stream {
 // GetNextChunk returns a read-only prefix of s, which is empty only if Size is zero.
 func (s *Stream) GetNextChunk() []byte {
 	if s.generator == nil {
-		return getPattern()[s.Offset%PatternPeriod:][:min(s.Size, MaxChunkSize)]
+		return s.Pattern.GetChunk(s.Offset, s.Size)
 	}
 	if len(s.generated) == 0 {
 		s.generated = s.buffer[:min(s.Size, randomChunkSize)]

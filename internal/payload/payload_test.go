@@ -15,7 +15,7 @@ func TestVerificationDetectsWrongBytes(t *testing.T) {
 		data      []byte
 		newStream func() *Stream
 	}{
-		"pattern": {bytes.Repeat(getPattern()[:PatternPeriod], 3)[patternOffset:], func() *Stream { return &Stream{Offset: patternOffset, Size: size} }},
+		"pattern": {bytes.Repeat(defaultPattern()[:PatternPeriod], 3)[patternOffset:], func() *Stream { return &Stream{Offset: patternOffset, Size: size} }},
 		"random":  {randomBytes, func() *Stream { return NewRandomStream(seed, size) }},
 	} {
 		stream := source.newStream()

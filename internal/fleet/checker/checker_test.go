@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"bytes"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -79,9 +78,12 @@ func TestStallExcludesIdleTimeBlockedReaderAndLinkOutage(t *testing.T) {
 }
 
 func TestPayloadWrapsAroundItsTable(t *testing.T) {
-	payload := newTaggedPayload(payloadTableSize-10, 0x01020304)
-	expected := slices.Concat([]byte{1, 2, 3, 4}, getPayloadTable()[payloadTableSize-6:], getPayloadTable()[:30])
-	if !payload.matchesAt(0, expected) || !payload.matchesAt(2, expected[2:]) || payload.matchesAt(1, expected) {
+	payload := newTaggedPayload(payloadPeriod-10, 0x01020304)
+	table := make([]byte, payloadPeriod)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(table)
+	expected := slices.Concat([]byte{1, 2, 3, 4}, table[payloadPeriod-6:], table[:30])
+	if !payload.matchesAt(0, expected) || !payload.matchesAt(2, expected[2:]) || !payload.matchesAt(20, expected[20:]) ||
+		payload.matchesAt(1, expected) || payload.matchesAt(5, expected[4:]) {
 		t.Error("the payload must match only at the bytes' own offset")
 	}
 }
@@ -133,16 +135,16 @@ func TestOutputOfLongRunIsSmallAndDecodes(t *testing.T) {
 		user.RecordRequest(RequestOutcome{ClassIndex: step % 9, Scheduled: now, Actual: phases, Ideal: phases})
 	}
 	output := recorder.Finish()
-	var encoded bytes.Buffer
-	if err := output.Encode(&encoded); err != nil || encoded.Len() > 60<<10 {
-		t.Fatalf("encoded output has %d bytes (error %v), expected at most 60 KiB", encoded.Len(), err)
+	encoded, err := EncodeCompressed(output)
+	if err != nil || len(encoded) > 60<<10 {
+		t.Fatalf("encoded output has %d bytes (error %v), expected at most 60 KiB", len(encoded), err)
 	}
-	t.Logf("encoded output: %d bytes", encoded.Len())
-	if _, err := DecodeOutput(bytes.NewReader(encoded.Bytes()[:encoded.Len()-1])); err == nil {
+	t.Logf("encoded output: %d bytes", len(encoded))
+	if DecodeCompressed(encoded[:len(encoded)-1], &Output{}) == nil {
 		t.Error("a truncated output was accepted")
 	}
-	decoded, err := DecodeOutput(&encoded)
-	if err != nil {
+	decoded := &Output{}
+	if err := DecodeCompressed(encoded, decoded); err != nil {
 		t.Fatal(err)
 	}
 	if decoded.Merge(&Output{}); !reflect.DeepEqual(decoded, output) {
@@ -168,14 +170,15 @@ func TestDatagramObservationsDoNotAllocate(t *testing.T) {
 }
 
 func FuzzDecodeOutput(f *testing.F) {
-	var encoded bytes.Buffer
-	if err := NewRecorder(loadPeak(f), 0).Finish().Encode(&encoded); err != nil {
+	encoded, err := EncodeCompressed(NewRecorder(loadPeak(f), 0).Finish())
+	if err != nil {
 		f.Fatal(err)
 	}
-	f.Add(encoded.Bytes())
+	f.Add(encoded)
 	f.Fuzz(func(_ *testing.T, data []byte) {
-		if output, err := DecodeOutput(bytes.NewReader(data)); err == nil {
-			(&Output{}).Merge(output)
+		var output Output
+		if DecodeCompressed(data, &output) == nil {
+			(&Output{}).Merge(&output)
 		}
 	})
 }

@@ -1,7 +1,9 @@
 package checker
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -131,5 +133,14 @@ func (r *Recorder) recordEviction(interval *dropInterval) {
 	if evictionS > promisedEvictionS {
 		r.recordIncident(seconds, "late eviction", "user %d sent to relay %d of group %s for %.1f s after the first drop; dropped datagrams/bytes: %s",
 			interval.pair.User, interval.pair.Relay, relay.group.Name, evictionS, interval.formatBursts())
+	}
+}
+
+func (r *Recorder) finishEvictions() {
+	// Sorting keeps floating-point sums and the listed incidents reproducible.
+	for _, interval := range slices.SortedFunc(maps.Values(r.dropIntervals), func(left, right *dropInterval) int {
+		return cmp.Or(cmp.Compare(left.firstDropS, right.firstDropS), left.pair.User-right.pair.User, left.pair.Relay-right.pair.Relay)
+	}) {
+		r.recordEviction(interval)
 	}
 }

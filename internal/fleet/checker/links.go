@@ -1,8 +1,6 @@
 package checker
 
 import (
-	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -148,12 +146,6 @@ func (r *Recorder) RecordDirectoryBytes(now machine.Time, user, byteCount int) {
 
 func (r *Recorder) finishLinks() {
 	r.flushRelayInputs()
-	// Sorting keeps floating-point sums and the listed incidents reproducible.
-	for _, interval := range slices.SortedFunc(maps.Values(r.dropIntervals), func(left, right *dropInterval) int {
-		return cmp.Or(cmp.Compare(left.firstDropS, right.firstDropS), left.pair.User-right.pair.User, left.pair.Relay-right.pair.Relay)
-	}) {
-		r.recordEviction(interval)
-	}
 	stride := (len(r.relays) + maxPlottedRelayCount - 1) / maxPlottedRelayCount
 	for index := 0; index < len(r.relays); index += stride {
 		if relay := r.relays[index]; relay != nil && relay.measuredCapacityBytes > 0 {

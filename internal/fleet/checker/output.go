@@ -1,18 +1,13 @@
 package checker
 
 import (
-	"compress/gzip"
-	"encoding/json"
-	"fmt"
-	"io"
 	"net/netip"
 	"slices"
 )
 
 const (
-	outputVersion = 1
-	// maxOutputBytes bounds the decompressed size of an encoded Output.
-	maxOutputBytes = 64 << 20
+	// OutputVersion is the format version of a stored Output.
+	OutputVersion = 1
 	// maxMessageCount bounds each list of messages in an Output.
 	maxMessageCount = 40
 )
@@ -104,38 +99,4 @@ func appendMessages(list []string, messages ...string) []string {
 		}
 	}
 	return list
-}
-
-type versionedOutput struct {
-	Version int `json:"version"`
-	Output
-}
-
-// Encode writes the output as compressed JSON.
-func (o *Output) Encode(writer io.Writer) error {
-	compressor := gzip.NewWriter(writer)
-	if err := json.NewEncoder(compressor).Encode(versionedOutput{outputVersion, *o}); err != nil {
-		return fmt.Errorf("encode checker output: %w", err)
-	}
-	return compressor.Close()
-}
-
-// DecodeOutput reads what Encode wrote.
-func DecodeOutput(reader io.Reader) (*Output, error) {
-	decompressor, err := gzip.NewReader(reader)
-	if err != nil {
-		return nil, fmt.Errorf("decompress checker output: %w", err)
-	}
-	data, err := io.ReadAll(io.LimitReader(decompressor, maxOutputBytes))
-	if err != nil {
-		return nil, fmt.Errorf("decompress checker output: %w", err)
-	}
-	var decoded versionedOutput
-	if err := json.Unmarshal(data, &decoded); err != nil {
-		return nil, fmt.Errorf("decode checker output: %w", err)
-	}
-	if decoded.Version != outputVersion {
-		return nil, fmt.Errorf("checker output has version %d, expected %d", decoded.Version, outputVersion)
-	}
-	return &decoded.Output, nil
 }

@@ -11,7 +11,7 @@ import (
 type Quantity uint8
 
 // Quantities that are summed into series. Their values appear in encoded
-// outputs, so a change of order needs a new outputVersion.
+// outputs, so a change of order needs a new OutputVersion.
 const (
 	IntegrityErrors Quantity = iota
 	SilentTruncations

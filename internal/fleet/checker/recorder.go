@@ -224,6 +224,7 @@ func (r *Recorder) GetProgress() Progress { return r.progress }
 // Finish returns the observations. Call it once; later observations do not change the result.
 func (r *Recorder) Finish() *Output {
 	r.finishLinks()
+	r.finishEvictions()
 	r.finishUsers()
 	for _, source := range r.queried {
 		if source.Quantity.IsSampled() {

@@ -14,13 +14,15 @@ const (
 	minThrottleQueuePackets = 3
 )
 
-// interception is a forwarded datagram that meets all of a Config's conditions.
+// interception is a forwarded datagram of a known attachment.
 type interception struct {
 	attachment
 	route       wire.Route
 	destination netip.AddrPort
 	datagram    []byte
 }
+
+func (i interception) isToUser() bool { return i.destination == i.address }
 
 // behavior replaces the forwarding of one datagram. It must not retain the datagram.
 type behavior func(w *Wrapper, intercepted interception)
@@ -40,7 +42,7 @@ func dropDatagram(w *Wrapper, intercepted interception) {
 	if w.config.OnDrop != nil {
 		w.config.OnDrop(w.now, Drop{
 			User: intercepted.pair.user, Gateway: intercepted.gateway,
-			Datagram: intercepted.datagram, IsToUser: intercepted.destination == intercepted.address,
+			Datagram: intercepted.datagram, IsToUser: intercepted.isToUser(),
 		})
 	}
 }

@@ -24,7 +24,7 @@ type direction struct {
 }
 
 func (i interception) getDirection() *direction {
-	if i.destination == i.address {
+	if i.isToUser() {
 		return &i.pair.toUser
 	}
 	return &i.pair.toGateway

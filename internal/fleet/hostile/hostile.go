@@ -146,12 +146,13 @@ func (w *Wrapper) Send(destination netip.AddrPort, datagram []byte) {
 		w.recordAttachment(destination, datagram)
 	} else if route, err := wire.ParseRoute(datagram); err == nil && w.behavior != nil {
 		if current, found := w.attachments[route.Attachment]; found {
-			isAffected := w.isAffected(current, destination, len(datagram))
+			intercepted := interception{current, route, destination, datagram}
+			isAffected := w.isAffected(intercepted)
 			current.pair.forwardedBytes += int64(len(datagram))
 			if isAffected {
-				w.behavior(w, interception{current, route, destination, datagram})
+				w.behavior(w, intercepted)
 			} else {
-				w.forwardInOrder(interception{current, route, destination, datagram}, 0)
+				w.forwardInOrder(intercepted, 0)
 			}
 			return
 		}
@@ -174,13 +175,13 @@ func (w *Wrapper) recordAttachment(address netip.AddrPort, attached []byte) {
 	w.attachments[signal.Attachment] = attachment{w.pairs[user], signal.Token, address, w.attachingGateway}
 }
 
-func (w *Wrapper) isAffected(current attachment, destination netip.AddrPort, size int) bool {
-	config := &w.config
+func (w *Wrapper) isAffected(intercepted interception) bool {
+	config, pair := &w.config, intercepted.pair
 	isSkipped := config.SkipToGateway
-	if destination == current.address {
+	if intercepted.isToUser() {
 		isSkipped = config.SkipToUser
 	}
 	isActive := config.IsActive == nil || config.IsActive(w.now)
-	return isActive && !isSkipped && current.pair.isVictim && size >= config.MinAffectedSize &&
-		current.pair.forwardedBytes >= config.StartAfterPairBytes && w.random.Float64() < config.AffectedFraction
+	return isActive && !isSkipped && pair.isVictim && len(intercepted.datagram) >= config.MinAffectedSize &&
+		pair.forwardedBytes >= config.StartAfterPairBytes && w.random.Float64() < config.AffectedFraction
 }

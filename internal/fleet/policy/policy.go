@@ -107,7 +107,7 @@ func (relayAck) Review(observation window.Observation) window.Decision {
 // colluder never reports its group's relays, and falsely reports every other relay after a while.
 type colluder struct {
 	window.Policy
-	isAccomplice func(wire.RelayID) bool
+	isGroupMember func(wire.RelayID) bool
 }
 
 func (c colluder) Review(observation window.Observation) window.Decision {
@@ -115,7 +115,7 @@ func (c colluder) Review(observation window.Observation) window.Decision {
 	// The delays differ by relay, so that the user keeps enough relays for its own traffic.
 	accusationDelay := 10*time.Second + time.Duration(observation.Candidate.ID%50)*time.Second
 	switch {
-	case !c.isAccomplice(observation.Candidate.ID):
+	case !c.isGroupMember(observation.Candidate.ID):
 		if observation.Age > accusationDelay {
 			decision.Verdict = wire.VerdictBlackhole
 		}

@@ -68,31 +68,36 @@ type RelayClassSummary struct {
 	CollapsedTimeFraction Number `json:"collapsed_time_fraction"`
 }
 
-// scopeReader reads the totals of one scope over the measurement window.
+// scopeReader reads the totals of one scope over one window.
 type scopeReader struct {
-	scenario *scenario.Scenario
-	output   *checker.Output
-	scope    string
+	output *checker.Output
+	scope  string
+	window scenario.Window
 }
 
-func (r scopeReader) getTotal(quantity checker.Quantity) float64 {
-	return r.output.GetSeries(checker.NewSummaryQuery(r.scenario, quantity, r.scope))[0]
+func (r scopeReader) buildQuery(quantity checker.Quantity) checker.Query {
+	return checker.Query{Quantity: quantity, Scope: r.scope, Window: r.window}
+}
+
+func (r scopeReader) getTotal(quantity checker.Quantity) Number {
+	return Number(r.output.GetSeries(r.buildQuery(quantity))[0])
 }
 
 func (r scopeReader) getRate(quantity checker.Quantity) Number {
-	return Number(r.getTotal(quantity) / r.scenario.Run.GetMeasurementWindow().GetSeconds())
+	return r.getTotal(quantity) / Number(r.window.GetSeconds())
 }
 
 func (r scopeReader) getRatio(numerator, denominator checker.Quantity) Number {
-	return Number(ComputeRatio(r.getTotal(numerator), r.getTotal(denominator)))
+	return Number(ComputeRatio(float64(r.getTotal(numerator)), float64(r.getTotal(denominator))))
 }
 
 func (r scopeReader) getQuantile(quantity checker.Quantity, probability float64) Number {
-	return Number(r.output.GetHistogram(checker.NewSummaryQuery(r.scenario, quantity, r.scope)).GetQuantile(probability))
+	return Number(r.output.GetHistogram(r.buildQuery(quantity)).GetQuantile(probability))
 }
 
 func buildSummary(s *scenario.Scenario, output *checker.Output) Summary {
-	all, probes := scopeReader{s, output, scenario.All}, scopeReader{s, output, scenario.ProbeClassName}
+	window := s.Run.GetMeasurementWindow()
+	all, probes := scopeReader{output, scenario.All, window}, scopeReader{output, scenario.ProbeClassName, window}
 	summary := Summary{
 		ProbeP50S:      probes.getQuantile(checker.CompletionSeconds, 0.5),
 		ProbeP99S:      probes.getQuantile(checker.CompletionSeconds, 0.99),
@@ -118,20 +123,15 @@ func buildSummary(s *scenario.Scenario, output *checker.Output) Summary {
 }
 
 func (summary *Summary) addRunTotals(s *scenario.Scenario, output *checker.Output) {
-	getTotal := func(quantity checker.Quantity) Number {
-		return Number(output.GetSeries(checker.NewRunQuery(s, quantity))[0])
-	}
-	getQuantile := func(quantity checker.Quantity, probability float64) Number {
-		return Number(output.GetHistogram(checker.NewRunQuery(s, quantity)).GetQuantile(probability))
-	}
-	summary.IntegrityErrorCount = getTotal(checker.IntegrityErrors)
-	summary.SilentTruncationCount = getTotal(checker.SilentTruncations)
-	summary.OvercountedBytesMax = getQuantile(checker.OvercountedBytes, 1)
-	summary.AcceptedFlowCount, summary.BrokenFlowCount = getTotal(checker.AcceptedFlows), getTotal(checker.BrokenFlows)
-	summary.StallP99S, summary.StallMaxS = getQuantile(checker.StallSeconds, 0.99), getQuantile(checker.StallSeconds, 1)
-	summary.EvictionP99S, summary.EvictionMaxS = getQuantile(checker.EvictionSeconds, 0.99), getQuantile(checker.EvictionSeconds, 1)
-	summary.GeneratorLagP99S = getQuantile(checker.GeneratorLagSeconds, 0.99)
-	summary.LinkLagP99S = getQuantile(checker.LinkLagSeconds, 0.99)
+	run := scopeReader{output, scenario.All, s.Run.GetFullWindow()}
+	summary.IntegrityErrorCount = run.getTotal(checker.IntegrityErrors)
+	summary.SilentTruncationCount = run.getTotal(checker.SilentTruncations)
+	summary.OvercountedBytesMax = run.getQuantile(checker.OvercountedBytes, 1)
+	summary.AcceptedFlowCount, summary.BrokenFlowCount = run.getTotal(checker.AcceptedFlows), run.getTotal(checker.BrokenFlows)
+	summary.StallP99S, summary.StallMaxS = run.getQuantile(checker.StallSeconds, 0.99), run.getQuantile(checker.StallSeconds, 1)
+	summary.EvictionP99S, summary.EvictionMaxS = run.getQuantile(checker.EvictionSeconds, 0.99), run.getQuantile(checker.EvictionSeconds, 1)
+	summary.GeneratorLagP99S = run.getQuantile(checker.GeneratorLagSeconds, 0.99)
+	summary.LinkLagP99S = run.getQuantile(checker.LinkLagSeconds, 0.99)
 	summary.FailureReasons, summary.Counters = output.FailureReasons, output.Diagnostics
 	for _, fraction := range output.HostCPU {
 		summary.HostCPUFractionMax = max(summary.HostCPUFractionMax, Number(fraction))
@@ -139,13 +139,14 @@ func (summary *Summary) addRunTotals(s *scenario.Scenario, output *checker.Outpu
 }
 
 func (summary *Summary) addClasses(s *scenario.Scenario, output *checker.Output) {
+	window := s.Run.GetMeasurementWindow()
 	for index, class := range s.TrafficClasses {
-		reader := scopeReader{s, output, class.Name}
+		reader := scopeReader{output, class.Name, window}
 		var transfers [2]int64
 		copy(transfers[:], output.Transfers[index])
 		summary.TrafficClasses = append(summary.TrafficClasses, TrafficClassSummary{
 			Name:                class.Name,
-			RequestCount:        Number(reader.getTotal(checker.Requests)),
+			RequestCount:        reader.getTotal(checker.Requests),
 			P50S:                reader.getQuantile(checker.CompletionSeconds, 0.5),
 			P95S:                reader.getQuantile(checker.CompletionSeconds, 0.95),
 			P99S:                reader.getQuantile(checker.CompletionSeconds, 0.99),
@@ -157,7 +158,7 @@ func (summary *Summary) addClasses(s *scenario.Scenario, output *checker.Output)
 		})
 	}
 	for _, class := range s.RelayClasses {
-		reader := scopeReader{s, output, class.Name}
+		reader := scopeReader{output, class.Name, window}
 		summary.RelayClasses = append(summary.RelayClasses, RelayClassSummary{
 			Name:                  class.Name,
 			CapacityMbitS:         reader.getRate(checker.RelayCapacityBytes) / BytesPerMbit,

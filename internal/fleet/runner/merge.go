@@ -1,10 +1,6 @@
 package runner
 
 import (
-	"bytes"
-	"compress/gzip"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -16,7 +12,7 @@ import (
 )
 
 const (
-	machineFileVersion = 1
+	machineFileVersion = checker.OutputVersion
 	machineFilePattern = "machine-*.json.gz"
 	maxListedMachines  = 20
 )
@@ -39,13 +35,12 @@ type machineFile struct {
 }
 
 func (f *machineFile) writeFile(outputDirectory string) (path string, err error) {
-	var buffer bytes.Buffer
-	compressor := gzip.NewWriter(&buffer)
-	if err := errors.Join(json.NewEncoder(compressor).Encode(f), compressor.Close()); err != nil {
+	encoded, err := checker.EncodeCompressed(f)
+	if err != nil {
 		return "", fmt.Errorf("encode the machine's output: %w", err)
 	}
 	path = filepath.Join(outputDirectory, fmt.Sprintf("machine-%d.json.gz", f.MachineIndex))
-	return path, os.WriteFile(path, buffer.Bytes(), 0o644)
+	return path, os.WriteFile(path, encoded, 0o644)
 }
 
 func readMachineFile(path string) (*machineFile, error) {
@@ -54,11 +49,7 @@ func readMachineFile(path string) (*machineFile, error) {
 		return nil, err
 	}
 	var file machineFile
-	reader, err := gzip.NewReader(bytes.NewReader(compressed))
-	if err == nil {
-		err = json.NewDecoder(reader).Decode(&file)
-	}
-	switch {
+	switch err := checker.DecodeCompressed(compressed, &file); {
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	case file.Version != machineFileVersion || file.Run.Scenario == nil || file.Output == nil:

@@ -129,19 +129,3 @@ func (d *Distribution) SampleResidual(random *rand.Rand) float64 {
 	index := pickWeighted(weights[:], func(weight *float64) float64 { return *weight }, random.Float64())
 	return random.Float64() * values[index]
 }
-
-// pickWeighted returns the index of the item at the cumulative weight
-// probability, or 0 if all weights are zero.
-func pickWeighted[T any](items []T, getWeight func(*T) float64, probability float64) int {
-	var total float64
-	for index := range items {
-		total += getWeight(&items[index])
-	}
-	remaining, picked := probability*total, 0
-	for index := 0; index < len(items) && remaining >= 0; index++ {
-		if weight := getWeight(&items[index]); weight > 0 {
-			remaining, picked = remaining-weight, index
-		}
-	}
-	return picked
-}

@@ -6,27 +6,6 @@ import (
 	"time"
 )
 
-// NewRandom returns the random stream of one entity. It depends only on the
-// seed, purpose and indexes, never on the process that asks.
-func (s *Scenario) NewRandom(purpose string, indexes ...int) *rand.Rand {
-	state := mixBits(uint64(s.Seed))
-	for _, character := range []byte(purpose) {
-		state = mixBits(state ^ uint64(character))
-	}
-	for _, index := range indexes {
-		state = mixBits(mixBits(state) ^ uint64(index))
-	}
-	return rand.New(rand.NewPCG(state, mixBits(state)))
-}
-
-// mixBits is one step of the SplitMix64 generator.
-func mixBits(value uint64) uint64 {
-	value += 0x9e3779b97f4a7c15
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
-}
-
 // NAT is the type of a host's address translation.
 type NAT uint8
 

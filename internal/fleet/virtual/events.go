@@ -48,11 +48,7 @@ func (f *fleet) reportProgress(seconds float64) {
 	}
 	var total checker.Progress
 	for _, w := range f.workers {
-		progress := w.recorder.GetProgress()
-		total.OpenFlowCount += progress.OpenFlowCount
-		total.CompletedRequestCount += progress.CompletedRequestCount
-		total.FailedRequestCount += progress.FailedRequestCount
-		total.GoodputBytes += progress.GoodputBytes
+		total.Add(w.recorder.GetProgress())
 	}
 	f.Progress(seconds, total)
 }

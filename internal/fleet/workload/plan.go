@@ -61,7 +61,7 @@ func newRequestPlan(s *scenario.Scenario, class *scenario.TrafficClass, destinat
 		plan.remainingCount, plan.isUnlimited = 1, false // Rounding must not mean unlimited.
 	}
 	if random.Float64() < class.CancelShare {
-		plan.placeCancel(scenario.ConvertSeconds(s.Run.GetArrivalEndS() - startS))
+		plan.drawCancelOffset(scenario.ConvertSeconds(s.Run.GetArrivalEndS() - startS))
 	}
 	return plan
 }
@@ -115,8 +115,8 @@ func (p *requestPlan) peekRequests(horizon time.Duration) []request {
 	return p.drawn[:count]
 }
 
-// placeCancel selects a uniform offset in the bytes of both directions.
-func (p *requestPlan) placeCancel(horizon time.Duration) {
+// drawCancelOffset selects a uniform offset in the bytes of both directions.
+func (p *requestPlan) drawCancelOffset(horizon time.Duration) {
 	requests := p.peekRequests(horizon)
 	var totalBytes int64
 	for index := range requests {
