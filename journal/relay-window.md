@@ -100,3 +100,19 @@ a flow that is visibly broken after a gateway pause and an address change with n
 One 30 MB transfer over relays of 2 Mbit/s had become slower than at the baseline: 25.1 to 26.0 against 27.3 to 27.7 Mbit/s in virtual time. The steady rate was the same.
 The smaller base window, 10 instead of 12, needed two more seconds to reach 16. Adding two relays per busy second gives 26.4 to 27.8 Mbit/s.
 In `latency` at scale 0.5, seeds 11 to 13, the probe p99 went from 0.861, 0.861 and 0.887 s to 0.878, 0.852 and 0.887 s, with the same lookup rates.
+
+## Honest relays evicted after an address change
+
+New seeds of `TestAddressChangeBreaksNoFlow/upload` failed 14 of 200 times. We first suspected that a rescue renews too few public relays. A trace showed another cause:
+the sender learned its new address 0.46 s before it noticed the outage, and sent eight introductions into the session, which had no working path. They then counted as sent,
+so those relays kept the old address until the gateway evicted them as blackholes.
+
+The end of a rescue now repeats the introduction to every attached relay that last reported another address. None of the 200 seeds fails.
+`TestAddressChangeRestoresEveryAttachment` varies the time of the change and waits for all verdicts: 40 of 200 runs failed before, and none now.
+
+Two other directed tests fail on new seeds without a broken promise, and are unchanged:
+
+| Test | Finding |
+|---|---|
+| `TestBlackholeIsFlaggedWithinThreeSeconds/to_user`, 8 of 150 seeds | In the traced seed, 3000002, a redraw retires the blackhole as the worst member after 2.0 s, before the gateway's verdict. It is not flagged, but would return only on probation |
+| `TestAttachTimeoutGrowsWithRoundTripTime`, seed 3001503 | The sender makes no attach, so the test has nothing to measure |

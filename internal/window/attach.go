@@ -251,6 +251,15 @@ func (w *Window) sendAttaches(now machine.Time) machine.Time {
 	return deadline
 }
 
+// repeatLostIntroductions follows a rescue. Introductions that entered the session just before it had no working path.
+func (w *Window) repeatLostIntroductions() {
+	for _, member := range w.members {
+		if member.isAttached && member.observedAddress != w.NAT.address {
+			member.introducedAddress = netip.AddrPort{}
+		}
+	}
+}
+
 func (w *Window) sendIntroductions(now machine.Time, introductions []discovery.Introduction) {
 	if w.rescueSince == 0 {
 		for _, introduction := range introductions {

@@ -161,6 +161,8 @@ func (w *Window) Advance(now machine.Time) {
 		w.rescueSince, w.rescueAt, w.cache.lookupAt = 0, machine.Never, machine.Never
 		if needsRescue {
 			w.rescueSince, w.rescueAt = now, now
+		} else {
+			w.repeatLostIntroductions()
 		}
 	}
 	if now >= w.reviewAt {

@@ -124,6 +124,21 @@ func TestAddressChangeBreaksNoFlow(t *testing.T) {
 	})
 }
 
+// At some of these delays the sender learns its new address before it notices the outage, so its first introductions are lost.
+func TestAddressChangeRestoresEveryAttachment(t *testing.T) {
+	t.Parallel()
+	for delay := 100 * time.Millisecond; delay <= time.Second; delay += 100 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			cluster{nat: wire.ReachabilityCone, relayRate: 500 * wire.Kbit}.runTransferTest(t, 1_500_000, func(n *network, f *flow) {
+				n.world.RunFor(delay)
+				f.user.changeAddress(0)
+				n.world.RunFor(maxEviction)
+				f.user.expectNoEviction()
+			})
+		})
+	}
+}
+
 func TestIdleFlowSurvivesLocalOutage(t *testing.T) {
 	t.Parallel()
 	for name, interrupt := range map[string]func(*userNode, time.Duration){"link": (*userNode).changeAddress, "suspend": (*userNode).pauseSender} {
