@@ -73,8 +73,8 @@ func (s *Session) handleFrame(now machine.Time, path *Path, reader *wire.Reader)
 	case wire.FrameRateHint:
 		hint := reader.ReadRateHint()
 		if hinted := s.findPathByShortID(hint.Path); hinted != nil && !s.isGateway() {
-			hinted.hintPacer.SetRate(hint.Rate)
-			hinted.hintedQueueLimit = min(hint.QueueLimit, unknownQueueLimit)
+			hinted.unpooled.pacer.SetRate(hint.Rate)
+			hinted.unpooled.queueLimit = min(hint.QueueLimit, unknownQueueLimit)
 		}
 		return responseNone
 	case wire.FrameProbation:

@@ -49,6 +49,7 @@ type doubt struct {
 	partialAckSentAt machine.Time
 	// largeLossAt is when a large packet was last found lost. It is zero once recheckLosses has handled it.
 	largeLossAt machine.Time
+	streak      lossStreak
 	// hasRepeatedLoss is set if another large loss preceded that one by less than maxReorderDelay.
 	hasRepeatedLoss bool
 	// restrictedProbeCount counts the large probes sent while the path was restricted.
@@ -213,7 +214,7 @@ func (s *Session) judgeAfterAck(now machine.Time, path *Path, hasConfirmation bo
 			s.verifyDoubt(now, path)
 		}
 	case hasConfirmation && path.state != pathHealthy:
-		path.streak.recordRecovery()
+		path.doubt.streak.recordRecovery()
 		path.state, path.isOnProbation, path.doubt.probeAt = pathHealthy, false, machine.Never
 		path.refundLargeProbe()
 		s.pathTimerAt = now
@@ -256,7 +257,7 @@ func (s *Session) startOutage(now machine.Time) {
 	}
 	s.outageSince = now
 	for _, path := range s.paths {
-		path.streak, path.doubt.isSmallConfirmed = lossStreak{}, false
+		path.doubt.streak, path.doubt.isSmallConfirmed = lossStreak{}, false
 		for packet := path.oldest; packet != nil; packet = packet.next {
 			packet.isCounted = true
 		}

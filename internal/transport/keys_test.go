@@ -39,7 +39,7 @@ func (c countingCipher) Seal(buffer, nonce, plaintext, additionalData []byte) []
 
 // sealPing returns an authentic packet of the sender with the given path ID and number.
 func (p *testPair) sealPing(id wire.PathID, number wire.PacketNumber) []byte {
-	sender, path := &p.sender, &Path{ID: id, Relay: 1, nextNumber: number}
+	sender, path := &p.sender, &Path{ID: id, Relay: 1, nextNumber: number, unpooled: &unpooledState{}}
 	sender.session.sealPacket(p.now, path, append(sender.session.beginPacket(path), byte(wire.FramePing)))
 	datagram := sender.sent
 	sender.sent, sender.sentSizes = nil, nil

@@ -47,20 +47,18 @@ type transmission struct {
 	sendTime machine.Time
 	// queueDelay is the queueing that the pacers of the relay and the user's link predicted.
 	queueDelay time.Duration
-	// relayBacklog is the relay's part of it.
-	relayBacklog time.Duration
 }
 
-// sealPacket encrypts and sends a packet that beginPacket started.
-func (s *Session) sealPacket(now machine.Time, path *Path, packet []byte) (transmission, wire.PacketTag) {
+// sealPacket encrypts and sends a packet that beginPacket started. relayBacklog is the relay's part of the queue delay.
+func (s *Session) sealPacket(now machine.Time, path *Path, packet []byte) (sent transmission, tag wire.PacketTag, relayBacklog time.Duration) {
 	header, number := packet[:wire.PacketHeaderSize], path.nextNumber
 	if number > maxPacketNumber {
 		// The path falls silent and is replaced, which is preferable to reusing a nonce.
-		return transmission{number: number, sendTime: now}, 0
+		return transmission{number: number, sendTime: now}, 0, 0
 	}
 	aead := s.sendCiphers.getCipher(s.SendKey, wire.GetKeyEpoch(path.ID, number))
 	packet = aead.Seal(header, s.Resources.buildNonce(path.ID, path.Relay, number), packet[len(header):], header)
-	tag := wire.GetPacketTag(packet)
+	tag = wire.GetPacketTag(packet)
 	s.Host.Send(path.Address, packet)
 
 	path.nextNumber++
@@ -68,15 +66,17 @@ func (s *Session) sealPacket(now machine.Time, path *Path, packet []byte) (trans
 		path.skippedNumber = path.nextNumber
 		path.nextNumber++
 	}
-	path.sentBytes += uint64(len(packet))
+	if !path.isPooled() {
+		path.unpooled.sentBytes += uint64(len(packet))
+	}
 	s.Counters.SentPackets++
 	s.Counters.SentBytes += uint64(len(packet))
 	size := len(packet) + wire.IPOverhead
 	if size > smallPacketSize {
 		path.refilledAt = now.Add(refillDuration + maxDelayVariation)
 	}
-	relayBacklog := path.chargeRelay(now, size)
-	return transmission{number, now, max(relayBacklog, s.access.Charge(now, size)), relayBacklog}, tag
+	relayBacklog = path.chargeRelay(now, size)
+	return transmission{number, now, max(relayBacklog, s.access.Charge(now, size))}, tag, relayBacklog
 }
 
 // HandlePacket processes a datagram of type TypeData that names this session.
@@ -89,7 +89,6 @@ func (s *Session) HandlePacket(now machine.Time, source netip.AddrPort, route wi
 	}
 	s.Counters.ReceivedPackets++
 	s.Counters.ReceivedBytes += uint64(len(datagram))
-	path.receivedBytes += uint64(len(datagram))
 	if s.isGateway() && now.Sub(s.lastReceiveAt) > dataLease {
 		// If a system suspend stopped the sender's clock, its acknowledgments renew no dataLease before the next clock sample.
 		s.keepaliveAt = now
@@ -99,7 +98,8 @@ func (s *Session) HandlePacket(now machine.Time, source netip.AddrPort, route wi
 		path.shared.Charge(now, len(datagram)+wire.IPOverhead)
 		s.recordUpload(now, path, number, len(datagram))
 	} else {
-		path.reception.Record(now, len(datagram), false)
+		path.unpooled.receivedBytes += uint64(len(datagram))
+		path.unpooled.reception.Record(now, len(datagram), false)
 	}
 	s.handleFrames(now, path, number, frames)
 	return true
@@ -171,9 +171,12 @@ func (s *Session) acceptPath(now machine.Time, id wire.PathID, source netip.Addr
 			return cmp.Compare(a.received.highestAt, b.received.highestAt)
 		}), wire.VerdictRetired)
 	}
-	path := &Path{ID: id, Relay: relay, Address: source, Attachment: route.Attachment, budget: &ProbeBudget{}}
+	path, budget := allocatePath[ProbeBudget](id, relay, source, route.Attachment)
+	path.budget = budget
 	if user := s.Acceptor.ConfirmUser(); state != nil {
 		path.shared = state.Attach(user)
+	} else {
+		path.unpooled = &unpooledState{}
 	}
 	s.insertPath(path)
 	s.restartProbes(now, path)

@@ -50,11 +50,9 @@ type Path struct {
 	// untrackedSince is the send time of the oldest acknowledgment-only packet
 	// that no confirmation has followed, or zero.
 	untrackedSince machine.Time
-	// shared is the gateway's pooled state of the relay, if any. Otherwise
-	// hintPacer and hintedQueueLimit follow the rate hints, if any arrive.
-	shared           relaystate.Attachment
-	hintPacer        congestion.Pacer
-	hintedQueueLimit time.Duration
+	// shared is the gateway's pooled state of the relay, if any. Otherwise unpooled is set.
+	shared   relaystate.Attachment
+	unpooled *unpooledState
 
 	ID         wire.PathID
 	Attachment wire.AttachmentID
@@ -63,20 +61,35 @@ type Path struct {
 
 	nextNumber, skippedNumber wire.PacketNumber
 	oldest, newest            *sentPacket
-	sentBytes, receivedBytes  uint64
 	baseDelay                 congestion.BaseDelay
-	// delivery measures confirmations, and reception a sender's arriving bytes.
-	delivery, reception congestion.DeliveryMeter
-	untracked           untrackedPackets
-	doubt               doubt
-	streak              lossStreak
-	budget              *ProbeBudget
+	untracked                 untrackedPackets
+	doubt                     doubt
+	budget                    *ProbeBudget
 	// refilledAt is when the relay's allowance has refilled from this end's last large packet.
 	refilledAt machine.Time
 
 	received   receivedPackets
 	hintedRate wire.Rate
 	hintedAt   machine.Time
+}
+
+// unpooledState is the part of a path that a gateway with pooled state does not need.
+type unpooledState struct {
+	// pacer and queueLimit follow the rate hints, if any arrive.
+	pacer                    congestion.Pacer
+	queueLimit               time.Duration
+	sentBytes, receivedBytes uint64
+	// delivery measures confirmations, and reception the arriving bytes.
+	delivery, reception congestion.DeliveryMeter
+}
+
+// allocatePath returns a path and a T in one allocation, and thus in adjacent cache lines.
+func allocatePath[T any](id wire.PathID, relay wire.RelayID, address netip.AddrPort, attachment wire.AttachmentID) (*Path, *T) {
+	block := &struct {
+		path      Path
+		extension T
+	}{path: Path{ID: id, Relay: relay, Address: address, Attachment: attachment}}
+	return &block.path, &block.extension
 }
 
 // PathStatus is a snapshot of a path. The limit, the bytes in flight and the
@@ -94,9 +107,10 @@ type PathStatus struct {
 
 // GetStatus returns a snapshot of the path.
 func (p *Path) GetStatus(now machine.Time) PathStatus {
-	status := PathStatus{
-		State: "idle", LimitBytes: p.window.GetLimit(), InFlightBytes: p.inFlightBytes,
-		DeliveryRate: p.delivery.Rate, ReceiveRate: p.reception.GetCurrentRate(now), SentBytes: p.sentBytes, ReceivedBytes: p.receivedBytes,
+	status := PathStatus{State: "idle", LimitBytes: p.window.GetLimit(), InFlightBytes: p.inFlightBytes}
+	if state := p.unpooled; state != nil {
+		status.DeliveryRate, status.ReceiveRate = state.delivery.Rate, state.reception.GetCurrentRate(now)
+		status.SentBytes, status.ReceivedBytes = state.sentBytes, state.receivedBytes
 	}
 	if p.rtt.Measured {
 		status.RTT = p.rtt.Smoothed
@@ -126,14 +140,14 @@ func (p *Path) getPacer() *congestion.Pacer {
 	if p.isPooled() {
 		return &p.shared.Pacer
 	}
-	return &p.hintPacer
+	return &p.unpooled.pacer
 }
 
 func (p *Path) getQueueLimit() time.Duration {
 	if p.isPooled() {
 		return p.shared.GetQueueLimit()
 	}
-	return cmp.Or(p.hintedQueueLimit, unknownQueueLimit)
+	return cmp.Or(p.unpooled.queueLimit, unknownQueueLimit)
 }
 
 // chargeRelay accounts for a datagram on the relay's uplink and returns its predicted queueing delay.
@@ -141,7 +155,7 @@ func (p *Path) chargeRelay(now machine.Time, byteCount int) time.Duration {
 	if p.isPooled() {
 		return p.shared.Charge(now, byteCount)
 	}
-	return p.hintPacer.Charge(now, byteCount)
+	return p.unpooled.pacer.Charge(now, byteCount)
 }
 
 // pathIDHistory remembers which path IDs have been used. IDs more than 64 below
@@ -206,7 +220,8 @@ func (s *Session) AddPath(now machine.Time, relay wire.RelayID, address netip.Ad
 	for s.findPathByShortID(wire.ShortPathID(id)) != nil {
 		id++
 	}
-	path := &Path{ID: id, Relay: relay, Address: address, Attachment: attachment, budget: budget}
+	path, unpooled := allocatePath[unpooledState](id, relay, address, attachment)
+	path.unpooled, path.budget = unpooled, budget
 	s.insertPath(path)
 	if budget.handshakeSentAt != 0 {
 		path.doubt.size, path.doubt.since, budget.handshakeSentAt = budget.handshakeSize, budget.handshakeSentAt, 0

@@ -15,8 +15,10 @@ const maxDelayStep = 400 * time.Millisecond
 // sentPacket is an unconfirmed packet, in its path's list in order of sending.
 type sentPacket struct {
 	transmission
-	next *sentPacket
-	tag  wire.PacketTag
+	// relayBacklog is the relay's part of queueDelay.
+	relayBacklog time.Duration
+	next         *sentPacket
+	tag          wire.PacketTag
 	// flow and data are the packet's stream frame, if it has one.
 	flow     *Flow
 	data     stream.Range
@@ -63,7 +65,7 @@ func (p *Path) isRangeConfirmed(block *wire.AckBlock, numbers wire.PacketRange) 
 
 func (s *Session) sendUntracked(now machine.Time, path *Path, packet []byte) {
 	untracked := &path.untracked
-	untracked.newest, _ = s.sealPacket(now, path, packet)
+	untracked.newest, _, _ = s.sealPacket(now, path, packet)
 	if path.untrackedSince == 0 {
 		path.untrackedSince, untracked.oldestNumber, untracked.maxSize = now, untracked.newest.number, 0
 	}
@@ -77,7 +79,7 @@ func getLinkSize(packet []byte) int32 { return int32(len(packet) + wire.TagSize 
 // sendTracked sends a packet that the peer must confirm, and returns its record.
 func (s *Session) sendTracked(now machine.Time, path *Path, packet []byte) *sentPacket {
 	record := s.Resources.packets.get()
-	record.transmission, record.tag = s.sealPacket(now, path, packet)
+	record.transmission, record.tag, record.relayBacklog = s.sealPacket(now, path, packet)
 	record.size = getLinkSize(packet)
 	path.inFlightBytes += int(record.size)
 	record.isWindowLimited = 2*path.inFlightBytes >= path.window.GetLimit()
@@ -183,7 +185,7 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 			path.shared.Outcomes.Add(isConfirmed, packet.relayBacklog)
 		}
 		if packet.flow != nil && packet.size > smallPacketSize {
-			path.streak.recordOutcome(isConfirmed)
+			path.doubt.streak.recordOutcome(isConfirmed)
 		}
 		if packet.isLate && packet.flow != nil {
 			s.recordLateOutcome(isConfirmed)
@@ -213,7 +215,9 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 	feedback.HasLoss, feedback.RTT = lostBytes > 0, path.rtt.Smoothed+maxAckDelay
 	path.window.Update(now, feedback)
 	if confirmedBytes > 0 {
-		path.delivery.Record(now, confirmedBytes, s.backloggedSince != 0)
+		if !path.isPooled() {
+			path.unpooled.delivery.Record(now, confirmedBytes, s.backloggedSince != 0)
+		}
 		s.delivery.Record(now, confirmedBytes, s.backloggedSince != 0)
 		s.access.AddSample(path.ID, confirmedBytes, lostBytes, feedback.Excess)
 		s.recordConfirmation(now)

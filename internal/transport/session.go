@@ -71,7 +71,6 @@ type Session struct {
 	excludedUntil machine.Time
 	// flows is sorted by ID.
 	flows       []*Flow
-	nextFlowID  wire.FlowID
 	seenFlowIDs stream.RangeSet
 
 	serviceQueue, controlQueue, pollQueue flowQueue
@@ -85,8 +84,8 @@ type Session struct {
 	delivery congestion.DeliveryMeter
 	// clockOffset is the first difference between the peer's clock and the local one.
 	clockOffset     wire.Ticks
-	returnDelay     congestion.BaseDelay
 	hasClockOffset  bool
+	returnDelay     congestion.BaseDelay
 	redundancy      redundancyBudget
 	lateLossScore   int
 	lastDataAt      machine.Time
@@ -110,6 +109,7 @@ type Session struct {
 
 	createdAt                      machine.Time
 	rationedOpens, priorityPackets machine.TokenBucket
+	nextFlowID                     wire.FlowID
 	closeReason                    wire.Reason
 	wasBulkTurn                    bool
 	// isWindowBlocked is set if the last plan had data for a path whose window was full.

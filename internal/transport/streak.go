@@ -30,5 +30,5 @@ func (l *lossStreak) recordRecovery() {
 // hasPersistentLoss reports whether path loses data that the session's other paths deliver.
 func (s *Session) hasPersistentLoss(path *Path) bool {
 	return path.window.HasSustainedLoss() && path.window.LossFraction > evictionLoss+2*s.getMeanLoss(path) ||
-		path.state == pathSuspect && path.streak.recoveryCount == maxStreakRecoveries && s.getMeanLoss(path) < evictionLoss
+		path.state == pathSuspect && path.doubt.streak.recoveryCount == maxStreakRecoveries && s.getMeanLoss(path) < evictionLoss
 }
