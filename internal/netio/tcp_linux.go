@@ -178,7 +178,12 @@ func (s *tcpSocket) ReadResidualBytes(buffer []byte) int {
 
 // Write implements machine.Socket.
 func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
-	return s.transfer(unix.SYS_SENDMSG, "sendmsg", buffers, machine.Writable)
+	count, err := s.transfer(unix.SYS_SENDMSG, "sendmsg", buffers, machine.Writable)
+	if count >= maxUnsentBytes {
+		// Coalescing would limit this connection to one socket buffer per interval.
+		s.loop.poller.backlogged = true
+	}
+	return count, err
 }
 
 // CloseWrite implements machine.Socket.

@@ -42,7 +42,7 @@ type waiter struct {
 	epollFD, interruptFD int
 	events               [maxEventCount]unix.EpollEvent
 	eventCount           int
-	// backlogged is set by a source that left input in the kernel.
+	// backlogged is set by a source that left input in the kernel or wrote a full socket buffer.
 	backlogged bool
 
 	// parkFD is an epoll set of epollFD and timerFD that the runtime polls. epollFD
