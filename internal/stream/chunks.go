@@ -23,8 +23,12 @@ func (t *chunkTable) getSlot(number wire.Offset) **chunk {
 
 // getSlice returns the stored bytes from offset to end or the end of offset's chunk.
 func (t *chunkTable) getSlice(offset, end wire.Offset) []byte {
-	position := offset % ChunkSize
-	return (*t.getSlot(offset / ChunkSize))[position:min(ChunkSize, position+end-offset)]
+	data, position := *t.getSlot(offset / ChunkSize), offset%ChunkSize
+	if data == nil {
+		// The compiler's implicit check would read the chunk's first byte, which is a cache miss.
+		panic("stream: the offset is in no allocated chunk")
+	}
+	return data[position:min(ChunkSize, position+end-offset)]
 }
 
 // reserveSlice is getSlice for a chunk that may not exist yet.

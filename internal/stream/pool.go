@@ -64,6 +64,7 @@ type Pool struct {
 	symbolSets allocator[RepairSymbols]
 	// rings is indexed by the base-2 logarithm of the ring's length.
 	rings  [32]freeList[[]*chunk]
+	ranges freeList[[]Range]
 	vector [][]byte
 	coder  *coderScratch
 }
@@ -81,6 +82,7 @@ func (p *Pool) Trim() {
 	p.chunks.trim()
 	p.symbols.trim()
 	p.symbolSets.trim()
+	p.ranges.trim()
 	for index := range p.rings {
 		p.rings[index].trim()
 	}

@@ -41,6 +41,21 @@ func (s *RangeSet) Clear() {
 	}
 }
 
+// AcquireStorage gives a set without capacity the storage that another set has released, if any.
+func (s *RangeSet) AcquireStorage(pool *Pool) {
+	if s.ranges == nil {
+		s.ranges, _ = pool.ranges.pop()
+	}
+}
+
+// ReleaseStorage removes every offset and moves the set's storage to pool.
+func (s *RangeSet) ReleaseStorage(pool *Pool) {
+	if s.Clear(); s.ranges != nil {
+		pool.ranges.push(s.ranges)
+		s.ranges = nil
+	}
+}
+
 // findIndex returns the index of the first range whose End is at least offset.
 func (s *RangeSet) findIndex(offset wire.Offset) int {
 	low, high := 0, len(s.ranges)

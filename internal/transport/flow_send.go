@@ -121,12 +121,16 @@ func (f *Flow) confirm(now, sendTime machine.Time, data stream.Range) {
 	}
 	if data.Start > send.buffer.GetStart() {
 		send.resend.Remove(data)
+		send.confirmed.AcquireStorage(f.session.Resources.pool)
 		send.confirmed.Add(data)
 		return
 	}
 	for first := send.confirmed.First(); !send.confirmed.IsEmpty() && first.Start <= data.End; first = send.confirmed.First() {
 		data.End = max(data.End, first.End)
 		send.confirmed.Remove(first)
+	}
+	if send.confirmed.IsEmpty() {
+		send.confirmed.ReleaseStorage(f.session.Resources.pool)
 	}
 	send.resend.Remove(stream.Range{End: data.End})
 	send.buffer.Release(f.session.Resources.pool, data.End)
@@ -190,7 +194,7 @@ func (f *Flow) releaseSendSide() {
 	send, pool := &f.send, f.session.Resources.pool
 	send.buffer.Clear(pool)
 	send.repair.release(pool)
-	send.confirmed.Clear()
+	send.confirmed.ReleaseStorage(pool)
 	send.resend.Clear()
 	send.nextOffset, send.isReadable = send.buffer.GetEnd(), false
 }
