@@ -10,7 +10,7 @@ import (
 )
 
 // dataPathGCPercent keeps the heap close to its live size. Packets allocate nothing, so collections stay rare.
-const dataPathGCPercent = 30
+const dataPathGCPercent = 15
 
 // Paths of a relay's admin port that accept POST.
 const (
