@@ -94,7 +94,8 @@ func transferPattern(writer, reader net.Conn, size uint64, duration time.Duratio
 	return int64(expected.Offset), nil
 }
 
-// measureSingleFlows measures one flow per front end and direction, from its start.
+// measureSingleFlows measures one flow per front end and direction, from its start. A new
+// session first probes the rate of its link. The warm flows reuse the session of the first two.
 func measureSingleFlows(ctx context.Context, config Config) (results []Result, err error) {
 	err = runNetwork(ctx, config, config.LoopCount, flowRelayCount, func(network *network) error {
 		dialer, err := lirra.NewDialer(ctx, lirra.Config{Invitation: network.Invitation})
@@ -105,7 +106,7 @@ func measureSingleFlows(ctx context.Context, config Config) (results []Result, e
 		for _, frontEnd := range []struct {
 			name string
 			dial dialFunc
-		}{{"SOCKS5", network.dialSOCKS}, {"HTTP CONNECT", network.dialHTTP}, {"Go dialer", dialer.Dial}} {
+		}{{"SOCKS5", network.dialSOCKS}, {"HTTP CONNECT, warm,", network.dialHTTP}, {"SOCKS5, warm,", network.dialSOCKS}, {"Go dialer", dialer.Dial}} {
 			for _, direction := range []string{"download", "upload"} {
 				reader, writer, err := network.openFlow(frontEnd.dial)
 				if err != nil {

@@ -16,7 +16,7 @@ const (
 	flowsPerIdleUser   = 4
 	maxIdleUserCount   = 3500
 	// requestsPerLoop is the concurrency that saturates one gateway loop.
-	requestsPerLoop = 128
+	requestsPerLoop = 256
 )
 
 var gatewayPacketMetrics = []string{"lirra_gateway_sent_packets_total", "lirra_gateway_received_packets_total"}
