@@ -32,8 +32,10 @@ var (
 // session is the gateway's end of one sender's session.
 type session struct {
 	*transport.Session
-	shard  *shard
-	userID wire.UserID
+	isWoken, isRemoved bool
+	knowsOfDrain       bool
+	shard              *shard
+	userID             wire.UserID
 	// user is nil until the first authentic packet shows that the handshake was not a replay.
 	user  *user
 	timer machine.Timer[*session]
@@ -42,8 +44,6 @@ type session struct {
 	adviceAt                              machine.Time
 	// openedAt is the time of the last open, and redirectedAt that of the last redirect to a named cell.
 	openedAt, redirectedAt machine.Time
-	isWoken, isRemoved     bool
-	knowsOfDrain           bool
 }
 
 func (s *shard) addSession(now machine.Time, id wire.SessionID, acceptance handshake.Acceptance) {

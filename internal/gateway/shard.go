@@ -14,7 +14,11 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-const trimInterval = 5 * time.Second
+const (
+	trimInterval = 5 * time.Second
+	// prefetchBatchSize is the number of sessions whose state is loaded together.
+	prefetchBatchSize = 16
+)
 
 // resetLimit bounds the CPU time of a shard's signatures at about 10%.
 var resetLimit = machine.RateLimit{PerSecond: 4000, Burst: 200}
@@ -49,6 +53,8 @@ type shard struct {
 	status      Status
 }
 
+var _ machine.Prefetcher = (*shard)(nil)
+
 func newShard(gateway *Gateway, index int, environment ShardEnvironment, seed [32]byte) *shard {
 	entropy := rand.NewChaCha8(seed)
 	return &shard{
@@ -57,6 +63,31 @@ func newShard(gateway *Gateway, index int, environment ShardEnvironment, seed [3
 		resources:  transport.NewResources(gateway.config.Limits.MemoryBytes / int64(len(gateway.config.Shards))),
 		handshakes: newHandshakeQueue(),
 	}
+}
+
+// PrefetchState implements machine.Prefetcher.
+func (s *shard) PrefetchState(datagrams [][]byte) {
+	var sessions [prefetchBatchSize]*session
+	for index, datagram := range datagrams[:min(len(datagrams), prefetchBatchSize)] {
+		if route, _ := wire.ParseRoute(datagram); route.Type == wire.TypeData {
+			sessions[index] = s.sessionsByID[route.Session]
+		}
+	}
+	arrivals := make([]transport.Arrival, 0, prefetchBatchSize)
+	for index, session := range sessions {
+		if session != nil {
+			arrivals = append(arrivals, transport.Arrival{Session: session.Session, Datagram: datagrams[index]})
+		}
+	}
+	s.resources.PrefetchForPackets(arrivals)
+}
+
+func (s *shard) prefetchWoken(now machine.Time, sessions []*session) {
+	batch := make([]*transport.Session, 0, prefetchBatchSize)
+	for _, session := range sessions[:min(len(sessions), prefetchBatchSize)] {
+		batch = append(batch, session.Session)
+	}
+	s.resources.PrefetchForAdvance(now, batch)
 }
 
 // HandleDatagram implements machine.Machine.
@@ -112,6 +143,9 @@ func (s *shard) Advance(now machine.Time) machine.Time {
 	}
 	s.now = now
 	for index := 0; index < len(s.woken); index++ {
+		if index%prefetchBatchSize == 0 {
+			s.prefetchWoken(now, s.woken[index:])
+		}
 		s.woken[index].advance(now)
 	}
 	clear(s.woken)
@@ -136,7 +170,7 @@ func (s *shard) runHousekeeping(now machine.Time) {
 	if now >= s.trimAt {
 		s.trimAt = now.Add(trimInterval)
 		s.resources.Trim()
-		clear(s.handshakes.limits)
+		s.handshakes.limits = map[returnPath]machine.TokenBucket{} // clear would retain the memory.
 	}
 	s.resources.IsCapacityScarce = s.gateway.overload.isSaturated() || s.gateway.overload.getPressure() > scarcePressure
 	s.totals.BufferedBytes = s.resources.GetBufferedBytes()

@@ -16,6 +16,13 @@ type Machine interface {
 	Advance(now Time) Time
 }
 
+// Prefetcher is an optional interface of a Machine whose state exceeds the CPU cache.
+type Prefetcher interface {
+	// PrefetchState loads the state that HandleDatagram is about to need for datagrams, and changes
+	// nothing. An element may consist of several concatenated datagrams.
+	PrefetchState(datagrams [][]byte)
+}
+
 // Host is the environment of one Machine. Only Post is safe for concurrent use.
 type Host interface {
 	// GetSendBuffer returns an empty buffer with a capacity of at least

@@ -104,3 +104,38 @@ func TestUrgentDataDoesNotStallTheStream(t *testing.T) {
 		t.Errorf("echo is %q with error %v, expected abc", echoed, err)
 	}
 }
+
+func TestLargeWriteSuspendsCoalescing(t *testing.T) {
+	loop := requireValue(NewLoop(LoopConfig{}))
+	defer loop.Close()
+	local, _ := connectTCPPair(t)
+	_ = local.SetWriteBuffer(4 * maxUnsentBytes)
+	socket := requireValue(loop.AdoptTCP(local))
+	for _, size := range []int{1, maxUnsentBytes} {
+		count := requireValue(socket.Write([][]byte{generateBytes(size)}))
+		if expected := size == maxUnsentBytes; loop.poller.backlogged != expected {
+			t.Errorf("backlogged is %t after a write of %d of %d bytes, expected %t", !expected, count, size, expected)
+		}
+	}
+}
+
+type prefetchingMachine struct {
+	testMachine
+	prefetched chan []byte
+}
+
+func (m prefetchingMachine) PrefetchState(datagrams [][]byte) {
+	m.prefetched <- bytes.Clone(datagrams[0])
+}
+
+func TestPrefetcherSeesDatagrams(t *testing.T) {
+	loop := requireValue(NewLoop(LoopConfig{}))
+	endpoint, node := requireValue(loop.ListenUDP(loopbackAddress, ListenConfig{})), prefetchingMachine{prefetched: make(chan []byte, 1)}
+	endpoint.Start(node)
+	expected := generateBytes(100)
+	endpoint.Send(endpoint.GetLocalAddress(), expected)
+	runLoop(t, loop)
+	if actual := receiveValue(t, node.prefetched); !bytes.Equal(actual, expected) {
+		t.Errorf("PrefetchState received %x, expected %x", actual, expected)
+	}
+}

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -41,6 +42,7 @@ type receiveBatch struct {
 	vectors  [receiveBatchSize]unix.Iovec
 	controls [receiveBatchSize]segmentControl
 	sources  [receiveBatchSize]socketAddress
+	messages [receiveBatchSize][]byte
 	slots    *[receiveBatchSize][receiveSlotSize]byte
 }
 
@@ -153,7 +155,14 @@ func (s *udpSocket) receiveDatagrams(limit int) {
 			return
 		}
 		loop.counters.ReceivedMessages += uint64(messageCount)
-		for index := range int(messageCount) {
+		messages := batch.messages[:messageCount]
+		for index := range messages {
+			messages[index] = batch.slots[index][:batch.headers[index].size]
+		}
+		if prefetcher, ok := s.endpoint.machine.(machine.Prefetcher); ok {
+			prefetcher.PrefetchState(messages)
+		}
+		for index := range messages {
 			limit -= s.deliverMessage(batch, index)
 		}
 		if messageCount < receiveBatchSize {
@@ -168,7 +177,7 @@ func (s *udpSocket) receiveDatagrams(limit int) {
 // The kernel steers a GRO message as a whole, so some may belong to other shards.
 func (s *udpSocket) deliverMessage(batch *receiveBatch, index int) int {
 	header, control := &batch.headers[index], &batch.controls[index]
-	message, source := batch.slots[index][:header.size], batch.sources[index].decode()
+	message, source := batch.messages[index], batch.sources[index].decode()
 	segmentSize := len(message)
 	if header.Controllen > 0 && control.header.Level == unix.IPPROTO_UDP && control.header.Type == unix.UDP_GRO {
 		segmentSize = max(1, int(binary.NativeEndian.Uint32(control.value[:])))

@@ -125,12 +125,16 @@ func (s *Session) recordUpload(now machine.Time, path *Path, number wire.PacketN
 	path.shared.ReportUploads(now, baselineLoss)
 }
 
+func readShortPathID(datagram []byte) wire.ShortPathID {
+	return wire.ShortPathID(binary.BigEndian.Uint16(datagram[wire.RouteSize:]))
+}
+
 // openPacket decrypts datagram in place. It returns a nil path for a rejected packet.
 func (s *Session) openPacket(now machine.Time, source netip.AddrPort, route wire.Route, datagram []byte) (*Path, wire.PacketNumber, []byte) {
 	if len(datagram) < wire.PacketHeaderSize+wire.TagSize || s.closeReason != wire.ReasonNone {
 		return nil, 0, nil
 	}
-	shortID := wire.ShortPathID(binary.BigEndian.Uint16(datagram[wire.RouteSize:]))
+	shortID := readShortPathID(datagram)
 	number := wire.PacketNumber(binary.BigEndian.Uint32(datagram[wire.PacketHeaderSize-4:]) % (1 << packetNumberBits))
 	path := s.findPathByShortID(shortID)
 	if path == nil {

@@ -67,19 +67,9 @@ func (s *Session) verifyUsable(now machine.Time, path *Path) bool {
 	return path.state == pathHealthy && s.isClearedByPeer(now, path)
 }
 
-// prefetchPaths reads both scheduling cache lines of every path in a loop without
-// branches, so that the processor overlaps the misses. A gateway's paths are rarely cached.
-func (s *Session) prefetchPaths() {
-	sum := 0
-	for _, path := range s.paths {
-		sum += int(path.state) + path.inFlightBytes
-	}
-	s.Resources.prefetchSink = sum
-}
-
 // rankPaths returns up to count paths for a small packet, fastest first.
 func (s *Session) rankPaths(now machine.Time, count int) []pathOption {
-	s.prefetchPaths()
+	s.prefetchRelays()
 	ranked := s.Resources.ranking[:0]
 	for _, path := range s.paths {
 		isUsable := s.verifyUsable(now, path)
@@ -108,7 +98,7 @@ func (s *Session) rankPaths(now machine.Time, count int) []pathOption {
 // planPaths returns the paths that should send now, each with its quota, and
 // when a blocked path that is worth waiting for becomes ready.
 func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, machine.Time) {
-	s.prefetchPaths()
+	s.prefetchRelays()
 	s.isWindowBlocked = false
 	options, retryAt := s.Resources.options[:0], machine.Never
 	// A session that finds all its relays crowded for this long uses them anyway.

@@ -23,6 +23,7 @@ type sentPacket struct {
 	flow     *Flow
 	data     stream.Range
 	controls *controlList
+	slab     *packetSlab
 	size     int32
 	// isCovered is set if another packet carries, or will carry, the same data.
 	isCovered bool
@@ -135,23 +136,6 @@ func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
 	if rtt > 0 {
 		s.access.FinishAck(now, ackTime, rtt)
 	}
-}
-
-// prefetchOutstanding is prefetchPaths for what an acknowledgment reads.
-func (s *Session) prefetchOutstanding() {
-	if s.lastConfirmAt.Sub(s.lastDataAt) > time.Second {
-		return
-	}
-	sum := 0
-	for _, path := range s.paths {
-		sum += int(path.nextNumber) + path.inFlightBytes
-	}
-	for _, path := range s.paths {
-		if path.oldest != nil {
-			sum += int(path.oldest.number)
-		}
-	}
-	s.Resources.prefetchSink = sum
 }
 
 func (s *Session) confirmUntracked(now machine.Time, path *Path, block *wire.AckBlock, ackTime wire.Ticks) {
@@ -296,7 +280,6 @@ func (s *Session) releaseOldest(path *Path) {
 	if path.oldest = packet.next; path.oldest == nil {
 		path.newest = nil
 	}
-	*packet = sentPacket{}
 	s.Resources.packets.put(packet)
 }
 

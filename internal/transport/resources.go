@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"unsafe"
+
 	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/stream"
 	"lirra.example/lirra/internal/wire"
@@ -53,7 +55,7 @@ type Resources struct {
 
 	pool        *stream.Pool
 	memoryLimit int64
-	packets     freeList[sentPacket]
+	packets     packetAllocator
 	controls    freeList[controlList]
 
 	inputLag       inputLag
@@ -81,8 +83,8 @@ func (r *Resources) IsMemoryLow() bool { return r.GetBufferedBytes() > r.memoryL
 // Trim releases the free buffers that have not been used since the last call.
 func (r *Resources) Trim() { r.pool.Trim() }
 
-// maxFreeCount bounds the memory that a freeList retains after a burst.
-const maxFreeCount = 1 << 16
+// maxFreeBytes bounds the memory that a freeList retains after a burst.
+const maxFreeBytes = 8 << 20
 
 // freeList recycles values. The caller resets them.
 type freeList[T any] struct{ values []*T }
@@ -97,7 +99,43 @@ func (l *freeList[T]) get() *T {
 }
 
 func (l *freeList[T]) put(value *T) {
-	if len(l.values) < maxFreeCount {
+	if len(l.values) < maxFreeBytes/int(unsafe.Sizeof(*value)) {
 		l.values = append(l.values, value)
+	}
+}
+
+const packetsPerSlab = 16
+
+// packetSlab is reused once each of its packets has been allocated and released.
+type packetSlab struct {
+	allocatedCount, releasedCount int
+	packets                       [packetsPerSlab]sentPacket
+}
+
+// packetAllocator gives consecutive packets adjacent records, so that confirming a burst reads memory sequentially.
+type packetAllocator struct {
+	current *packetSlab
+	slabs   freeList[packetSlab]
+}
+
+func (a *packetAllocator) get() *sentPacket {
+	if a.current == nil {
+		a.current = a.slabs.get()
+	}
+	slab := a.current
+	packet := &slab.packets[slab.allocatedCount]
+	packet.slab = slab
+	if slab.allocatedCount++; slab.allocatedCount == packetsPerSlab {
+		a.current = nil
+	}
+	return packet
+}
+
+func (a *packetAllocator) put(packet *sentPacket) {
+	slab := packet.slab
+	*packet = sentPacket{}
+	if slab.releasedCount++; slab.releasedCount == packetsPerSlab {
+		slab.allocatedCount, slab.releasedCount = 0, 0
+		a.slabs.put(slab)
 	}
 }
