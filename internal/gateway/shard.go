@@ -66,7 +66,7 @@ func newShard(gateway *Gateway, index int, environment ShardEnvironment, seed [3
 }
 
 // PrefetchState implements machine.Prefetcher.
-func (s *shard) PrefetchState(datagrams [][]byte) {
+func (s *shard) PrefetchState(now machine.Time, datagrams [][]byte) {
 	var sessions [prefetchBatchSize]*session
 	for index, datagram := range datagrams[:min(len(datagrams), prefetchBatchSize)] {
 		if route, _ := wire.ParseRoute(datagram); route.Type == wire.TypeData {
@@ -79,7 +79,7 @@ func (s *shard) PrefetchState(datagrams [][]byte) {
 			arrivals = append(arrivals, transport.Arrival{Session: session.Session, Datagram: datagrams[index]})
 		}
 	}
-	s.resources.PrefetchForPackets(arrivals)
+	transport.PrefetchForPackets(now, arrivals)
 }
 
 func (s *shard) prefetchWoken(now machine.Time, sessions []*session) {
@@ -87,7 +87,7 @@ func (s *shard) prefetchWoken(now machine.Time, sessions []*session) {
 	for _, session := range sessions[:min(len(sessions), prefetchBatchSize)] {
 		batch = append(batch, session.Session)
 	}
-	s.resources.PrefetchForAdvance(now, batch)
+	transport.PrefetchForAdvance(now, batch)
 }
 
 // HandleDatagram implements machine.Machine.

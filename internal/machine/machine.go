@@ -20,7 +20,7 @@ type Machine interface {
 type Prefetcher interface {
 	// PrefetchState loads the state that HandleDatagram is about to need for datagrams, and changes
 	// nothing. An element may consist of several concatenated datagrams.
-	PrefetchState(datagrams [][]byte)
+	PrefetchState(now Time, datagrams [][]byte)
 }
 
 // Host is the environment of one Machine. Only Post is safe for concurrent use.

@@ -124,7 +124,7 @@ type prefetchingMachine struct {
 	prefetched chan []byte
 }
 
-func (m prefetchingMachine) PrefetchState(datagrams [][]byte) {
+func (m prefetchingMachine) PrefetchState(_ machine.Time, datagrams [][]byte) {
 	m.prefetched <- bytes.Clone(datagrams[0])
 }
 

@@ -160,7 +160,7 @@ func (s *udpSocket) receiveDatagrams(limit int) {
 			messages[index] = batch.slots[index][:batch.headers[index].size]
 		}
 		if prefetcher, ok := s.endpoint.machine.(machine.Prefetcher); ok {
-			prefetcher.PrefetchState(messages)
+			prefetcher.PrefetchState(loop.now, messages)
 		}
 		for index := range messages {
 			limit -= s.deliverMessage(batch, index)

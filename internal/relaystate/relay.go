@@ -8,6 +8,7 @@ import (
 
 	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/prefetch"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -103,6 +104,14 @@ func (r *Relay) Charge(now machine.Time, byteCount int) time.Duration {
 	backlog := r.Pacer.Charge(now, byteCount+byteCount*int(r.cell.surchargePercent.Load())/100)
 	r.history.record(now, backlog)
 	return backlog
+}
+
+// PrefetchForCharge loads the memory that Charge writes, unless r is nil.
+func (r *Relay) PrefetchForCharge(now machine.Time) {
+	if r != nil {
+		prefetch.LoadValue(&r.Pacer)
+		prefetch.LoadValue(&r.history[now>>historySlotShift%historySlotCount])
+	}
 }
 
 // IsSilent reports whether the heartbeats of a relay with attachments are overdue.

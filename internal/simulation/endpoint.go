@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/simulation/prefetch"
+	"lirra.example/lirra/internal/prefetch"
 )
 
 const (

@@ -3,7 +3,7 @@ package simulation
 import (
 	"net/netip"
 
-	"lirra.example/lirra/internal/simulation/prefetch"
+	"lirra.example/lirra/internal/prefetch"
 )
 
 // prefetchDepthCount is the number of calls of Prefetcher.Prefetch per datagram.
@@ -144,7 +144,7 @@ func (w *World) deliverDatagrams(inbound []inboundDatagram) {
 	for index := range inbound {
 		if datagram := &inbound[index]; datagram.endpoint != nil {
 			datagram.prefetcher, _ = datagram.endpoint.handler.(Prefetcher)
-			prefetch.LoadBytes(datagram.batch.getPayload(datagram.header))
+			prefetch.LoadElements(datagram.batch.getPayload(datagram.header))
 		}
 	}
 	for depth := range prefetchDepthCount {

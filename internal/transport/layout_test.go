@@ -45,7 +45,7 @@ func TestPrefetchAcceptsTruncatedDatagrams(t *testing.T) {
 	pair.runSteps(100, nil)
 	session, datagram := pair.gateway.session, pair.sealPing(1, 1000)
 	for size := range len(datagram) + 1 {
-		session.Resources.PrefetchForPackets([]Arrival{{Session: session, Datagram: datagram[:size]}})
+		PrefetchForPackets(pair.now, []Arrival{{Session: session, Datagram: datagram[:size]}})
 	}
 	if !pair.isAcceptedByGateway(datagram) {
 		t.Error("the gateway rejected a packet after its prefetch")

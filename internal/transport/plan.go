@@ -126,6 +126,7 @@ func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, mac
 		if option.quota > 0 && option.room == 0 {
 			retryAt = min(retryAt, option.readyAt)
 		} else if option.quota = min(option.quota, option.room, maxBurstPackets); option.quota > 0 {
+			option.path.prefetchForPacket(now)
 			ready = append(ready, option)
 		}
 	}

@@ -60,7 +60,6 @@ type Resources struct {
 
 	inputLag       inputLag
 	ticks          loopTicks
-	prefetchSink   int
 	notices        []wire.Notice
 	encodedNotices [maxNoticesSize]byte
 	nonce          [12]byte

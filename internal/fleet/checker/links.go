@@ -6,7 +6,7 @@ import (
 
 	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/simulation/prefetch"
+	"lirra.example/lirra/internal/prefetch"
 )
 
 // maxPlottedRelayCount bounds Output.RelayLoads.

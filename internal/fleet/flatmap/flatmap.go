@@ -5,7 +5,7 @@ package flatmap
 import (
 	"math/bits"
 
-	"lirra.example/lirra/internal/simulation/prefetch"
+	"lirra.example/lirra/internal/prefetch"
 )
 
 const minSlotCount = 4

@@ -2,7 +2,7 @@ package link
 
 import (
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/simulation/prefetch"
+	"lirra.example/lirra/internal/prefetch"
 )
 
 // A calendar has bucketCount buckets of bucketWidth nanoseconds, which it reuses cyclically.

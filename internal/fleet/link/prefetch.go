@@ -4,7 +4,7 @@ import (
 	"net/netip"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/simulation/prefetch"
+	"lirra.example/lirra/internal/prefetch"
 )
 
 // packetPrefetchBytes covers a packet's header.
@@ -15,7 +15,7 @@ func (h *Host) SetHandlerMemory(first, second []byte) { h.handlerMemory = [2][]b
 
 func prefetchPacket(p *packet) {
 	if p != nil {
-		prefetch.LoadBytes(prefetch.GetBytes(p)[:packetPrefetchBytes])
+		prefetch.LoadElements(prefetch.GetBytes(p)[:packetPrefetchBytes])
 	}
 }
 
@@ -35,7 +35,7 @@ func (h *Host) prefetchDue(limit machine.Time) {
 	}
 	if min(h.handlerDeadline, h.downlink.getDeadline()) < limit {
 		for _, memory := range h.handlerMemory {
-			prefetch.LoadBytes(memory)
+			prefetch.LoadElements(memory)
 		}
 		prefetchPacket(h.uplink.queue.GetTail())
 	}
@@ -48,7 +48,7 @@ func (h *Host) prefetchIndirect(limit machine.Time) {
 			continue
 		}
 		due := line.packets.GetHead()
-		prefetch.LoadBytes(due.payload[:due.size])
+		prefetch.LoadElements(due.payload[:due.size])
 		prefetchPacket(due.next)
 		prefetchPacket(due.nextQueued)
 		if line == &h.uplink.direct || line == &h.uplink.operator {
@@ -72,7 +72,7 @@ func (m *mapping) Prefetch(depth int, source netip.AddrPort) {
 	case source.Addr().Is4():
 		h := m.host
 		h.nat.permissions.Prefetch(makePeerKey(source))
-		prefetch.LoadBytes(h.handlerMemory[0])
+		prefetch.LoadElements(h.handlerMemory[0])
 		prefetchPacket(h.downlink.queue.GetTail())
 	}
 }

@@ -11,8 +11,8 @@ import (
 	"lirra.example/lirra/internal/fleet/link"
 	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/prefetch"
 	"lirra.example/lirra/internal/relay"
-	"lirra.example/lirra/internal/simulation/prefetch"
 	"lirra.example/lirra/internal/wire"
 )
 

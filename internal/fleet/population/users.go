@@ -9,8 +9,8 @@ import (
 	"lirra.example/lirra/internal/fleet/workload"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/prefetch"
 	"lirra.example/lirra/internal/sender"
-	"lirra.example/lirra/internal/simulation/prefetch"
 	"lirra.example/lirra/internal/window"
 	"lirra.example/lirra/internal/wire"
 )
