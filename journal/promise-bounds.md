@@ -162,3 +162,11 @@ We had noticed that and left it, because the test with two flows passed. A test 
 
 At `aaccec7`, seeds 1000054 and 1002070 of 7,000 fail `TestDegradedGatewayWithLocalOutages`. We first assumed an early large probe. Traces show that the sender transmitted
 the packets before a pause of 15 or 17 s, and only small ones after it. Its emulated link runs in the paused process and released them late. [The uplink now keeps running](test-changes.md#a-paused-senders-uplink).
+
+## A challenge to a corrupted address
+
+Seed 3003640 of `TestRandomFaults` reports an amplification at `5a99718` and at `3a24ee9`. The impaired network flips one bit of a directory's address response, which turns the user's 14.0.20.1 into 15.0.20.1, in the range of the forged sources.
+A rescue has just discarded the other observations, so the sender introduces itself with that address, and a relay sends it a challenge of 17 bytes.
+
+That is the documented effect of an introduction, which any user can request, and smaller than the introduction. A sender cannot wait for a second observation, because a rescue may have only one.
+The check does not tell this case from an answer to a forged source. Neither the check nor the product was changed.

@@ -34,4 +34,14 @@ buffers range from 16 to 33 MiB (mean 23.7) instead of 21 to 31 MiB (mean 26.4).
 ## The launch window
 
 At scale 0.4, the live heap grew from 162.4 to 170.5 MiB (5.0%) between seconds 150 and 450, and now from 156.3 to 161.9 MiB (3.6%). The spans in use grew by 9.3% and 8.1%.
-These changes thus explain little of the 16% of resident memory that the launch run gained in that window. Its remaining causes are not isolated.
+These changes thus explain little of the 16% of resident memory that the launch run gained in that window.
+
+`GODEBUG=gctrace=1` showed another cause. With `GOGC=200` a worker collected only about every two minutes, so half of its resident memory was garbage, and it took several minutes to level off.
+`soak.toml` on real sockets at scale 0.17, with one worker, shortened to 450 s; one valid run each, side by side:
+
+| Worker's `GOGC` | Its MiB at 60, 90, 150 and 450 s | `memory_growth_ratio`, 150 to 450 s | Its CPU time | Link lag p99 |
+|---|---|---|---|---|
+| 200 | 154, 184, 186, 213 | 1.099 | 346 s | 3.5 ms |
+| **50** | 112, 117, 119, 124 | 1.033 | 345 s | 4.2 ms |
+
+The launch run was not repeated with it.

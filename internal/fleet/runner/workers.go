@@ -56,7 +56,8 @@ func startWorker(ctx context.Context, assignment *worker.Assignment, logPath str
 	defer func() { _ = logFile.Close() }()
 	command := exec.CommandContext(ctx, executable, WorkerCommand)
 	// One processor runs the event loop, and the others the garbage collector and the directory clients.
-	command.Env = append([]string{"GOMAXPROCS=3", "GOGC=200"}, os.Environ()...)
+	// At a larger GOGC, garbage dominates the resident memory and its growth (journal/sender-memory.md).
+	command.Env = append([]string{"GOMAXPROCS=3", "GOGC=50"}, os.Environ()...)
 	command.Stderr, command.SysProcAttr = logFile, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
