@@ -139,3 +139,53 @@ func TestPrefetcherSeesDatagrams(t *testing.T) {
 		t.Errorf("PrefetchState received %x, expected %x", actual, expected)
 	}
 }
+
+func TestAllReadySocketsPrecedeExpiredTimers(t *testing.T) {
+	const socketCount = 600
+	loop := requireValue(NewLoop(LoopConfig{}))
+	peer, peerAddress := listenPeerUDP(t)
+	receivedCount, countAtTimer := 0, make(chan int, 1)
+	for range socketCount {
+		node := requireValue(loop.ListenUDP(loopbackAddress, ListenConfig{}))
+		node.Start(testMachine{handle: func(source netip.AddrPort, _ []byte) {
+			if source == peerAddress { // Other tests may still send to a reused port.
+				receivedCount++
+			}
+		}})
+		requireValue(peer.WriteToUDPAddrPort([]byte{1}, node.GetLocalAddress()))
+		for readyCount := 0; readyCount < 1; {
+			readyCount, _ = unix.Poll([]unix.PollFd{{Fd: int32(node.socket.fd), Events: unix.POLLIN}}, -1)
+		}
+	}
+	loop.Schedule(0, func(machine.Time) { countAtTimer <- receivedCount })
+	runLoop(t, loop)
+	if count := receiveValue(t, countAtTimer); count != socketCount {
+		t.Errorf("the timer ran after %d datagrams, expected %d", count, socketCount)
+	}
+}
+
+func TestSlowlyReadSocketDoesNotPostponeAdvance(t *testing.T) {
+	const datagramCount = 150
+	loop := requireValue(NewLoop(LoopConfig{}))
+	endpoint := requireValue(loop.ListenUDP(loopbackAddress, ListenConfig{}))
+	peer, _ := listenPeerUDP(t)
+	for range datagramCount {
+		requireValue(peer.WriteToUDPAddrPort([]byte{1}, endpoint.GetLocalAddress()))
+	}
+	receivedCount, countAtAdvance := 0, make(chan int, 1)
+	endpoint.Start(testMachine{
+		handle: func(netip.AddrPort, []byte) {
+			receivedCount++
+			time.Sleep(maxReceiveDuration / receiveBatchSize)
+		},
+		advance: func(machine.Time) machine.Time {
+			countAtAdvance <- receivedCount
+			endpoint.Close()
+			return machine.Never
+		},
+	})
+	runLoop(t, loop)
+	if count := receiveValue(t, countAtAdvance); count > 2*receiveBatchSize {
+		t.Errorf("Advance ran after %d datagrams, expected one batch each from the event and the drain", count)
+	}
+}

@@ -59,6 +59,7 @@ func (p *poller) register(fd int, mask uint32, source eventSource) (descriptor, 
 	if len(p.freeSlotIndexes) == 0 {
 		p.freeSlotIndexes = append(p.freeSlotIndexes, int32(len(p.registrations)))
 		p.registrations = append(p.registrations, registration{})
+		p.events = append(p.events, unix.EpollEvent{})
 	}
 	lastIndex := len(p.freeSlotIndexes) - 1
 	registered := descriptor{fd, p.freeSlotIndexes[lastIndex]}
@@ -97,9 +98,7 @@ func (p *poller) dispatchEvents() {
 }
 
 // isDrained reports whether dispatchEvents has handled every TCP event that preceded the last wait.
-func (p *poller) isDrained() bool {
-	return p.eventCount < maxEventCount && len(p.backloggedListeners) == 0
-}
+func (p *poller) isDrained() bool { return len(p.backloggedListeners) == 0 }
 
 func (p *poller) getSendBuffer() []byte { return p.sendQueue.reserveBuffer(sendBufferSize) }
 

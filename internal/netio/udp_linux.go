@@ -5,6 +5,7 @@ package netio
 import (
 	"encoding/binary"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,6 +23,8 @@ const (
 	maxDatagramsPerEvent = 256
 	// maxDatagramsPerDrain exceeds the capacity of the default receive buffer.
 	maxDatagramsPerDrain = 1 << 15
+	// maxReceiveDuration lets Advance run on a starved loop, whose socket fills as fast as it is read.
+	maxReceiveDuration = 150 * time.Millisecond
 )
 
 // messageHeader is struct mmsghdr.
@@ -143,12 +146,12 @@ func (s *udpSocket) handleEvents(uint32) { s.receiveDatagrams(maxDatagramsPerEve
 
 func (s *udpSocket) drain() { s.receiveDatagrams(maxDatagramsPerDrain) }
 
-// receiveDatagrams reads batches until one is short or about limit datagrams are
-// delivered. The registration is level-triggered, so the rest causes another event.
+// receiveDatagrams reads batches until one is short, about limit datagrams are delivered or
+// maxReceiveDuration has passed. The registration is level-triggered, so the rest causes another event.
 func (s *udpSocket) receiveDatagrams(limit int) {
 	loop := s.endpoint.loop
 	batch := loop.poller.receiveBatch
-	for limit > 0 && s.endpoint.socket == s {
+	for deadline := loop.now.Add(maxReceiveDuration); limit > 0 && loop.now < deadline && s.endpoint.socket == s; {
 		messageCount, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd),
 			uintptr(unsafe.Pointer(&batch.headers)), receiveBatchSize, unix.MSG_DONTWAIT, 0, 0)
 		if errno != 0 {

@@ -17,7 +17,6 @@ import (
 )
 
 const (
-	maxEventCount = 256
 	// interruptSlotIndex marks the events of the eventfd that Post writes.
 	interruptSlotIndex = -1
 	// maxHoldDuration is the longest wait during which a loop keeps its processor.
@@ -40,8 +39,10 @@ type kernelTimespec struct{ seconds, nanoseconds int64 }
 type waiter struct {
 	loop                 *Loop
 	epollFD, interruptFD int
-	events               [maxEventCount]unix.EpollEvent
-	eventCount           int
+	// events has room for every registered descriptor and interruptFD. With less, a loop that
+	// is short of CPU time would run its timers many times before it reads a ready socket.
+	events     []unix.EpollEvent
+	eventCount int
 	// backlogged is set by a source that left input in the kernel or wrote a full socket buffer.
 	backlogged bool
 
@@ -64,7 +65,7 @@ type waiter struct {
 
 func (w *waiter) open(loop *Loop) error {
 	openLoopCount.Add(1)
-	w.loop, w.armPark = loop, w.armParkDescriptors
+	w.loop, w.armPark, w.events = loop, w.armParkDescriptors, make([]unix.EpollEvent, 1)
 	var failures [4]error
 	w.epollFD, failures[0] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	w.parkFD, failures[1] = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -108,7 +109,7 @@ func (w *waiter) wait(deadline machine.Time) error {
 	if now >= w.syncTime {
 		w.syncWithRuntime(now)
 	}
-	hasWork := deadline <= now || w.backlogged || w.eventCount == maxEventCount
+	hasWork := deadline <= now || w.backlogged
 	if delay := w.wakeTime.Add(w.loop.config.CoalesceInterval).Sub(now); delay > 0 && !hasWork && !w.idle {
 		w.sleep(delay)
 		now = Now()
@@ -152,11 +153,11 @@ func (w *waiter) pollEvents(timeout time.Duration) error {
 	var errno unix.Errno
 	if timeout == 0 {
 		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(w.epollFD),
-			uintptr(unsafe.Pointer(&w.events)), maxEventCount, 0, 0, 0)
+			uintptr(unsafe.Pointer(&w.events[0])), uintptr(len(w.events)), 0, 0, 0)
 	} else {
 		timespec := kernelTimespec{seconds: 0, nanoseconds: int64(timeout)}
 		count, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT2, uintptr(w.epollFD),
-			uintptr(unsafe.Pointer(&w.events)), maxEventCount, uintptr(unsafe.Pointer(&timespec)), 0, 0)
+			uintptr(unsafe.Pointer(&w.events[0])), uintptr(len(w.events)), uintptr(unsafe.Pointer(&timespec)), 0, 0)
 	}
 	w.eventCount = 0
 	if errno == 0 {
