@@ -12,8 +12,7 @@ import (
 
 const (
 	maxLinkSize = wire.MaxDatagramSize + ipv6Overhead
-	// burstDuration exceeds minDrainInterval plus the usual timer lateness, so
-	// that a late timer loses no tokens.
+	// burstDuration is the time's worth of packets that pass without being queued.
 	burstDuration = 4 * time.Millisecond
 	// queueDuration is the total backlog at which packets are dropped.
 	queueDuration = 300 * time.Millisecond
@@ -73,14 +72,27 @@ func (s *shaper) setRate(rate wire.Rate) {
 
 func (s *shaper) isEmpty() bool { return s.packetCount == 0 }
 
+// getEarliestChargeTime lets a backlog use the tokens that accrued while the relay's timer was late.
+// A relay that is short of CPU time would otherwise send one burst per wake-up, and hold its queue for many seconds.
+func (s *shaper) getEarliestChargeTime(now machine.Time) machine.Time {
+	if s.isEmpty() {
+		return now
+	}
+	return now.Add(-queueDuration)
+}
+
 func (s *shaper) takeTokens(now machine.Time, linkSize int) bool {
-	return s.rate == 0 || s.bucket.Take(now, s.limit, float64(linkSize))
+	if s.rate == 0 {
+		return true
+	}
+	sendTime := s.getSendTime(linkSize)
+	return sendTime <= now && s.bucket.Take(max(sendTime, s.getEarliestChargeTime(now)), s.limit, float64(linkSize))
 }
 
 // borrowTokens charges linkSize even if the bucket is empty.
 func (s *shaper) borrowTokens(now machine.Time, linkSize int) {
 	if s.rate > 0 {
-		s.bucket.Take(now, machine.RateLimit{PerSecond: s.limit.PerSecond, Burst: s.limit.Burst + maxDebtSeconds*s.limit.PerSecond}, float64(linkSize))
+		s.bucket.Take(s.getEarliestChargeTime(now), machine.RateLimit{PerSecond: s.limit.PerSecond, Burst: s.limit.Burst + maxDebtSeconds*s.limit.PerSecond}, float64(linkSize))
 	}
 }
 

@@ -13,16 +13,17 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// lateMachine makes every timer fire 1 to 2 ms late, and counts the wake-ups.
+// lateMachine makes every timer fire 1 to 2 ms plus extraLateness late, and counts the wake-ups.
 type lateMachine struct {
 	*relay.Relay
-	random       *rand.Rand
-	advanceCount int
+	random        *rand.Rand
+	advanceCount  int
+	extraLateness time.Duration
 }
 
 func (m *lateMachine) Advance(now machine.Time) machine.Time {
 	m.advanceCount++
-	return m.Relay.Advance(now).Add(time.Millisecond + time.Duration(m.random.Int64N(int64(time.Millisecond))))
+	return m.Relay.Advance(now).Add(m.extraLateness + time.Millisecond + time.Duration(m.random.Int64N(int64(time.Millisecond))))
 }
 
 // newDirectFixture runs the relay as a lateMachine without an emulated link.
@@ -81,6 +82,18 @@ func TestRateLimitWithLateTimers(t *testing.T) {
 		if queued := f.getStatus().QueuedBytes; queued == 0 || queued > max(rate.GetByteCount(300*time.Millisecond), 7500) {
 			t.Errorf("%d kbit/s: %d bytes are queued", rate/wire.Kbit, queued)
 		}
+	}
+}
+
+func TestLateWakeUpSendsTheOverduePackets(t *testing.T) {
+	f, wrapper := newDirectFixture(t, 8*wire.Mbit)
+	s := f.attachSender()
+	wrapper.extraLateness = 250 * time.Millisecond
+	for range 200 {
+		s.gateway.Data.Send(s.relayAddress, s.buildDatagram(wire.MaxDatagramSize))
+	}
+	if f.RunFor(time.Second); len(s.Received) != 200 {
+		t.Fatalf("%d of 200 datagrams were forwarded in 1 s, although the rate allows all in 0.25 s", len(s.Received))
 	}
 }
 
