@@ -136,7 +136,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		policy.OwnAddresses = append(policy.OwnAddresses, publicAddress.Addr())
 	}
 	for index, loop := range s.loops {
-		config.Shards = append(config.Shards, gateway.ShardEnvironment{Host: endpoints[index], Dialer: egress.NewDialer(loop, policy)})
+		config.Shards = append(config.Shards, gateway.ShardEnvironment{Host: endpoints[index], Dialer: egress.NewDialer(loop, policy), GetDrainTime: loop.GetDrainTime})
 	}
 	s.gateway = gateway.New(config)
 	for index, endpoint := range endpoints {

@@ -27,6 +27,8 @@ type Dialer interface {
 type ShardEnvironment struct {
 	Host   machine.Host
 	Dialer Dialer
+	// GetDrainTime, unless nil, returns zero or a time up to which the loop has dispatched all socket events.
+	GetDrainTime func() machine.Time
 }
 
 // Limits bounds a gateway's resources. Zero selects the default.

@@ -25,13 +25,14 @@ var resetLimit = machine.RateLimit{PerSecond: 4000, Burst: 200}
 
 // shard is the machine.Machine of one event loop, with the sessions that hash to it.
 type shard struct {
-	gateway   *Gateway
-	index     int
-	host      machine.Host
-	dialer    Dialer
-	entropy   *rand.ChaCha8
-	random    *rand.Rand
-	resources *transport.Resources
+	gateway      *Gateway
+	index        int
+	host         machine.Host
+	dialer       Dialer
+	getDrainTime func() machine.Time
+	entropy      *rand.ChaCha8
+	random       *rand.Rand
+	resources    *transport.Resources
 
 	sessionsByID map[wire.SessionID]*session
 	// sessions gives housekeeping a deterministic order. It also removes the closed ones.
@@ -58,7 +59,7 @@ var _ machine.Prefetcher = (*shard)(nil)
 func newShard(gateway *Gateway, index int, environment ShardEnvironment, seed [32]byte) *shard {
 	entropy := rand.NewChaCha8(seed)
 	return &shard{
-		gateway: gateway, index: index, host: environment.Host, dialer: environment.Dialer,
+		gateway: gateway, index: index, host: environment.Host, dialer: environment.Dialer, getDrainTime: environment.GetDrainTime,
 		entropy: entropy, random: rand.New(entropy), sessionsByID: map[wire.SessionID]*session{},
 		resources:  transport.NewResources(gateway.config.Limits.MemoryBytes / int64(len(gateway.config.Shards))),
 		handshakes: newHandshakeQueue(),
@@ -150,6 +151,9 @@ func (s *shard) Advance(now machine.Time) machine.Time {
 	}
 	clear(s.woken)
 	s.woken = s.woken[:0]
+	if s.getDrainTime != nil {
+		s.resources.RecordDrain(s.getDrainTime())
+	}
 	deadline := min(s.housekeepingAt, s.timers.GetNextDeadline(), s.throttled.GetNextDeadline())
 	if s.index == 0 {
 		deadline = min(deadline, s.gateway.registry.Advance(now))
@@ -158,7 +162,7 @@ func (s *shard) Advance(now machine.Time) machine.Time {
 }
 
 func (s *shard) runHousekeeping(now machine.Time) {
-	s.totals.Impaired = s.impairment.recordTick(now, now.Sub(s.housekeepingAt), s.gateway.relayState.IsLinkCongested())
+	s.totals.Impaired = s.impairment.recordTick(now, now.Sub(s.housekeepingAt), s.gateway.relayState.IsLinkCongested() || s.resources.IsThrottled())
 	s.housekeepingAt = now.Add(relaystate.UpdateInterval)
 	s.resources.RecordTick(now)
 	s.sessions = slices.DeleteFunc(s.sessions, func(session *session) bool { return session.isRemoved })

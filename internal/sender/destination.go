@@ -73,14 +73,20 @@ func (d *destination) getFlowCount() int {
 func (d *destination) isPreferable() bool { return !d.isDraining && d.window.IsDelivering() }
 
 func (d *destination) hasFailed(now machine.Time) bool {
+	rtt := d.sender.signalRTT.Get(now)
 	if d.hasConnected || d.refusal != wire.ReasonNone {
-		return d.window.GetRescueDuration(now) > failoverDelay && (d.session == nil || d.localLinkAt != 0)
+		return d.window.GetRescueDuration(now) > max(failoverDelay, window.ConnectRoundTripCount/2*rtt) && (d.session == nil || d.localLinkAt != 0)
 	}
-	return d.window.GetRescueDuration(now) > connectDelay
+	return d.window.GetRescueDuration(now) > max(connectDelay, window.ConnectRoundTripCount*rtt)
 }
 
-func (d *destination) getHandshakeDuration(now machine.Time) time.Duration {
-	return now.Sub(cmp.Or(d.handshakeSince, now))
+// getExpectedRTT estimates the round trip to the gateway, which has twice the hops of a signal's.
+func (d *destination) getExpectedRTT(now machine.Time) time.Duration {
+	return 2 * d.sender.signalRTT.Get(now)
+}
+
+func (d *destination) isHandshakeOverdue(now machine.Time, timeout time.Duration) bool {
+	return now.Sub(cmp.Or(d.handshakeSince, now)) > max(timeout, 2*d.getExpectedRTT(now))
 }
 
 func (d *destination) markUsed(now machine.Time) {
@@ -180,7 +186,7 @@ func (d *destination) advanceHandshake(now machine.Time) machine.Time {
 	if d.window.SendHandshake(now, d.handshakeTag, d.initiator.GetRequest(), handshakeCopyCount) == 0 {
 		return machine.Never
 	}
-	d.handshakeAt, d.handshakeSince = now.Add(d.handshakeInterval), cmp.Or(d.handshakeSince, now)
+	d.handshakeAt, d.handshakeSince = now.Add(max(d.handshakeInterval, d.getExpectedRTT(now))), cmp.Or(d.handshakeSince, now)
 	d.handshakeInterval = min(d.handshakeInterval*3/2, maxHandshakeInterval)
 	return d.handshakeAt
 }
@@ -222,6 +228,7 @@ func (d *destination) finishHandshake(now machine.Time, response []byte) bool {
 		ID: outcome.Session, SendKey: outcome.Keys.Send, ReceiveKey: outcome.Keys.Receive, Host: sender.host,
 		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: d,
 	})
+	d.session.SetInitialRTT(d.getExpectedRTT(now))
 	d.hasConnected = true
 	d.window.SetSession(now, d.session)
 	sender.config.Logger.Info("session established", "gateway", d.gateway.Name)

@@ -137,7 +137,7 @@ func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
 			r.promoteStandby()
 		}
 	case r.standby.hasFailed(now.Add(-connectDelay * time.Duration(min(r.rotationCount, 6)))),
-		r.standby.getHandshakeDuration(now) > handshakeTimeout<<min(r.rotationCount, 6), r.standby.isDraining:
+		r.standby.isHandshakeOverdue(now, handshakeTimeout<<min(r.rotationCount, 6)), r.standby.isDraining:
 		r.rotationCount++
 		r.standby = s.connectAfter(now, r, r.standby.gateway.ID)
 	}

@@ -20,11 +20,6 @@ import (
 const (
 	defaultMemoryLimit = 1 << 30
 	trimInterval       = 10 * time.Second
-	// addressRequestInterval is the period at which a sender without a delivering relay tests its own link.
-	addressRequestInterval = time.Second
-	maxObservedIPCount     = 16
-	// A signal after backoffResetSilence shows that an outage, not overload, made the lookups fail.
-	backoffResetSilence = 10 * time.Second
 )
 
 // Config describes a sender.
@@ -48,6 +43,7 @@ type Sender struct {
 	config       Config
 	windowConfig window.Config
 	nat          window.NAT
+	signalRTT    window.SignalRTT
 	counters     Counters
 
 	// regions[0] is the default region, which includes every gateway.
@@ -58,11 +54,13 @@ type Sender struct {
 	// failoverJitter is this sender's share of failoverSpread.
 	failoverJitter time.Duration
 
-	addressToken     wire.AttachToken
-	addressRequestAt machine.Time
-	lastSignalAt     machine.Time
-	trimAt           machine.Time
-	isClosed         bool
+	// An address request's token is addressTokenBase plus its send time in milliseconds.
+	addressTokenBase wire.AttachToken
+	// unansweredSince is the time of the first address request after lastSignalAt, or zero.
+	lastAddressRequestAt, lastSignalAt, unansweredSince machine.Time
+
+	trimAt   machine.Time
+	isClosed bool
 	// observedIPs maps a directory's address to the sender's IP address in its last answer.
 	observedIPs map[netip.AddrPort]netip.Addr
 }
@@ -85,9 +83,9 @@ func New(host machine.Host, config Config) *Sender {
 	sender.windowConfig = window.Config{
 		Host: host, Directory: config.Directory, Policy: config.Policy, NAT: &sender.nat, History: &window.History{},
 		Random: rand.New(entropy), Entropy: entropy, Counters: &sender.counters.Window,
-		LookupBackoff: &window.LookupBackoff{}, IntroductionKey: identity.NewIntroductionKey(introductionSecret),
+		LookupBackoff: &window.LookupBackoff{}, SignalRTT: &sender.signalRTT, IntroductionKey: identity.NewIntroductionKey(introductionSecret),
 	}
-	sender.addressToken = wire.AttachToken(entropy.Uint64())
+	sender.addressTokenBase = wire.AttachToken(entropy.Uint64())
 	sender.failoverJitter = time.Duration(sender.windowConfig.Random.Int64N(int64(failoverSpread)))
 	return sender
 }
@@ -129,41 +127,18 @@ func (s *Sender) HandleDatagram(now machine.Time, source netip.AddrPort, datagra
 			}
 		}
 	} else if signal, err := wire.ParseSignal(datagram); err == nil && s.handleSignal(now, source, signal) {
-		for _, destination := range s.destinations {
-			destination.recordLocalLink(now)
-			if now.Sub(s.lastSignalAt) > 3*addressRequestInterval {
-				destination.window.HandleLinkReturn(now)
-			}
-		}
-		if now.Sub(s.lastSignalAt) > backoffResetSilence {
-			*s.windowConfig.LookupBackoff = window.LookupBackoff{}
-		}
-		s.lastSignalAt = now
+		s.recordSignal(now)
 		return
 	}
 	s.counters.Transport.RejectedPackets++
 }
 
 func (s *Sender) handleSignal(now machine.Time, source netip.AddrPort, signal wire.Signal) bool {
-	if signal.Type == wire.TypeAddressResponse && signal.Token == s.addressToken {
-		s.handleAddressResponse(source, signal.ObservedAddress)
+	if sentAt, isValid := s.parseAddressToken(now, signal.Token); isValid && signal.Type == wire.TypeAddressResponse {
+		s.handleAddressResponse(now, sentAt, source, signal.ObservedAddress)
 		return true
 	}
 	return slices.ContainsFunc(s.destinations, func(d *destination) bool { return d.window.HandleSignal(now, source, signal) })
-}
-
-// handleAddressResponse treats a new IP address as a return of the link, because the
-// relays that answered earlier in the same outage know only the previous address.
-func (s *Sender) handleAddressResponse(directory, observed netip.AddrPort) {
-	if previous, found := s.observedIPs[directory]; found && previous != observed.Addr() {
-		s.nat.Invalidate()
-		s.lastSignalAt = 0
-		clear(s.observedIPs)
-	}
-	if len(s.observedIPs) < maxObservedIPCount {
-		s.observedIPs[directory] = observed.Addr()
-	}
-	s.nat.Observe(directory, observed)
 }
 
 // Advance implements machine.Machine.
@@ -184,23 +159,8 @@ func (s *Sender) Advance(now machine.Time) machine.Time {
 		}
 		deadline = min(deadline, destination.advance(now))
 		if !destination.isSuspended && !destination.window.IsDelivering() {
-			deadline = min(deadline, s.requestAddress(now))
+			deadline = min(deadline, s.requestAddress(now, destination))
 		}
 	}
 	return deadline
-}
-
-// requestAddress asks the directories for the sender's public address. An
-// answer also shows that the local link works. It returns the next time to ask.
-func (s *Sender) requestAddress(now machine.Time) machine.Time {
-	if now >= s.addressRequestAt {
-		s.addressRequestAt = now.Add(addressRequestInterval)
-		directories := s.config.Manifest.Directories
-		for _, index := range s.windowConfig.Random.Perm(len(directories))[:min(len(directories), 2)] {
-			for _, address := range directories[index].Addresses {
-				s.host.Send(address, wire.Signal{Type: wire.TypeAddressRequest, Token: s.addressToken}.Append(s.host.GetSendBuffer()))
-			}
-		}
-	}
-	return s.addressRequestAt
 }

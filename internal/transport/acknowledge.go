@@ -116,7 +116,7 @@ func (s *Session) recordArrival(now machine.Time, path *Path, number wire.Packet
 	case number > highest+1:
 		s.ackAt = min(s.ackAt, now.Add(gapAckDelay))
 	default:
-		s.ackAt = min(s.ackAt, now.Add(maxAckDelay))
+		s.ackAt = min(s.ackAt, now.Add(s.getAckDelay(now)))
 	}
 }
 

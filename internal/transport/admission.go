@@ -26,6 +26,8 @@ func (s *Session) AdmitFlow(now machine.Time) bool {
 	switch flowRate := s.delivery.Rate / wire.Rate(max(waitingCount, 1)); {
 	case s.Resources.IsMemoryLow() || s.Resources.inputLag.isOverloaded(now) || s.receiveBufferBytes > s.getReceiveMemoryLimit()/2:
 		return false
+	case s.commonRTT.isExcessive():
+		return false
 	case waitingCount < minOverloadFlowCount || s.GetBacklogDuration(now) <= time.Second || flowRate >= rationedFlowRate,
 		now.Sub(s.createdAt) <= startupDuration && waitingCount < 8*minOverloadFlowCount:
 		return true
@@ -41,10 +43,11 @@ var probeRoundLimit = machine.RateLimit{PerSecond: 1.5, Burst: 16 * probeRoundCo
 // admitProbeRound reports whether path may be probed now, and otherwise postpones the round, and with it the verdict.
 // The first round of a new path is exempt, as is the search for the return of a sender's own link.
 func (s *Session) admitProbeRound(now machine.Time, path *Path) bool {
-	if path.doubt.lastProbeAt == 0 || !s.isGateway() && s.isLinkSilent() || s.probeRounds.Take(now, probeRoundLimit, 1) {
+	tokens := max(float64(s.GetCongestedRTT(now))/float64(probeInterval), 1)
+	if path.doubt.lastProbeAt == 0 || !s.isGateway() && s.IsLinkSilent() || s.probeRounds.Take(now, probeRoundLimit, tokens) {
 		return true
 	}
 	// The jitter gives every waiting path the same chance of the next token.
-	s.scheduleProbe(path, s.probeRounds.GetAvailableTime(probeRoundLimit, 1).Add(time.Duration(s.Random.Int64N(int64(time.Second)))))
+	s.scheduleProbe(path, s.probeRounds.GetAvailableTime(probeRoundLimit, tokens).Add(time.Duration(s.Random.Int64N(int64(time.Second)))))
 	return false
 }

@@ -40,6 +40,10 @@ func (s *Session) handleFrames(now machine.Time, path *Path, number wire.PacketN
 	}
 	s.recordArrival(now, path, number, required)
 	if required == responseEcho {
+		if s.isGateway() {
+			// The echo confirms bytes, and a starved loop may need seconds to reach Advance and write them.
+			s.serviceFlows(now)
+		}
 		s.sendEcho(now, path)
 		s.closeRejectedPaths(now)
 	}

@@ -102,9 +102,9 @@ func (p *Path) getSuspectTime(packet *sentPacket) machine.Time {
 }
 
 func (s *Session) checkHealth(now machine.Time) {
-	var extension time.Duration
+	extension := 2 * s.GetCongestedRTT(now)
 	if now >= min(s.pathTimerAt, s.outageAt) && s.isLagging(now) && now.Sub(s.lastConfirmAt) < maxLagSilence+s.Resources.inputLag.lag {
-		extension = lagCheckInterval + s.Resources.inputLag.lag
+		extension = max(extension, lagCheckInterval+s.Resources.inputLag.lag)
 		s.pathTimerAt = max(s.pathTimerAt, min(now.Add(lagThreshold), s.pathsCheckedAt.Add(lagCheckInterval)))
 		s.outageAt = max(s.outageAt, now.Add(outageTimeout))
 	}
@@ -277,7 +277,7 @@ func (s *Session) recordConfirmation(now machine.Time) {
 	s.outageSince, s.outageEndedAt = 0, now
 	for index, path := range s.paths {
 		// Answers to earlier probes are likely to be on their way.
-		s.restartProbes(now.Add(time.Duration(index)*minOutageProbeSpacing/2), path)
+		s.restartProbes(now.Add(s.GetCongestedRTT(now)+time.Duration(index)*minOutageProbeSpacing/2), path)
 	}
 }
 

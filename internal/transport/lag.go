@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -32,13 +33,10 @@ type inputLag struct {
 
 // add records a session's delay. countedUntil holds the end of the last interval that counted the session.
 func (l *inputLag) add(now machine.Time, delay time.Duration, countedUntil *machine.Time) {
-	if now.Sub(l.intervalEnd) >= overloadLag {
-		l.overloadedSince = 0
-	}
-	if now >= l.intervalEnd {
-		l.lag = 0
-		if l.sampleCount >= minLagSampleCount && now.Sub(l.intervalEnd) < overloadLag {
-			l.lag = l.minimum
+	// An interval lasts until it has enough samples, because a starved loop handles few acknowledgments.
+	if isExpired := now.Sub(l.intervalEnd) >= overloadLag; isExpired || now >= l.intervalEnd && l.sampleCount >= minLagSampleCount {
+		if isExpired {
+			l.lag, l.overloadedSince = 0, 0
 		}
 		l.minimum, l.intervalEnd, l.sampleCount = math.MaxInt64, now.Add(lagInterval), 0
 	}
@@ -71,7 +69,9 @@ func (l *inputLag) get(now machine.Time) time.Duration {
 func (s *Session) recordInputLag(now machine.Time, ackTime wire.Ticks) {
 	if s.isGateway() && s.hasClockOffset {
 		delay := convertToDuration(convertToTicks(now) - ackTime + s.clockOffset)
-		s.Resources.inputLag.add(now, s.returnDelay.Update(now, delay), &s.lagCountedUntil)
+		// A session that began behind the queue has the queue in its base delay.
+		delay = max(s.returnDelay.Update(now, delay), (s.commonRTT.latest-maxBaseRTT)/2)
+		s.Resources.inputLag.add(now, delay, &s.lagCountedUntil)
 	}
 }
 
@@ -84,14 +84,25 @@ func (s *Session) isLagging(now machine.Time) bool {
 // maxTickInterval is the time between two calls of RecordTick beyond which the event loop was paused or starved.
 const maxTickInterval = 400 * time.Millisecond
 
-// loopTicks holds the times of the last two calls of RecordTick.
-type loopTicks struct{ previous, last machine.Time }
+// loopTicks holds the times of the last two calls of RecordTick, and the argument of RecordDrain or zero.
+type loopTicks struct{ previous, last, drainedUntil machine.Time }
 
 // RecordTick shows that the event loop is running. A gateway calls it several times per second.
-func (r *Resources) RecordTick(now machine.Time) { r.ticks = loopTicks{r.ticks.last, now} }
+func (r *Resources) RecordTick(now machine.Time) {
+	r.throttle.update(now.Sub(r.ticks.last), r.inputLag.get(now))
+	r.ticks.previous, r.ticks.last = r.ticks.last, now
+}
+
+// RecordDrain shows that the sessions have handled every socket event that occurred before drainTime.
+func (r *Resources) RecordDrain(drainTime machine.Time) { r.ticks.drainedUntil = drainTime }
 
 // getEventTime returns the earliest time at which a socket event that is handled now may have occurred.
 func (r *Resources) getEventTime(now machine.Time) machine.Time {
+	// A starved loop can take seconds from polling its sockets to the next tick.
+	return min(r.estimateEventTime(now), cmp.Or(r.ticks.drainedUntil, now))
+}
+
+func (r *Resources) estimateEventTime(now machine.Time) machine.Time {
 	switch ticks := r.ticks; {
 	case ticks.last != 0 && now.Sub(ticks.last) > maxTickInterval:
 		return ticks.last

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
 )
 
 func TestOnlyPersistentInputLagIsOverload(t *testing.T) {
@@ -33,5 +34,53 @@ func TestOneSessionCannotRaiseTheInputLag(t *testing.T) {
 	pair.injectFrames(frames)
 	if lag := pair.gateway.session.Resources.inputLag.get(pair.now); lag != 0 {
 		t.Errorf("input lag = %v, expected 0", lag)
+	}
+}
+
+func TestInputLagIsMeasuredAtALowAcknowledgmentRate(t *testing.T) {
+	var lag inputLag
+	now := machine.Time(time.Hour)
+	for range 2 * minLagSampleCount {
+		now = now.Add(lagInterval / 2)
+		lag.add(now, time.Second, new(machine.Time))
+	}
+	if actual := lag.get(now); actual != time.Second {
+		t.Errorf("input lag = %v, expected 1s", actual)
+	}
+}
+
+func TestFallingLagAfterAPauseDoesNotThrottle(t *testing.T) {
+	var resources Resources
+	for lag := 5 * time.Second; lag >= 0; lag -= time.Second {
+		if resources.throttle.update(250*time.Millisecond, lag); resources.IsThrottled() {
+			t.Fatalf("the loop is throttled at a lag of %v", lag)
+		}
+	}
+}
+
+func TestAttestationExcludesUnpolledSocketEvents(t *testing.T) {
+	pair := newIdlePair(t)
+	drainTime := pair.now
+	pair.gateway.session.Resources.RecordDrain(drainTime)
+	pair.runSteps(3900, nil)
+	if excess := pair.sender.session.attestedAt.Sub(drainTime); excess > 0 {
+		t.Errorf("the attestation covers %v after the last poll of the origins' sockets", excess)
+	}
+}
+
+func TestGatewayWritesTheBytesThatItConfirms(t *testing.T) {
+	for _, hasProbe := range []bool{false, true} {
+		pair := newTestPair(t)
+		pair.runSteps(100, nil)
+		gateway := pair.gateway.session
+		frames := wire.AppendSegmentHeader(nil, wire.FrameStreamTail, gateway.flows[0].id, 0)
+		if pair.injectFrames(append(frames, 1)); hasProbe {
+			pair.injectFrames([]byte{byte(wire.FrameProbe)})
+		} else {
+			gateway.Advance(pair.now.Add(receiveStallTimeout)) // The download has stalled.
+		}
+		if count := pair.gateway.socket.writtenBytes; count != 1 {
+			t.Errorf("hasProbe = %v: the origin got %d bytes, expected 1", hasProbe, count)
+		}
 	}
 }

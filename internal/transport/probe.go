@@ -162,7 +162,7 @@ func (s *Session) countProbe(now machine.Time, path *Path) {
 	} else if s.isRecovering(now) {
 		delay += time.Duration(s.Random.Int64N(int64(2 * probeInterval * time.Duration(path.doubt.probeCount))))
 	}
-	s.scheduleProbe(path, now.Add(delay))
+	s.scheduleProbe(path, now.Add(max(delay, 2*s.GetCongestedRTT(now))))
 }
 
 // getSmallProbeSize returns the size that resolves a small doubt, or zero if that padding is unlikely to help.

@@ -93,7 +93,7 @@ func (s *Session) sendTracked(now machine.Time, path *Path, packet []byte) *sent
 	lateAt := path.getLateTime(record)
 	s.pathTimerAt = min(s.pathTimerAt, lateAt)
 	if s.outageAt == machine.Never && (path.state == pathHealthy || !s.HasHealthyPath()) {
-		s.outageAt = lateAt.Add(outageTimeout)
+		s.outageAt = lateAt.Add(outageTimeout + 2*s.GetCongestedRTT(now))
 	}
 	return record
 }
@@ -253,6 +253,7 @@ func (s *Session) sampleDelay(now machine.Time, path *Path, sent transmission, b
 		path.forwardDelay += min(change, maxDelayStep) / 3
 	}
 	rtt := now.Sub(sent.sendTime) - time.Duration(block.Delay)*wire.TickDuration - explained
+	s.commonRTT.addSample(now, path.ID, sent.sendTime, rtt)
 	path.rtt.Update(min(max(rtt, wire.TickDuration), path.rtt.Smoothed+maxDelayStep))
 	if !s.isGateway() {
 		return queueDelay - sent.queueDelay

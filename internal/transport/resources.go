@@ -59,6 +59,7 @@ type Resources struct {
 	controls    freeList[controlList]
 
 	inputLag       inputLag
+	throttle       loopThrottle
 	ticks          loopTicks
 	notices        []wire.Notice
 	encodedNotices [maxNoticesSize]byte

@@ -181,9 +181,13 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 		request.allowance, hasPriority = bulkAllowance, false
 	}
 	request.allowance = max(request.allowance, s.getFairAllowance(now)) + min(now.Sub(s.lastDataAt)/10, 2*shortAllowance)
+	loopRoom, loopReadyAt := getPacerRoom(now, &s.Resources.throttle.pacer, request.allowance, relaystate.MaxQueueLimit)
+	if loopRoom == 0 {
+		return 0, loopReadyAt
+	}
 	options, retryAt := s.planPaths(now, request)
 	// Many waiting flows get short turns, so that each one progresses often.
-	turnLimit := min(accessRoom, max(maxTurnPackets/int(1+(s.shortQueue.length+s.bulkQueue.length)/4), 2))
+	turnLimit := min(accessRoom, loopRoom, max(maxTurnPackets/int(1+(s.shortQueue.length+s.bulkQueue.length)/4), 2))
 	if !request.isOpenEnded {
 		turnLimit = min(turnLimit, request.packetCount)
 	}
@@ -207,6 +211,7 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 			path.shared.MarkActive(now)
 		}
 	}
+	s.Resources.throttle.charge(now, sentCount)
 	if hasPriority {
 		s.priorityPackets.Take(now, priorityLimit, float64(sentCount))
 	}

@@ -67,6 +67,8 @@ type Session struct {
 	// attestedAt is the time before which a sender knows of every wait that started at its gateway.
 	attestedAt, attestationCheckAt machine.Time
 	localLinkAt, lastAckAt         machine.Time
+	// attestedBeforeSilence is attestedAt without the time excluded for a silent link, or zero if none is.
+	attestedBeforeSilence machine.Time
 	// excludedUntil is the end of the last interval that excludeFromStall has counted.
 	excludedUntil machine.Time
 	// flows is sorted by ID.
@@ -86,6 +88,7 @@ type Session struct {
 	clockOffset     wire.Ticks
 	hasClockOffset  bool
 	returnDelay     congestion.BaseDelay
+	commonRTT       commonRTT
 	redundancy      redundancyBudget
 	lateLossScore   int
 	lastDataAt      machine.Time

@@ -208,8 +208,12 @@ func (s *Session) applyFlowNotices(now, sentAt machine.Time, notices []wire.Noti
 			flow.applyNotice(now, sentAt.Add(-notice.Age), notice)
 		}
 	}
-	if attestedAt := sentAt.Add(-unlistedAge); attestedAt > s.attestedAt {
-		s.attestedAt = attestedAt
+	attestedAt := sentAt.Add(-unlistedAge)
+	if s.attestedBeforeSilence != 0 {
+		s.attestedBeforeSilence = max(s.attestedBeforeSilence, attestedAt)
+	}
+	if attestedAt > s.attestedAt {
+		s.attestedAt, s.attestedBeforeSilence = attestedAt, 0
 		s.attestationCheckAt = max(s.attestationCheckAt, attestedAt.Add(attestationRefreshAge))
 	}
 }
@@ -274,6 +278,8 @@ func (f *Flow) getStallDeadline() machine.Time {
 }
 
 func (s *Session) breakStalledFlows(now machine.Time) {
+	// The peer may already have the confirmation of bytes that wait for their write.
+	s.serviceFlows(now)
 	s.stallAt = machine.Never
 	for _, flow := range s.flows {
 		switch deadline := flow.getStallDeadline(); {
@@ -290,15 +296,24 @@ func (s *Session) breakStalledFlows(now machine.Time) {
 // RecordLocalLink reports a datagram from outside the session, which shows that the sender's own link works.
 func (s *Session) RecordLocalLink(now machine.Time) { s.localLinkAt = now }
 
-// isLinkSilent reports whether no datagram has arrived during the current outage.
+// RecordLinkRoundTrip reports an answer to a request that the sender sent at sentAt. If that was at the start
+// of the outage, the link was slow and not down, and the attestation's clock should not have stopped.
+func (s *Session) RecordLinkRoundTrip(now, sentAt machine.Time) {
+	// A later answer cannot keep the bound any more, and may have been buffered by a link that was down.
+	if now.Sub(s.attestedBeforeSilence) < attestationTimeout && sentAt.Sub(s.outageSince) < linkSilenceTimeout {
+		s.attestedAt, s.attestedBeforeSilence, s.attestationCheckAt = s.attestedBeforeSilence, 0, min(s.attestationCheckAt, now)
+	}
+}
+
+// IsLinkSilent reports whether no datagram has arrived during the current outage.
 // A session without paths sends no probes, so its silence is no evidence.
-func (s *Session) isLinkSilent() bool {
+func (s *Session) IsLinkSilent() bool {
 	return len(s.paths) > 0 && s.outageSince != 0 && max(s.lastReceiveAt, s.localLinkAt) < s.outageSince
 }
 
 // NeedsLinkTest reports whether the session is about to take the sender's own link for down.
 func (s *Session) NeedsLinkTest(now machine.Time) bool {
-	return s.isLinkSilent() && now.Sub(s.outageSince) <= linkSilenceTimeout
+	return s.IsLinkSilent() && now.Sub(s.outageSince) <= linkSilenceTimeout
 }
 
 func (s *Session) getAttestationDeadline() machine.Time {
@@ -311,8 +326,10 @@ func (s *Session) getAttestationDeadline() machine.Time {
 // checkAttestation breaks a sender's flows that may have stalled without its knowledge.
 func (s *Session) checkAttestation(now machine.Time) {
 	if now.Sub(s.attestationCheckAt) > minSenderPause {
+		s.attestedBeforeSilence = 0
 		s.excludeFromStall(now, s.attestationCheckAt)
-	} else if s.isLinkSilent() && now.Sub(s.outageSince) > linkSilenceTimeout {
+	} else if s.IsLinkSilent() && now.Sub(s.outageSince) > linkSilenceTimeout {
+		s.attestedBeforeSilence = cmp.Or(s.attestedBeforeSilence, s.attestedAt)
 		s.excludeFromStall(now, s.outageSince.Add(linkReturnDelay))
 	}
 	s.attestationCheckAt, s.keepaliveAt = now.Add(attestationCheckInterval), now

@@ -16,6 +16,10 @@ const (
 	attachInterval    = 300 * time.Millisecond
 	maxAttachInterval = 2 * time.Second
 	maxAttachAttempts = 4
+	// attachRoundTripCount covers the challenge and the confirmation.
+	attachRoundTripCount = 2
+	// ConnectRoundTripCount signal round trips cover a lookup, an attach, a handshake and a probe.
+	ConnectRoundTripCount = 12
 	// maxMemberCount leaves room for replacements beside a full window that has stopped delivering.
 	maxMemberCount = 24
 	// rescueBatchSize relays are attached in parallel while none delivers.
@@ -67,7 +71,7 @@ type member struct {
 // fill draws candidates until the window has its target size without the provisional
 // members. Public relays are scarce, and senders behind a symmetric NAT have no others.
 func (w *Window) fill(now machine.Time) {
-	for len(w.members) < min(w.targetSize+w.countProvisionalMembers(), maxMemberCount) {
+	for len(w.members) < min(w.targetSize+w.countProvisionalMembers(), maxMemberCount) && (!w.isCongested(now) || len(w.members) < w.Policy.GetSize().Min) {
 		if !w.admitCandidate(now, false) {
 			// An idle sender tolerates a small window: idleness alone never causes a lookup.
 			if len(w.members) < w.Policy.GetSize().Min || len(w.members) < w.targetSize && w.hasSustainedDemand(now) {
@@ -89,12 +93,21 @@ func (w *Window) countProvisionalMembers() (count int) {
 	return count
 }
 
+// GetRescueInterval returns the time between retries, which grows while no relay delivers.
+func (w *Window) GetRescueInterval(now machine.Time) time.Duration {
+	return min(max(w.GetRescueDuration(now)/4, minRescueInterval), maxRescueInterval)
+}
+
 // rescue runs while no relay delivers. The sender's address may have changed,
 // so it renews attachments, and it tries further relays in parallel. A whole
 // cell may do this at once, so both are rationed.
 func (w *Window) rescue(now machine.Time) {
 	duration := now.Sub(w.rescueSince)
-	w.rescueAt = now.Add(min(max(duration/4, minRescueInterval), maxRescueInterval))
+	w.rescueAt = now.Add(w.GetRescueInterval(now))
+	if duration > 0 && len(w.members) > 0 && now.Sub(w.rescueRoundAt) < attachRoundTripCount*w.SignalRTT.Get(now) {
+		return
+	}
+	w.rescueRoundAt = now
 	if duration == 0 {
 		w.cache.suspendedUntil = 0
 	}
@@ -103,7 +116,7 @@ func (w *Window) rescue(now machine.Time) {
 	}
 	answeringCount := w.renewAttachments(now)
 	batchSize := rescueBatchSize
-	if answeringCount >= rescueBatchSize {
+	if answeringCount >= rescueBatchSize || w.isRescueUnanswered(now) {
 		batchSize = 1
 	}
 	for ; batchSize > 0 && now >= w.rescueAttaches.GetAvailableTime(rescueAttachLimit, 1); batchSize-- {
@@ -116,23 +129,36 @@ func (w *Window) rescue(now machine.Time) {
 			w.rescueAttaches.Take(now, rescueAttachLimit, 1)
 		}
 	}
-	lookupDelay := rescueLookupDelay
+	lookupDelay := w.getRescueLookupDelay(now)
 	if answeringCount >= rescueBatchSize {
-		lookupDelay = gatewayFaultLookupDelay
+		lookupDelay = max(lookupDelay, gatewayFaultLookupDelay)
 		if w.cache.isSample && w.cache.suspendedUntil == 0 {
 			w.cache.lookupAt, w.cache.suspendedUntil = machine.Never, now.Add(gatewayFaultBackoff+w.drawJitter(gatewayFaultBackoff))
 		}
 	}
-	isSampleFresh := w.cache.isSample && w.cache.lastError == nil && now.Sub(w.cache.answeredAt) < maxRescueInterval
+	isSampleFresh := w.cache.isSample && w.cache.lastError == nil && now.Sub(w.cache.answeredAt) < max(maxRescueInterval, ConnectRoundTripCount*w.SignalRTT.Get(now))
 	if now >= w.cache.suspendedUntil && (len(w.members) == 0 || duration >= lookupDelay && !isSampleFresh) {
 		w.requestLookup(now, true)
 	}
+}
+
+// isRescueUnanswered reports whether the first round drew no datagram, not even from a directory.
+// The sender's link is then down or congested, and more relays would help in neither case.
+func (w *Window) isRescueUnanswered(now machine.Time) bool {
+	return now > w.rescueSince && w.session != nil && w.session.IsLinkSilent()
+}
+
+func (w *Window) getRescueLookupDelay(now machine.Time) time.Duration {
+	return max(rescueLookupDelay, 2*attachRoundTripCount*w.SignalRTT.Get(now))
 }
 
 // renewAttachments asks a few silent members, public ones first, to confirm
 // their attachments. It returns how many members have answered during this rescue.
 func (w *Window) renewAttachments(now machine.Time) (answeringCount int) {
 	publicQuota, filteredQuota := rescueBatchSize, rescueBatchSize/2
+	if w.isRescueUnanswered(now) {
+		publicQuota, filteredQuota = 1, 1
+	}
 	for _, index := range w.Random.Perm(len(w.members)) {
 		switch member := w.members[index]; {
 		case !member.isAttached:
@@ -145,7 +171,7 @@ func (w *Window) renewAttachments(now machine.Time) (answeringCount int) {
 		case filteredQuota > 0:
 			filteredQuota--
 			w.sendAttach(member)
-			if now.Sub(w.rescueSince) >= rescueLookupDelay {
+			if now.Sub(w.rescueSince) >= w.getRescueLookupDelay(now) {
 				member.introducedAddress = netip.AddrPort{}
 			}
 		}
@@ -203,11 +229,12 @@ func (w *Window) expireAttaches(now machine.Time) {
 
 // getAttachInterval grows with the round-trip time, or an overloaded network would
 // answer every attach after its timeout, and each replacement would add to the load.
-func (w *Window) getAttachInterval() time.Duration {
+func (w *Window) getAttachInterval(now machine.Time) time.Duration {
+	interval := max(attachInterval, w.SignalRTT.Get(now))
 	if w.session == nil {
-		return attachInterval
+		return interval
 	}
-	return min(max(attachInterval, w.session.GetMinRTT()), maxAttachInterval)
+	return max(interval, min(w.session.GetMinRTT(), maxAttachInterval))
 }
 
 // sendAttaches sends the due introductions and attach requests, and returns when the next is due.
@@ -216,7 +243,7 @@ func (w *Window) sendAttaches(now machine.Time) machine.Time {
 	var introductions []discovery.Introduction
 	// The directory introduces only when no public relay is in prospect, or none has helped.
 	searchStart := max(w.rescueSince, w.cache.firstAnsweredAt)
-	usesDirectory := w.rescueSince != 0 && now >= w.cache.suspendedUntil && (now.Sub(searchStart) >= rescueLookupDelay ||
+	usesDirectory := w.rescueSince != 0 && now >= w.cache.suspendedUntil && (now.Sub(searchStart) >= w.getRescueLookupDelay(now) ||
 		!slices.ContainsFunc(w.members, func(m *member) bool { return m.candidate.Reachability == wire.ReachabilityPublic }))
 	requiredTokens := 1.0
 	if len(w.NAT.observations) == 0 {
@@ -227,7 +254,7 @@ func (w *Window) sendAttaches(now machine.Time) machine.Time {
 	for _, member := range w.members {
 		if !member.isAttached && now >= member.attachAt {
 			member.attemptCount++
-			member.attachAt = now.Add(w.getAttachInterval() * time.Duration(member.attemptCount))
+			member.attachAt = now.Add(w.getAttachInterval(now) * time.Duration(member.attemptCount))
 			w.sendAttach(member)
 			if member.attemptCount == 3 {
 				// The hop from the gateway to the relay is not reliable.
@@ -295,6 +322,9 @@ func (w *Window) HandleSignal(now machine.Time, source netip.AddrPort, signal wi
 	}
 	switch signal.Type {
 	case wire.TypeChallenge:
+		if member.receiptAt == 0 && member.attemptCount == 1 && member.candidate.Reachability == wire.ReachabilityPublic {
+			w.SignalRTT.AddSample(now, member.joinedAt)
+		}
 		if member.receiptAt == 0 {
 			// The second round trip takes about as long as the first.
 			member.attachAt = max(member.attachAt, now.Add(now.Sub(member.joinedAt)*5/4))

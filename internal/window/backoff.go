@@ -26,3 +26,31 @@ func (w *Window) updateLookupBackoff(now machine.Time, err error) {
 		backoff.failureCount, backoff.retryAt = backoff.failureCount+1, now.Add(delay+w.drawJitter(delay))
 	}
 }
+
+const (
+	// MaxSignalAge is the time for which a request's answer, and then its sample, remain valid.
+	MaxSignalAge = 30 * time.Second
+	maxSignalRTT = 8 * time.Second
+)
+
+// SignalRTT is the round-trip time of the most recently sent request that a relay or directory has
+// answered, so one slow peer raises it only until another answers. The timers of a search for relays
+// are at least a multiple of it. Fixed ones would sustain the overload that delays the answers.
+type SignalRTT struct {
+	sentAt, answeredAt machine.Time
+}
+
+// AddSample records the answer to a request that was sent at sentAt.
+func (r *SignalRTT) AddSample(now, sentAt machine.Time) {
+	if sentAt > r.sentAt {
+		*r = SignalRTT{sentAt, now}
+	}
+}
+
+// Get returns the round-trip time, or zero without a recent sample.
+func (r *SignalRTT) Get(now machine.Time) time.Duration {
+	if now.Sub(r.answeredAt) > MaxSignalAge {
+		return 0
+	}
+	return min(r.answeredAt.Sub(r.sentAt), maxSignalRTT)
+}

@@ -31,7 +31,7 @@ func (w *Window) TestLink(now machine.Time) machine.Time {
 
 // HandleLinkReturn ends the backoff of a rescue, because the sender's own link was the fault.
 func (w *Window) HandleLinkReturn(now machine.Time) {
-	if w.GetRescueDuration(now) < 2*minRescueInterval {
+	if w.GetRescueDuration(now) < 2*minRescueInterval+w.SignalRTT.Get(now) {
 		return
 	}
 	w.rescueSince, w.rescueAt, w.deadline = now.Add(-minRescueInterval), now, now

@@ -52,6 +52,7 @@ type Config struct {
 	NAT           *NAT
 	History       *History
 	LookupBackoff *LookupBackoff
+	SignalRTT     *SignalRTT
 	Random        *rand.Rand
 	// Entropy is the source of Random as a byte stream.
 	Entropy         io.Reader
@@ -74,7 +75,9 @@ type Window struct {
 	lastBusyAt     machine.Time
 	saturatedUntil machine.Time
 	// rescueSince is when the window last lost, or first lacked, a delivering relay. It is zero while it has one.
-	rescueSince                   machine.Time
+	rescueSince machine.Time
+	// rescueRoundAt is the last time at which a rescue renewed or started attachments.
+	rescueRoundAt                 machine.Time
 	rescueAttaches, restoredPaths machine.TokenBucket
 	receiptRequests               machine.TokenBucket
 	// hadFewMembers is set if the last review of a delivering window found at most maxRunOutCount members.
@@ -122,6 +125,11 @@ func (w *Window) SetSuspended(now machine.Time, isSuspended bool) {
 
 // IsDelivering reports whether the gateway confirms packets through at least one relay.
 func (w *Window) IsDelivering() bool { return w.session != nil && w.session.HasHealthyPath() }
+
+// isCongested reports whether all paths share a long queue, which other relays would not avoid.
+func (w *Window) isCongested(now machine.Time) bool {
+	return w.session != nil && w.session.GetCongestedRTT(now) > 0
+}
 
 // GetRescueDuration returns for how long the window has been searching for a delivering relay.
 func (w *Window) GetRescueDuration(now machine.Time) time.Duration {
@@ -211,7 +219,7 @@ func (w *Window) review(now machine.Time) {
 func (w *Window) adaptToDemand(now machine.Time, size Size) {
 	wasBusy := now.Sub(w.lastBusyAt) <= reviewInterval
 	w.lastBusyAt = now
-	if size.Max == size.Base {
+	if size.Max == size.Base || w.isCongested(now) {
 		return
 	}
 	if wasBusy && now >= w.saturatedUntil {
@@ -235,7 +243,7 @@ func (w *Window) applyPolicy(now machine.Time, member *member, hasFailed bool) b
 		return false
 	}
 	w.session.SetPreference(now, member.path, decision.Preference)
-	if decision.NeedsReceipt || !member.path.IsHealthy() && w.receiptRequests.Take(now, receiptRequestLimit, 1) {
+	if decision.NeedsReceipt || !member.path.IsHealthy() && !w.isCongested(now) && w.receiptRequests.Take(now, receiptRequestLimit, 1) {
 		w.sendSignal(member, wire.Signal{Type: wire.TypeReceiptRequest})
 	}
 	return true
@@ -298,7 +306,7 @@ func (w *Window) acceptOffer(now machine.Time, encoded []byte) {
 	offered, err := discovery.ParseCandidates(encoded)
 	w.Counters.Offers++
 	size := w.Policy.GetSize()
-	if err != nil || size.Max == size.Base || w.isSuspended {
+	if err != nil || size.Max == size.Base || w.isSuspended || w.isCongested(now) {
 		return
 	}
 	for _, candidate := range offered {

@@ -38,8 +38,8 @@ func (n *network) addForger(config link.Config) *forger {
 	}}
 	f.startProcess()
 	f.window = window.New(window.Config{
-		LookupBackoff: &window.LookupBackoff{},
-		Host:          f.host, Directory: &operator.DirectoryClient{Deployment: n.deployment, Process: f.process, Host: f.host},
+		LookupBackoff: &window.LookupBackoff{}, SignalRTT: &window.SignalRTT{},
+		Host: f.host, Directory: &operator.DirectoryClient{Deployment: n.deployment, Process: f.process, Host: f.host},
 		Policy: window.Adaptive{}, NAT: &window.NAT{}, History: &window.History{}, Random: n.random, Entropy: n.entropy, Counters: &window.Counters{},
 		IntroductionKey: identity.NewIntroductionKey(operator.DrawSeed(n.entropy)),
 	}, n.deployment.Gateways[0].ID)

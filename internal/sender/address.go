@@ -1,0 +1,92 @@
+package sender
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/window"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	minAddressRequestInterval = time.Second
+	maxObservedIPCount        = 16
+	// A signal shows the return of the link if requests were lost, and not only delayed, for linkReturnLoss.
+	linkReturnLoss = 3 * minAddressRequestInterval / 2
+	// A signal after backoffResetSilence shows that an outage, not overload, made the lookups fail.
+	backoffResetSilence = 10 * time.Second
+)
+
+// requestAddress asks the directories for the sender's public address while d has no delivering
+// relay. An answer also shows that the local link works. It returns the next time to ask.
+func (s *Sender) requestAddress(now machine.Time, d *destination) machine.Time {
+	if now >= s.getAddressRequestTime(now, d) {
+		s.lastAddressRequestAt, s.unansweredSince = now, cmp.Or(s.unansweredSince, now)
+		request := wire.Signal{Type: wire.TypeAddressRequest, Token: s.buildAddressToken(now)}
+		directories := s.config.Manifest.Directories
+		for _, index := range s.windowConfig.Random.Perm(len(directories))[:min(len(directories), 2)] {
+			for _, address := range directories[index].Addresses {
+				s.host.Send(address, request.Append(s.host.GetSendBuffer()))
+			}
+		}
+	}
+	return s.getAddressRequestTime(now, d)
+}
+
+// getAddressRequestTime backs off with d's rescue, unless flows are waiting for a silent link to return.
+func (s *Sender) getAddressRequestTime(now machine.Time, d *destination) machine.Time {
+	interval := max(minAddressRequestInterval, s.signalRTT.Get(now))
+	hasFlows := d.getFlowCount() > 0 || slices.ContainsFunc(s.regions, func(r *region) bool { return len(r.pending) > 0 })
+	if !hasFlows || s.unansweredSince == 0 {
+		interval = max(interval, d.window.GetRescueInterval(now))
+	}
+	return s.lastAddressRequestAt.Add(interval)
+}
+
+func (s *Sender) buildAddressToken(now machine.Time) wire.AttachToken {
+	return s.addressTokenBase + wire.AttachToken(now/machine.Time(time.Millisecond))
+}
+
+// parseAddressToken returns the send time of a recent address request.
+func (s *Sender) parseAddressToken(now machine.Time, token wire.AttachToken) (sentAt machine.Time, isValid bool) {
+	ageMilliseconds := uint64(s.buildAddressToken(now) - token)
+	return machine.Time(token-s.addressTokenBase) * machine.Time(time.Millisecond), ageMilliseconds <= uint64(window.MaxSignalAge/time.Millisecond)
+}
+
+// handleAddressResponse treats a new IP address as a return of the link, because the
+// relays that answered earlier in the same outage know only the previous address.
+func (s *Sender) handleAddressResponse(now, sentAt machine.Time, directory, observed netip.AddrPort) {
+	s.signalRTT.AddSample(now, sentAt)
+	for _, destination := range s.destinations {
+		if destination.session != nil {
+			destination.session.RecordLinkRoundTrip(now, sentAt)
+		}
+	}
+	if previous, found := s.observedIPs[directory]; found && previous != observed.Addr() {
+		s.nat.Invalidate()
+		s.lastSignalAt, s.unansweredSince = 0, now.Add(-window.MaxSignalAge)
+		clear(s.observedIPs)
+	}
+	if len(s.observedIPs) < maxObservedIPCount {
+		s.observedIPs[directory] = observed.Addr()
+	}
+	s.nat.Observe(directory, observed)
+}
+
+// recordSignal applies the evidence of any authentic signal that the local link works.
+func (s *Sender) recordSignal(now machine.Time) {
+	sentAt := now.Add(-s.signalRTT.Get(now))
+	for _, destination := range s.destinations {
+		destination.recordLocalLink(now)
+		if s.unansweredSince != 0 && sentAt.Sub(s.unansweredSince) > linkReturnLoss {
+			destination.window.HandleLinkReturn(now)
+		}
+	}
+	if sentAt.Sub(s.lastSignalAt) > backoffResetSilence {
+		*s.windowConfig.LookupBackoff = window.LookupBackoff{}
+	}
+	s.lastSignalAt, s.unansweredSince = now, 0
+}
