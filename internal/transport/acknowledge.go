@@ -261,7 +261,7 @@ func (s *Session) transmitAck(now machine.Time) {
 	s.lastAckPath = path
 	packet := s.beginAckPacket(now, path, ackStandalone)
 	path.chargeSmallPacket(now, packet)
-	if path.state == pathHealthy && path.oldest == nil && path.getUntrackedAge(now) > ackVerifyDelay {
+	if path.state == pathHealthy && path.outstanding.IsEmpty() && path.getUntrackedAge(now) > ackVerifyDelay {
 		s.sendTracked(now, path, append(packet, byte(wire.FramePing)))
 	} else {
 		s.sendUntracked(now, path, packet)

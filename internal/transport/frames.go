@@ -89,7 +89,7 @@ func (s *Session) handleFrame(now machine.Time, path *Path, reader *wire.Reader)
 		}
 		return responseEcho
 	case wire.FrameProbe:
-		if path.state == pathHealthy && path.oldest != nil && now.Sub(path.oldest.sendTime) >= unprovenNoticeAge && !s.hasDataLease(now) {
+		if path.state == pathHealthy && !path.outstanding.IsEmpty() && now.Sub(path.getOldest().sendTime) >= unprovenNoticeAge && !s.hasDataLease(now) {
 			// Lag has postponed the path's timer, and the peer would take an answer without a notice for proof.
 			s.suspectPath(now, path)
 		}

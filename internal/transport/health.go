@@ -141,7 +141,7 @@ func (s *Session) checkHealth(now machine.Time) {
 // checkOutstanding resends the content of late packets and suspects a path whose oldest packet is overdue.
 // Neither extension nor a long round trip postpones that beyond maxUnprovenAge.
 func (s *Session) checkOutstanding(now machine.Time, path *Path, extension time.Duration) {
-	deadline := min(path.getSuspectTime(path.oldest).Add(extension), path.oldest.sendTime.Add(maxUnprovenAge))
+	deadline := min(path.getSuspectTime(path.getOldest()).Add(extension), path.getOldest().sendTime.Add(maxUnprovenAge))
 	if path.doubt.size > 0 && !path.preference.IsTrusted() {
 		deadline = min(deadline, path.doubt.since.Add(maxUnprovenAge))
 	}
@@ -149,7 +149,7 @@ func (s *Session) checkOutstanding(now machine.Time, path *Path, extension time.
 		s.suspectPath(now, path)
 		return
 	}
-	for packet := path.oldest; packet != nil; packet = packet.next {
+	for packet := path.getOldest(); packet != nil; packet = packet.next {
 		if packet.isLate {
 			continue
 		}
@@ -168,7 +168,7 @@ func (s *Session) checkOutstanding(now machine.Time, path *Path, extension time.
 // suspectPath stops new data on path and moves its unconfirmed content to other paths.
 func (s *Session) suspectPath(now machine.Time, path *Path) {
 	isSessionConfirming := now.Sub(s.lastConfirmAt) <= recentConfirmation
-	for packet := path.oldest; packet != nil; packet = packet.next {
+	for packet := path.getOldest(); packet != nil; packet = packet.next {
 		path.doubt.add(packet)
 		s.resendContent(now, packet)
 		if isSessionConfirming && packet.isLate && !packet.isCounted && packet.size > smallPacketSize {
@@ -227,9 +227,9 @@ func (s *Session) verifyDoubt(now machine.Time, path *Path) {
 	isOld := now.Sub(path.doubt.since) >= unprovenNoticeAge && !path.preference.IsTrusted()
 	switch {
 	case path.doubt.size == 0:
-	case isOld || path.oldest == nil && path.doubt.size > smallPacketSize:
+	case isOld || path.outstanding.IsEmpty() && path.doubt.size > smallPacketSize:
 		s.suspectPath(now, path)
-	case path.oldest == nil && !s.sendSmallProbe(now, path):
+	case path.outstanding.IsEmpty() && !s.sendSmallProbe(now, path):
 		s.suspectPath(now, path)
 	}
 }
@@ -258,11 +258,11 @@ func (s *Session) startOutage(now machine.Time) {
 	s.outageSince = now
 	for _, path := range s.paths {
 		path.doubt.streak, path.doubt.isSmallConfirmed = lossStreak{}, false
-		for packet := path.oldest; packet != nil; packet = packet.next {
+		for packet := path.getOldest(); packet != nil; packet = packet.next {
 			packet.isCounted = true
 		}
 		// The sender's probes find the end of an outage, so a gateway leaves its idle paths alone.
-		if path.state == pathHealthy && (path.oldest != nil || !s.isGateway()) {
+		if path.state == pathHealthy && (!path.outstanding.IsEmpty() || !s.isGateway()) {
 			s.suspectPath(now, path)
 		}
 		s.restartProbes(now, path)

@@ -190,7 +190,7 @@ func (s *Session) acceptPath(now machine.Time, id wire.PathID, source netip.Addr
 // IsOutstanding reports whether an unconfirmed packet has the given tag.
 func (s *Session) IsOutstanding(tag wire.PacketTag) bool {
 	for _, path := range s.paths {
-		for packet := path.oldest; packet != nil; packet = packet.next {
+		for packet := path.getOldest(); packet != nil; packet = packet.next {
 			if packet.tag == tag {
 				return true
 			}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/congestion"
+	"lirra.example/lirra/internal/fifo"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/wire"
@@ -60,7 +61,7 @@ type Path struct {
 	Address    netip.AddrPort
 
 	nextNumber, skippedNumber wire.PacketNumber
-	oldest, newest            *sentPacket
+	outstanding               fifo.Queue[sentPacket]
 	baseDelay                 congestion.BaseDelay
 	untracked                 untrackedPackets
 	doubt                     doubt

@@ -109,17 +109,17 @@ func (s *Session) prefetchOutstanding(now machine.Time) {
 		return
 	}
 	for _, path := range s.paths {
-		prefetch.LoadField(path, unsafe.Offsetof(path.oldest))
+		prefetch.LoadField(path, unsafe.Offsetof(path.outstanding))
 	}
 	for _, path := range s.paths {
-		if path.oldest != nil {
+		if !path.outstanding.IsEmpty() {
 			prefetch.LoadValue(path)
-			prefetch.LoadValue(path.oldest)
+			prefetch.LoadValue(path.getOldest())
 		}
 	}
 	for _, path := range s.paths {
-		if path.oldest != nil {
-			prefetch.LoadValue(path.oldest.next)
+		if !path.outstanding.IsEmpty() {
+			prefetch.LoadValue(path.getOldest().next)
 			prefetch.LoadField(path.shared.Relay, 0)
 		}
 	}

@@ -60,7 +60,7 @@ func (s *Session) needsLargeProbe(path *Path) bool {
 // probePath sends the next round of probes, or reports the path's failure after the last one.
 func (s *Session) probePath(now machine.Time, path *Path) {
 	s.discardOlderThan(now, path, now.Add(-probeRetention))
-	for packet := path.oldest; packet != nil && now >= path.getLateTime(packet); packet = packet.next {
+	for packet := path.getOldest(); packet != nil && now >= path.getLateTime(packet); packet = packet.next {
 		s.resendContent(now, packet)
 		if packet.size <= smallPacketSize && path.isRestricted(now) {
 			// The relay may have begun to drop small packets too, which leaves no allowance for a large one.

@@ -34,6 +34,11 @@ type sentPacket struct {
 	isWindowLimited bool
 }
 
+func getPacketLink(packet *sentPacket) **sentPacket { return &packet.next }
+
+// getOldest returns the oldest unconfirmed packet, or nil.
+func (p *Path) getOldest() *sentPacket { return p.outstanding.GetHead() }
+
 // untrackedPackets summarizes a path's acknowledgment-only packets. They are
 // never resent, but the peer reports them, so a relay that drops them is noticed.
 type untrackedPackets struct {
@@ -54,7 +59,7 @@ func (p *Path) getUntrackedAge(now machine.Time) time.Duration {
 // isSkipOutstanding reports whether a packet before skippedNumber is unconfirmed. Further
 // skips would use up the acknowledgment's ranges, and the peer would forget that packet.
 func (p *Path) isSkipOutstanding() bool {
-	return p.oldest != nil && p.oldest.number < p.skippedNumber || p.untrackedSince != 0 && p.untracked.oldestNumber < p.skippedNumber
+	return !p.outstanding.IsEmpty() && p.getOldest().number < p.skippedNumber || p.untrackedSince != 0 && p.untracked.oldestNumber < p.skippedNumber
 }
 
 // isRangeConfirmed reports whether block contains all of numbers but skippedNumber.
@@ -84,12 +89,7 @@ func (s *Session) sendTracked(now machine.Time, path *Path, packet []byte) *sent
 	record.size = getLinkSize(packet)
 	path.inFlightBytes += int(record.size)
 	record.isWindowLimited = 2*path.inFlightBytes >= path.window.GetLimit()
-	if path.newest == nil {
-		path.oldest = record
-	} else {
-		path.newest.next = record
-	}
-	path.newest = record
+	path.outstanding.Push(record, getPacketLink)
 	lateAt := path.getLateTime(record)
 	s.pathTimerAt = min(s.pathTimerAt, lateAt)
 	if s.outageAt == machine.Never && (path.state == pathHealthy || !s.HasHealthyPath()) {
@@ -119,7 +119,7 @@ func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
 			return
 		}
 		s.confirmUntracked(now, path, &block, ackTime)
-		if path.oldest != nil && path.oldest.number <= block.Ranges[0].Last {
+		if !path.outstanding.IsEmpty() && path.getOldest().number <= block.Ranges[0].Last {
 			// A partial acknowledgment has one block, so its notices are next in reader.
 			mayHideDiscard := !s.isGateway() && countAndFlag == wire.AckHasNotices|1 && omitsFlowNotices(*reader)
 			s.confirmTracked(now, path, &block, ackTime, mayHideDiscard)
@@ -161,8 +161,8 @@ func (s *Session) confirmUntracked(now machine.Time, path *Path, block *wire.Ack
 func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBlock, ackTime wire.Ticks, mayHideDiscard bool) {
 	var feedback congestion.Feedback
 	var confirmedBytes, lostBytes int
-	for path.oldest != nil && path.oldest.number <= block.Ranges[0].Last {
-		packet := path.oldest
+	for !path.outstanding.IsEmpty() && path.getOldest().number <= block.Ranges[0].Last {
+		packet := path.getOldest()
 		isConfirmed := block.Contains(packet.number)
 		if !packet.isCounted && packet.size > smallPacketSize {
 			path.window.RecordOutcome(!isConfirmed)
@@ -276,18 +276,15 @@ func (s *Session) resendContent(now machine.Time, packet *sentPacket) {
 }
 
 func (s *Session) releaseOldest(path *Path) {
-	packet := path.oldest
+	packet := path.outstanding.Pop(getPacketLink)
 	path.inFlightBytes -= int(packet.size)
-	if path.oldest = packet.next; path.oldest == nil {
-		path.newest = nil
-	}
 	s.Resources.packets.put(packet)
 }
 
 func (s *Session) discardOlderThan(now machine.Time, path *Path, sendTime machine.Time) {
-	for path.oldest != nil && path.oldest.sendTime < sendTime {
-		path.doubt.add(path.oldest)
-		s.resendContent(now, path.oldest)
+	for !path.outstanding.IsEmpty() && path.getOldest().sendTime < sendTime {
+		path.doubt.add(path.getOldest())
+		s.resendContent(now, path.getOldest())
 		s.releaseOldest(path)
 	}
 }

@@ -130,8 +130,8 @@ func (p *Path) getUnprovenSince() machine.Time {
 		// An outstanding packet or a doubt makes the path suspect before it is old enough to matter.
 		return since
 	}
-	if p.oldest != nil {
-		since = min(since, p.oldest.sendTime)
+	if !p.outstanding.IsEmpty() {
+		since = min(since, p.getOldest().sendTime)
 	}
 	if p.doubt.size > 0 {
 		since = min(since, p.doubt.since)
