@@ -170,3 +170,14 @@ A rescue has just discarded the other observations, so the sender introduces its
 
 That is the documented effect of an introduction, which any user can request, and smaller than the introduction. A sender cannot wait for a second observation, because a rescue may have only one.
 The check does not tell this case from an answer to a forged source. Neither the check nor the product was changed.
+
+## An address change early in a gateway pause
+
+In seed 3018745 of `TestRandomFaults` at `ffe2bf7`, a gateway pause of 2.4 s and an address change cost a session. The relays had answered at the old address, so the rescue did not renew them for 8 s.
+We first assumed that the directory's earlier response had been lost. That gap was real too, but the seed had another cause. Failures in 120 runs of `TestAddressChangeDuringGatewayPauseBreaksNoFlow`:
+
+| Version | Failures | The seed |
+|---|---|---|
+| Before | 80 | Fails |
+| A directory's first response is compared with the address that the relays reported | 40 | Fails |
+| Also: a new address always voids the relays' answers. It had counted as a return of the link, which is ignored in the first 1.4 s of a rescue | 0 | Passes |

@@ -65,10 +65,20 @@ func (s *Sender) handleAddressResponse(now, sentAt machine.Time, directory, obse
 			destination.session.RecordLinkRoundTrip(now, sentAt)
 		}
 	}
-	if previous, found := s.observedIPs[directory]; found && previous != observed.Addr() {
+	previous, found := s.observedIPs[directory]
+	if !found {
+		// The directory's earlier responses may have been lost.
+		previous = s.nat.GetAddress().Addr()
+	}
+	if previous.BitLen() == observed.Addr().BitLen() && previous != observed.Addr() {
 		s.nat.Invalidate()
 		s.lastSignalAt, s.unansweredSince = 0, now.Add(-window.MaxSignalAge)
-		clear(s.observedIPs)
+		for _, destination := range s.destinations {
+			destination.window.HandleAddressChange(now)
+		}
+		if found {
+			clear(s.observedIPs)
+		}
 	}
 	if len(s.observedIPs) < maxObservedIPCount {
 		s.observedIPs[directory] = observed.Addr()

@@ -29,6 +29,17 @@ func (w *Window) TestLink(now machine.Time) machine.Time {
 	return w.linkTestAt
 }
 
+// HandleAddressChange makes a rescue renew the members that have answered at the previous address.
+func (w *Window) HandleAddressChange(now machine.Time) {
+	if w.rescueSince == 0 {
+		return
+	}
+	w.rescueAt, w.deadline = now, now
+	for _, member := range w.members {
+		member.receiptAt = min(member.receiptAt, w.rescueSince)
+	}
+}
+
 // HandleLinkReturn ends the backoff of a rescue, because the sender's own link was the fault.
 func (w *Window) HandleLinkReturn(now machine.Time) {
 	if w.GetRescueDuration(now) < 2*minRescueInterval+w.SignalRTT.Get(now) {

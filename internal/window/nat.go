@@ -53,6 +53,9 @@ func (n *NAT) Observe(peer, address netip.AddrPort) {
 // Invalidate discards the observations, because the sender may have changed networks.
 func (n *NAT) Invalidate() { n.observations = n.observations[:0] }
 
+// GetAddress returns the sender's public address, or the zero value before the first observation.
+func (n *NAT) GetAddress() netip.AddrPort { return n.address }
+
 // GetReachability returns the sender's NAT class.
 func (n *NAT) GetReachability() wire.Reachability {
 	switch {

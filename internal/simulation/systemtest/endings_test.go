@@ -1,9 +1,11 @@
 package systemtest
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/fleet/link"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -136,6 +138,31 @@ func TestAddressChangeRestoresEveryAttachment(t *testing.T) {
 				f.user.expectNoEviction()
 			})
 		})
+	}
+}
+
+// The relays answer at the old address during the pause, which must not excuse them from a renewal.
+func TestAddressChangeDuringGatewayPauseBreaksNoFlow(t *testing.T) {
+	t.Parallel()
+	for _, delay := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second} {
+		for _, losesFirstResponses := range []bool{false, true} {
+			t.Run(fmt.Sprint(delay, "_loss=", losesFirstResponses), func(t *testing.T) {
+				cluster{relayCount: 4}.runTest(t, func(n *network, _ *userNode) {
+					nat := link.NATConfig{Kind: drawOne(n, wire.ReachabilityCone, wire.ReachabilitySymmetric), Filtering: true}
+					user := n.addUser(link.Config{Delay: 2 * time.Millisecond, NAT: nat})
+					oldAddress := user.link.Address
+					n.countSentDatagrams(user, func(datagram []byte) bool {
+						return losesFirstResponses && user.link.Address == oldAddress && wire.Type(datagram[0]) == wire.TypeAddressResponse
+					})
+					f := user.openFlow(planUpload(5_000_000))
+					n.world.RunFor(2 * time.Second)
+					n.deployment.Gateways[0].Process.Pause(2500 * time.Millisecond)
+					n.world.RunFor(delay)
+					user.changeAddress(0)
+					f.expectSuccess(time.Minute).expectGapAtMost(maxHarmlessOutage)
+				})
+			})
+		}
 	}
 }
 
