@@ -114,6 +114,6 @@ Goodput from 35 to 65 s of about 750 Mbit/s offered, real sockets, one run each 
 Bounding one source only let another fill the CPU. Three pairs of simultaneous runs gave 56, 40 and 50 Mbit/s at `0e62f76`, and 213, 168 and 147 at `9b480dd`, which reached 278 to 310 by second 70.
 Broken flows were 8,981, 9,444 and 3,586 against 457, 1,981 and 3,903.
 
-Not fixed: the first 30 to 40 s are still nearly lost, and the longest stalls were 12.7 to 17.9 s (before: 10.2 to 15.0 s). The stall timers leave 0.6 to 0.8 s for scheduling, and the
+Not fixed then (see [cpu-starvation.md](cpu-starvation.md)): the first 30 to 40 s are still nearly lost, and the longest stalls were 12.7 to 17.9 s (before: 10.2 to 15.0 s). The stall timers leave 0.6 to 0.8 s for scheduling, and the
 harness's p99 lag is about 0.4 s per step, but we did not show that this explains the longest ones. One of the three runs also had an eviction of 16.4 s.
 `gateway-starved.toml` keeps the promises in virtual time, with 8,130 broken flows instead of 6,800 and 1.44 instead of 1.72 wire bytes per goodput byte.

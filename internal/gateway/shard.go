@@ -164,7 +164,7 @@ func (s *shard) Advance(now machine.Time) machine.Time {
 func (s *shard) runHousekeeping(now machine.Time) {
 	s.totals.Impaired = s.impairment.recordTick(now, now.Sub(s.housekeepingAt), s.gateway.relayState.IsLinkCongested() || s.resources.IsThrottled())
 	s.housekeepingAt = now.Add(relaystate.UpdateInterval)
-	s.resources.RecordTick(now)
+	s.resources.RecordTick(now, s.totals.activeSessionCount)
 	s.sessions = slices.DeleteFunc(s.sessions, func(session *session) bool { return session.isRemoved })
 	s.totals.activeSessionCount, s.totals.backloggedCount = 0, 0
 	for _, session := range s.sessions {

@@ -88,8 +88,8 @@ const maxTickInterval = 400 * time.Millisecond
 type loopTicks struct{ previous, last, drainedUntil machine.Time }
 
 // RecordTick shows that the event loop is running. A gateway calls it several times per second.
-func (r *Resources) RecordTick(now machine.Time) {
-	r.throttle.update(now.Sub(r.ticks.last), r.inputLag.get(now))
+func (r *Resources) RecordTick(now machine.Time, activeSessionCount int) {
+	r.throttle.update(now.Sub(r.ticks.last), r.inputLag.get(now), activeSessionCount)
 	r.ticks.previous, r.ticks.last = r.ticks.last, now
 }
 

@@ -52,7 +52,7 @@ func TestInputLagIsMeasuredAtALowAcknowledgmentRate(t *testing.T) {
 func TestFallingLagAfterAPauseDoesNotThrottle(t *testing.T) {
 	var resources Resources
 	for lag := 5 * time.Second; lag >= 0; lag -= time.Second {
-		if resources.throttle.update(250*time.Millisecond, lag); resources.IsThrottled() {
+		if resources.throttle.update(250*time.Millisecond, lag, minLagSampleCount); resources.IsThrottled() {
 			t.Fatalf("the loop is throttled at a lag of %v", lag)
 		}
 	}
@@ -82,5 +82,16 @@ func TestGatewayWritesTheBytesThatItConfirms(t *testing.T) {
 		if count := pair.gateway.socket.writtenBytes; count != 1 {
 			t.Errorf("hasProbe = %v: the origin got %d bytes, expected 1", hasProbe, count)
 		}
+	}
+}
+
+func TestLagWithoutDataLeavesEachSessionAMinimumRate(t *testing.T) {
+	const sessionCount = 1000
+	var throttle loopThrottle
+	for range 100 {
+		throttle.update(250*time.Millisecond, time.Second, sessionCount)
+	}
+	if rate := throttle.pacer.GetRate(); rate != sessionCount*minSessionRate {
+		t.Errorf("rate = %d, expected %d", rate, sessionCount*minSessionRate)
 	}
 }

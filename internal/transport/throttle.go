@@ -11,8 +11,9 @@ import (
 
 const (
 	// throttleLag is the input lag that a gateway does not let persist. It is below the senders' timeouts.
-	throttleLag     = 150 * time.Millisecond
-	minThrottleRate = wire.Mbit
+	throttleLag = 150 * time.Millisecond
+	// Below minSessionRate per session, keepalives and heartbeats outnumber the data packets, and a lower rate would only break flows.
+	minSessionRate = 32 * wire.Kbit
 	// throttleStep is the least relative decrease of the rate in one tick, and the largest increase.
 	throttleStep = 0.2
 )
@@ -35,12 +36,13 @@ func (t *loopThrottle) charge(now machine.Time, packetCount int) {
 }
 
 // update adapts the rate after a tick of length elapsed. The lag after a pause falls by itself, and has no effect.
-func (t *loopThrottle) update(elapsed, lag time.Duration) {
+func (t *loopThrottle) update(elapsed, lag time.Duration, sessionCount int) {
 	t.sentRate += (wire.ComputeRate(t.sentBytes, elapsed) - t.sentRate) / 2
 	t.holdDuration = max(t.holdDuration-elapsed, 0)
 	switch rate, load := t.pacer.GetRate(), float64(lag)/float64(throttleLag); {
 	case load > 1 && t.holdDuration == 0 && t.previousLag > lagThreshold && lag > t.previousLag-elapsed/8:
-		t.pacer.SetRate(max(min(cmp.Or(rate, t.sentRate), t.sentRate).Scale(min(1-throttleStep, (1+throttleStep)/load)), minThrottleRate))
+		minRate := minSessionRate * wire.Rate(max(sessionCount, minLagSampleCount))
+		t.pacer.SetRate(max(min(cmp.Or(rate, t.sentRate), t.sentRate).Scale(min(1-throttleStep, (1+throttleStep)/load)), minRate))
 		t.holdDuration = 4 * min(lag, overloadLag)
 	case load > 1:
 	case rate > 4*t.sentRate:

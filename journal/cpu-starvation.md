@@ -1,0 +1,67 @@
+# Hosts that are short of CPU time
+
+Starved fleet runs had stalls of 19 s, late evictions and cold starts that never ended. We had assumed that the harness caused the violations.
+That was wrong: with only the gateway starved, and a p99 harness lag of 40 ms, flows stalled for 24 s.
+
+Real-socket runs use `promises.toml` cut to 80 s. `taskset` confines one role, from second 20 to 55, to a core that it shares with busy loops.
+The machine was shared, and its speed varied by about 2x between runs. Every figure is one run.
+
+## Violations
+
+| Starved | Observation | Cause | Change |
+|---|---|---|---|
+| Gateway | Download stalls of 15 to 24 s | The loop read 256 sockets per iteration, and iterations took seconds. Acknowledgments attested to origin bytes that it had not polled | One poll returns all ready sockets (alone: 15.2 s). Events date from the last complete poll (no download stall) |
+| Gateway | One upload stall of 12.9 s | The gateway broke 414 flows in 10 s that held received but unwritten bytes. That this caused the stall is inferred | It writes before an echo and before it breaks a flow |
+| Workers | Evictions of 16 to 35 s | A late relay sent one 4 ms burst per wake-up, so old packets left its queue for many seconds. A trace found no data sent on a path with a doubt older than 8 s | A backlog uses the tokens of the last 300 ms |
+| All, in virtual time | Stalls of 11 to 35 s | The sender took a round trip above 2.5 s for an outage of its link, and stopped the stall clock | A late address response undoes the stop |
+| Workers | Stalls of 10.01 s with three workers and 3 busy loops on one core, and of 23 to 27 s with 12 | The sender's own loop ran only every 2.4 to 4.8 s in the traced run. Its stall timers fired up to 11 s late | None. This is the documented pause of a sender |
+| Directories | None. Opens were refused until the first lookups had finished | | |
+
+## Collapse
+
+Counters by datagram type showed the causes. In a cold start of scale 2 on 4 cores, 680 senders sent 10,000 attach requests per second, and 0.2% of the attaches succeeded.
+Every answer after 3 s of silence counted as a return of the link and refilled the attach budget. Each row adds to the previous one.
+
+| Change | Mbit/s from second 30 to 80, of about 1,500 offered | Broken flows |
+|---|---|---|
+| None | 0 | None was accepted |
+| Attach, handshake and failover timers follow the signals' round trip | 0 | 3,525 |
+| One poll returns all ready sockets (alone: 0.1 Mbit/s) | 0.5 | 10,753 |
+| Path timeouts, probes and acknowledgments follow the paths' common round trip; the gateway throttles | 67 | 36,760 |
+| Input lag also counts a round trip above 700 ms | 63 | 44,483 |
+| A late relay catches up | 262 | 1,262 |
+
+A gateway that shared a core with six busy loops still delivered only 5 to 8 Mbit/s. Each descheduling looked like a pause, after which the loop drained 32,768 datagrams
+before it ran a timer: two iterations per loop in 10 s. A limit of 150 ms gave 37 to 42 Mbit/s, and 419 broken flows instead of 9,201.
+
+### Each mechanism alone
+
+For repeatable figures we passed all datagrams of a simulation (scale 0.2, two gateways) through one FIFO queue with a fixed rate, in a temporary filter like `limitDatagramRate` of the system tests.
+The rate is in datagrams per user and second. Cells show Mbit/s from second 20 to 60, of about 160 offered, and broken flows. The throttle had a floor of 1 Mbit/s.
+
+| Bottleneck | Before | All changes | Without the signals' RTT | Without the common RTT | Without the throttle |
+|---|---|---|---|---|---|
+| 50, cold start | 0; 3,086 | 91; 0 | 90; 0 | 40; 459 | 100; 0 |
+| 35, cold start | 0; 215 | 56; 0 | 45; 18 | 0; 504 | 78; 58 |
+| 20, cold start | 0; 10 | 2; 2,644 | 0; 30 | 0; 49 | 24; 67 |
+| 35 from second 20 | 3; 3,135 | 20; 3,045 | 15; 3,102 | 4; 3,134 | 25; 3,091 |
+| 20 at the gateways | 17; 2,028 | 63; 0 | 63; 0 | 23; 91 | 86; 21 |
+| 14 at the gateways | 7; 2,927 | 29; 2 | 29; 2 | 7; 473 | 38; 269 |
+
+The throttle is a trade-off. It costs up to a quarter of the goodput in most rows, but the last two had 2,152 and 4,447 failed requests with it, and 6,280 and 10,544 without.
+Thresholds of 300 and 450 ms lay in between. Cutting the rate at every tick overshot, and used 32 to 41% of a bottleneck; waiting for the effect gives 49 to 58%.
+A floor of 32 kbit/s per session raised the last row to 36 Mbit/s with 20 broken flows, and was kept. It did not fix the third row (6 Mbit/s).
+
+Refusing flows after one slow round trip refused opens after a pause of the sender, so it now takes two. Fewer attaches during a silent outage gained nothing alone.
+
+Not fixed: a sudden bottleneck that all nodes share still breaks most open flows. Senders probe for about 2 s before the first late answer can slow them, which adds seconds to the queue.
+
+## The 1,000-machine scenario
+
+With 10 gateways and a warm-up of 12 s, `thousand-machines.toml` failed no request on one machine, before or after these changes. Neither did it in virtual time,
+even when each pair of addresses held its first packets for up to 8 s, as a tunnel that opens might. Directories that shared a core with 20 busy loops reproduced the early refusals:
+575 before and 486 after, with no broken flow. With a warm-up of 4 s on 4 cores, two runs before failed 9,894 and 3,173 requests, and one after failed none.
+
+## Cost
+
+`latency.toml` in virtual time at scale 0.3, seeds 1 to 3, all changes together: probe p99 0.869, 0.861 and 0.961 s before, and 0.861, 0.852 and 0.980 s after, with equal medians and wire bytes.
