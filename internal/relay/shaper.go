@@ -21,11 +21,14 @@ const (
 	maxQueuePacketCount = 4096
 	// maxDebtSeconds bounds how far control datagrams can overdraw the bucket.
 	maxDebtSeconds = 10
+	// priorityWeight is the number of priority packets that a queue sends per round, in which other queues send one packet.
+	priorityWeight = 16
 )
 
 type packet struct {
 	next             *packet
 	length, linkSize int
+	hasPriority      bool
 	data             [wire.MaxDatagramSize]byte
 }
 
@@ -63,7 +66,7 @@ type shaper struct {
 func (s *shaper) setRate(rate wire.Rate) {
 	s.rate = rate
 	perSecond := float64(rate)
-	s.limit = machine.RateLimit{PerSecond: perSecond, Burst: maxLinkSize + max(maxLinkSize, perSecond*burstDuration.Seconds())}
+	s.limit = machine.RateLimit{PerSecond: perSecond, Burst: maxLinkSize + perSecond*burstDuration.Seconds()}
 	s.maxQueuedBytes = maxQueuePacketCount * maxLinkSize
 	if rate > 0 {
 		s.maxQueuedBytes = int(min(max(perSecond*queueDuration.Seconds(), minQueuePacketCount*maxLinkSize), maxQueuePacketCount*maxLinkSize))
@@ -101,9 +104,10 @@ func (s *shaper) getSendTime(linkSize int) machine.Time {
 }
 
 // enqueue copies datagram into queue and returns the number of packets dropped to make room.
-func (s *shaper) enqueue(queue *packetQueue, datagram []byte) (droppedCount int) {
+func (s *shaper) enqueue(queue *packetQueue, datagram []byte, hasPriority bool) (droppedCount int) {
 	added, _ := packetPool.Get().(*packet)
 	added.length, added.linkSize = copy(added.data[:], datagram), getLinkSize(queue.destination, datagram)
+	added.hasPriority = hasPriority
 	queue.Push(added, getPacketLink)
 	queue.byteCount += int32(added.linkSize)
 	s.queuedBytes += added.linkSize
@@ -155,7 +159,11 @@ func (s *shaper) selectQueue() *packetQueue {
 
 // dequeue removes the head of the selected queue after its transmission.
 func (s *shaper) dequeue(queue *packetQueue) {
-	queue.deficit -= int32(queue.GetHead().linkSize)
+	cost := queue.GetHead().linkSize
+	if queue.GetHead().hasPriority && queue != s.newQueues.GetHead() {
+		cost /= priorityWeight
+	}
+	queue.deficit -= int32(cost)
 	if s.removeHead(queue); !s.isEmpty() {
 		return
 	}

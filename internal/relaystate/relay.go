@@ -39,11 +39,12 @@ type Relay struct {
 	// provenPacketCount is the smallest count of largestTotals.
 	provenPacketCount atomic.Int32
 
-	hasLoweredLimit atomic.Bool
-	attachmentCount atomic.Int32
-	resumedAt       atomic.Int64
-	delayedUntil    atomic.Int64
-	history         backlogHistory
+	crowdedForPriority atomic.Bool
+	hasLoweredLimit    atomic.Bool
+	attachmentCount    atomic.Int32
+	resumedAt          atomic.Int64
+	delayedUntil       atomic.Int64
+	history            backlogHistory
 
 	isSilenceBudgetSpent atomic.Bool
 	// dropsUploads is set while most of uploadReports are lossy.

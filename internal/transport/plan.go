@@ -106,10 +106,15 @@ func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, mac
 	for _, path := range s.paths {
 		switch {
 		case !s.verifyUsable(now, path):
-		case !path.isRelayAvailable(now) || path.isPooled() && !ignoresCrowding && !path.shared.IsAdmitted(now):
+		case !path.isRelayAvailable(now) || path.isPooled() && !ignoresCrowding && !path.shared.IsAdmitted(now, s.isPriorityTurn):
 			retryAt = now.Add(pathRetryInterval)
 		default:
-			options = append(options, path.buildOption(now, request.allowance))
+			option := path.buildOption(now, request.allowance)
+			if s.isPriorityTurn {
+				// The rest of the backlog is priority data too, or has left the relay's shaper.
+				option.start -= path.getPacer().GetBacklog(now) * 2 / 3
+			}
+			options = append(options, option)
 		}
 	}
 	if len(options) == 0 {

@@ -11,6 +11,8 @@ const (
 	TypeHandshakeRequest
 	TypeHandshakeResponse
 	TypeStatelessReset
+	// TypePriorityData is TypeData from a gateway that the relay forwards ahead of other senders' queues.
+	TypePriorityData
 )
 
 // Datagrams between a sender and a relay or directory. Each is a Signal.
@@ -30,7 +32,10 @@ const (
 const FirstRelayControlType Type = 0x20
 
 // IsForwarded reports whether relays forward datagrams of this type.
-func (t Type) IsForwarded() bool { return t >= TypeData && t <= TypeStatelessReset }
+func (t Type) IsForwarded() bool { return t >= TypeData && t <= TypePriorityData }
+
+// IsData reports whether datagrams of this type are packets of a session.
+func (t Type) IsData() bool { return t == TypeData || t == TypePriorityData }
 
 const (
 	// RouteSize is the encoded size of a Route.
