@@ -6,9 +6,11 @@ import (
 )
 
 const (
-	// maxCopyCount is the number of paths that carry an open, its answer and a first small request.
-	maxCopyCount    = 3
-	maxMessageCount = 128
+	// maxCopyCount is the number of paths that carry an open and its answer,
+	// and messageCopyCount the same for a flow's first message of one packet.
+	maxCopyCount     = 4
+	messageCopyCount = 3
+	maxMessageCount  = 128
 	// maxStateSize and maxControlSize bound an encoded flow state and any control frame.
 	maxStateSize   = 48
 	maxControlSize = 280

@@ -67,11 +67,15 @@ func countSegments(byteCount int) int {
 
 // countRepairSymbols returns how many repair symbols protect segmentCount
 // packets against a burst of loss. A single packet is copied instead.
-func countRepairSymbols(segmentCount int) int {
-	if segmentCount < 2 {
-		return 0
+func (f *Flow) countRepairSymbols(segmentCount int) (count int) {
+	if segmentCount >= 2 && !f.session.Resources.IsCapacityScarce {
+		count = 2 + segmentCount/7
 	}
-	return 2 + segmentCount/7
+	if f.session.isGateway() && f.send.getMessageSize() <= shortMessageSize {
+		// These cost about 0.3% of a full cell's bytes, and spare its short first responses most resends.
+		count += segmentCount / 12
+	}
+	return count
 }
 
 // pendingRepair holds repair symbols that wait for a path.
@@ -84,7 +88,7 @@ type pendingRepair struct {
 // isRepairable reports whether the flow is sending its first message, and that
 // message is complete and short. An application is then likely to be waiting for it.
 func (f *Flow) isRepairable() bool {
-	return f.send.messageStart == 0 && f.send.buffer.GetEnd() <= repairLimit && !f.send.isReadable && !f.session.Resources.IsCapacityScarce
+	return f.send.messageStart == 0 && f.send.buffer.GetEnd() <= repairLimit && !f.send.isReadable
 }
 
 // prepareRepair encodes the data sent since the last block, once it fills a block or ends the message.
@@ -98,7 +102,7 @@ func (f *Flow) prepareRepair(now machine.Time) {
 		block.Start = block.End - maxRepairBlock
 	}
 	send.repair = pendingRepair{block: block}
-	count := countRepairSymbols(countSegments(block.Len()))
+	count := f.countRepairSymbols(countSegments(block.Len()))
 	if count > 0 && session.GetBacklogDuration(now) < time.Second && session.takeRedundancy(now, count*stream.SymbolSize) {
 		send.repair.symbols = send.buffer.EncodeRepair(session.Resources.pool, block, count)
 	}

@@ -48,7 +48,7 @@ func (c *Counters) Add(other Counters) {
 // Resources holds the buffers and scratch space that all sessions of one event loop share.
 type Resources struct {
 	// IsCapacityScarce is set while every reachable relay of the cell is busy.
-	// It stops repair symbols, which would displace other users' data.
+	// It stops most repair symbols, which would displace other users' data.
 	IsCapacityScarce bool
 	// Jitter is measured at a gateway only.
 	Jitter congestion.CommonJitter

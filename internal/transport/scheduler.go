@@ -127,7 +127,7 @@ func (f *Flow) getDemand() demand {
 	}
 	result := demand{packetCount: countSegments(int(send.getSendableEnd() - send.nextOffset)), isOpenEnded: send.isReadable}
 	if f.isRepairable() {
-		result.packetCount += countRepairSymbols(result.packetCount)
+		result.packetCount += f.countRepairSymbols(result.packetCount)
 	}
 	if send.repair.symbols != nil {
 		result.packetCount += send.repair.symbols.Len() - send.repair.nextIndex
@@ -276,7 +276,7 @@ func (s *Session) sendNextPacket(now machine.Time, path *Path, flow *Flow) (data
 	flow.readSocket(now)
 	flow.prepareRepair(now)
 	if data.Start == 0 {
-		copyCount = maxCopyCount - 1
+		copyCount = messageCopyCount - 1
 	}
 	return data, copyCount
 }
