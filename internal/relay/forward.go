@@ -32,7 +32,6 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 		return false
 	}
 	var output *packetQueue
-	hasPriority := false
 	switch a := r.attachments.findByID(route.Attachment); {
 	case a == nil:
 		return false
@@ -42,7 +41,7 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 			r.counters.ServedSenderCount++
 		}
 		a.receivedBytes += uint64(len(datagram))
-		output, hasPriority = &a.toSender, route.Type == wire.TypePriorityData
+		output = &a.toSender
 	case source == a.toSender.destination:
 		a.lastSenderTime = now
 		a.receivedBytes += uint64(len(datagram))
@@ -57,7 +56,7 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 	if r.shaper.isEmpty() && r.shaper.takeTokens(now, getLinkSize(output.destination, datagram)) {
 		r.sendForwarded(output.destination, datagram)
 	} else {
-		r.counters.DroppedPackets += uint64(r.shaper.enqueue(output, datagram, hasPriority))
+		r.counters.DroppedPackets += uint64(r.shaper.enqueue(now, output, datagram))
 	}
 	return true
 }

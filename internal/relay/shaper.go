@@ -25,6 +25,10 @@ const (
 	priorityWeight = 16
 )
 
+// priorityLimit bounds a queue's priority packets, in seconds of the relay's rate. A burst
+// of a sender who rarely has a backlog thus passes the queues of those who often have one.
+var priorityLimit = machine.RateLimit{PerSecond: 0.01, Burst: 0.1}
+
 type packet struct {
 	next             *packet
 	length, linkSize int
@@ -40,7 +44,8 @@ var packetPool = sync.Pool{New: func() any { return new(packet) }}
 // packetQueue is the FIFO queue of one direction of an attachment.
 type packetQueue struct {
 	fifo.Queue[packet]
-	destination netip.AddrPort
+	destination    netip.AddrPort
+	priorityBudget machine.TokenBucket
 	// next links the queue into newQueues or oldQueues while isActive.
 	next               *packetQueue
 	byteCount, deficit int32
@@ -104,10 +109,10 @@ func (s *shaper) getSendTime(linkSize int) machine.Time {
 }
 
 // enqueue copies datagram into queue and returns the number of packets dropped to make room.
-func (s *shaper) enqueue(queue *packetQueue, datagram []byte, hasPriority bool) (droppedCount int) {
+func (s *shaper) enqueue(now machine.Time, queue *packetQueue, datagram []byte) (droppedCount int) {
 	added, _ := packetPool.Get().(*packet)
 	added.length, added.linkSize = copy(added.data[:], datagram), getLinkSize(queue.destination, datagram)
-	added.hasPriority = hasPriority
+	added.hasPriority = queue.priorityBudget.Take(now, priorityLimit, float64(added.linkSize)/float64(max(s.rate, 1)))
 	queue.Push(added, getPacketLink)
 	queue.byteCount += int32(added.linkSize)
 	s.queuedBytes += added.linkSize

@@ -44,14 +44,14 @@ func (r *Relay) Attach(user *User) Attachment {
 func (a *Attachment) Detach() { a.attachmentCount.Add(-1) }
 
 // IsAdmitted reports whether the relay is not suspect and its limit on active users lets this user send data.
-func (a *Attachment) IsAdmitted(now machine.Time, hasPriority bool) bool {
-	return !a.isSuspect() && (!a.crowded.Load() || hasPriority && !a.crowdedForPriority.Load() || a.activeSlot > getActivitySlot(now)-activitySlotCount)
+func (a *Attachment) IsAdmitted(now machine.Time) bool {
+	return !a.isSuspect() && (!a.crowded.Load() || a.activeSlot > getActivitySlot(now)-activitySlotCount)
 }
 
 // GetRateHint returns the user's share of the relay. A relay that has proved
 // sensitive to crowding gets almost none from further users, which also diverts their acknowledgments.
 func (a *Attachment) GetRateHint(now machine.Time) wire.Rate {
-	if !a.IsAdmitted(now, false) && a.hasLoweredLimit.Load() {
+	if !a.IsAdmitted(now) && a.hasLoweredLimit.Load() {
 		return congestion.MinRate / 4
 	}
 	if a.dropsUploads.Load() && !a.uploads.hasLowLossReport {

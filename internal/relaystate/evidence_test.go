@@ -124,7 +124,7 @@ func TestTimeoutsOfSeveralUsersStopDataUntilAConfirmation(t *testing.T) {
 		for _, index := range timeoutUserIndexes {
 			c.attachments[index].ReportTimeout(c.now)
 		}
-		if isAdmitted := c.attachments[3].IsAdmitted(c.now, false); isAdmitted != expected || c.relays[0].GetVerdict(c.now) != wire.VerdictNone {
+		if isAdmitted := c.attachments[3].IsAdmitted(c.now); isAdmitted != expected || c.relays[0].GetVerdict(c.now) != wire.VerdictNone {
 			t.Errorf("IsAdmitted = %t after timeouts of users %v, expected %t and no verdict", isAdmitted, timeoutUserIndexes, expected)
 		}
 	}
@@ -205,15 +205,15 @@ func TestCrowdedRelayKeepsActiveUsersAndAdmitsOthersLater(t *testing.T) {
 	c := newTestCell(4*wire.Mbit, 1000)
 	c.runFor(time.Second, func() {
 		for index := range c.attachments {
-			if c.attachments[index].IsAdmitted(c.now, false) {
+			if c.attachments[index].IsAdmitted(c.now) {
 				c.attachments[index].MarkActive(c.now)
 			}
 		}
 	})
-	if !c.attachments[0].IsAdmitted(c.now, false) || c.attachments[999].IsAdmitted(c.now, false) {
+	if !c.attachments[0].IsAdmitted(c.now) || c.attachments[999].IsAdmitted(c.now) {
 		t.Error("expected the first user to be admitted and the last one not")
 	}
-	if c.runFor(10*time.Second, func() {}); !c.attachments[999].IsAdmitted(c.now, false) {
+	if c.runFor(10*time.Second, func() {}); !c.attachments[999].IsAdmitted(c.now) {
 		t.Error("the idle relay does not admit the last user")
 	}
 }

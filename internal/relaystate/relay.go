@@ -39,12 +39,11 @@ type Relay struct {
 	// provenPacketCount is the smallest count of largestTotals.
 	provenPacketCount atomic.Int32
 
-	crowdedForPriority atomic.Bool
-	hasLoweredLimit    atomic.Bool
-	attachmentCount    atomic.Int32
-	resumedAt          atomic.Int64
-	delayedUntil       atomic.Int64
-	history            backlogHistory
+	hasLoweredLimit atomic.Bool
+	attachmentCount atomic.Int32
+	resumedAt       atomic.Int64
+	delayedUntil    atomic.Int64
+	history         backlogHistory
 
 	isSilenceBudgetSpent atomic.Bool
 	// dropsUploads is set while most of uploadReports are lossy.

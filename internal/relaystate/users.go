@@ -13,8 +13,6 @@ const (
 	activitySlotCount = 5
 	initialUserLimit  = 32
 	minUserLimit      = 10
-	// priorityUserFactor scales the limit for priority data, unless the relay has proved sensitive to crowding.
-	priorityUserFactor = 1.25
 	// uploadBacklog is the backlog beyond which uploads yield to the other traffic.
 	uploadBacklog = 40 * time.Millisecond
 	// collapseRecovery is the time after a collapse at which the rate is probed quickly again.
@@ -101,7 +99,7 @@ func (r *Relay) moveActiveUser(now machine.Time, previousSlot activitySlot) acti
 		users.counts[previousSlot%activitySlotCount]--
 	}
 	users.counts[users.newestSlot%activitySlotCount]++
-	r.updateCrowding()
+	r.crowded.Store(users.getCount() >= users.limit)
 	return users.newestSlot
 }
 
@@ -136,15 +134,6 @@ func (r *Relay) updateUserLimit(now machine.Time) {
 			users.limit *= 1.005
 		}
 	}
+	r.crowded.Store(users.getCount() >= users.limit)
 	r.hasLoweredLimit.Store(users.hasCollapsed || users.trial.endTime != 0)
-	r.updateCrowding()
-}
-
-func (r *Relay) updateCrowding() {
-	count, limit := r.users.getCount(), r.users.limit
-	r.crowded.Store(count >= limit)
-	if !r.hasLoweredLimit.Load() {
-		limit *= priorityUserFactor
-	}
-	r.crowdedForPriority.Store(count >= limit)
 }

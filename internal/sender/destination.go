@@ -198,7 +198,7 @@ func (d *destination) handleForwarded(now machine.Time, source netip.AddrPort, r
 		return route.Session == d.handshakeTag && (d.initiator == nil || d.finishHandshake(now, datagram[wire.RouteSize:]))
 	case d.session == nil || route.Session != d.session.ID:
 		return false
-	case route.Type.IsData():
+	case route.Type == wire.TypeData:
 		d.session.HandlePacket(now, source, route, datagram)
 		return true
 	case route.Type == wire.TypeStatelessReset && wire.VerifyStatelessReset(datagram, route.Session, d.gateway.SigningKey, d.session.IsOutstanding):

@@ -36,11 +36,8 @@ func (r *Resources) buildNonce(path wire.PathID, relay wire.RelayID, number wire
 
 // beginPacket returns a send buffer that holds the header of path's next packet.
 func (s *Session) beginPacket(path *Path) []byte {
-	route := wire.Route{Type: wire.TypeData, Attachment: path.Attachment, Session: s.ID}
-	if s.isPriorityTurn {
-		route.Type = wire.TypePriorityData
-	}
-	buffer, number := route.Append(s.Host.GetSendBuffer()), path.nextNumber
+	buffer := wire.Route{Type: wire.TypeData, Attachment: path.Attachment, Session: s.ID}.Append(s.Host.GetSendBuffer())
+	number := path.nextNumber
 	return append(buffer, byte(path.ID>>8), byte(path.ID), byte(number>>16), byte(number>>8), byte(number))
 }
 

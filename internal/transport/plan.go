@@ -106,15 +106,10 @@ func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, mac
 	for _, path := range s.paths {
 		switch {
 		case !s.verifyUsable(now, path):
-		case !path.isRelayAvailable(now) || path.isPooled() && !ignoresCrowding && !path.shared.IsAdmitted(now, s.isPriorityTurn):
+		case !path.isRelayAvailable(now) || path.isPooled() && !ignoresCrowding && !path.shared.IsAdmitted(now):
 			retryAt = now.Add(pathRetryInterval)
 		default:
-			option := path.buildOption(now, request.allowance)
-			if s.isPriorityTurn {
-				// The rest of the backlog is priority data too, or has left the relay's shaper.
-				option.start -= path.getPacer().GetBacklog(now) * 2 / 3
-			}
-			options = append(options, option)
+			options = append(options, path.buildOption(now, request.allowance))
 		}
 	}
 	if len(options) == 0 {

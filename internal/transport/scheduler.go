@@ -180,7 +180,6 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 	if hasPriority && now < s.priorityPackets.GetAvailableTime(priorityLimit, maxTurnPackets) {
 		request.allowance, hasPriority = bulkAllowance, false
 	}
-	s.isPriorityTurn = request.allowance == firstResponseAllowance
 	request.allowance = max(request.allowance, s.getFairAllowance(now)) + min(now.Sub(s.lastDataAt)/10, 2*shortAllowance)
 	loopRoom, loopReadyAt := getPacerRoom(now, &s.Resources.throttle.pacer, request.allowance, relaystate.MaxQueueLimit)
 	if loopRoom == 0 {
@@ -216,7 +215,6 @@ func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt 
 	if hasPriority {
 		s.priorityPackets.Take(now, priorityLimit, float64(sentCount))
 	}
-	s.isPriorityTurn = false
 	return sentCount, retryAt
 }
 

@@ -115,8 +115,6 @@ type Session struct {
 	nextFlowID                     wire.FlowID
 	closeReason                    wire.Reason
 	wasBulkTurn                    bool
-	// isPriorityTurn is set while runTurn sends a short first response.
-	isPriorityTurn bool
 	// isWindowBlocked is set if the last plan had data for a path whose window was full.
 	isWindowBlocked bool
 }

@@ -11,8 +11,6 @@ const (
 	TypeHandshakeRequest
 	TypeHandshakeResponse
 	TypeStatelessReset
-	// TypePriorityData is TypeData from a gateway that the relay forwards ahead of other senders' queues.
-	TypePriorityData
 )
 
 // Datagrams between a sender and a relay or directory. Each is a Signal.
@@ -32,10 +30,7 @@ const (
 const FirstRelayControlType Type = 0x20
 
 // IsForwarded reports whether relays forward datagrams of this type.
-func (t Type) IsForwarded() bool { return t >= TypeData && t <= TypePriorityData }
-
-// IsData reports whether datagrams of this type are packets of a session.
-func (t Type) IsData() bool { return t == TypeData || t == TypePriorityData }
+func (t Type) IsForwarded() bool { return t >= TypeData && t <= TypeStatelessReset }
 
 const (
 	// RouteSize is the encoded size of a Route.

@@ -159,7 +159,7 @@ func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []b
 	case err != nil:
 	case sourceRole == roleRelay && destinationRole != roleGateway && destinationRole != roleUser, sourceRole != roleRelay && destinationRole != roleRelay:
 		n.require(false, "misrouted datagram from %v to %v", source, destination)
-	case route.Type.IsData() && sourceRole != roleRelay:
+	case route.Type == wire.TypeData && sourceRole != roleRelay:
 		identity := packetIdentity{source: sourceRole}
 		copy(identity.header[:], datagram[sessionIDIndex:])
 		n.require(!m.packets[identity], "nonce reuse")

@@ -76,7 +76,7 @@ func (f *forger) HandleDatagram(now machine.Time, source netip.AddrPort, datagra
 			signal.Type, signal.Gateway = wire.TypeAttach, f.network.deployment.Gateways[0].ID
 			f.host.Send(source, signal.Append(f.host.GetSendBuffer()))
 		}
-	} else if route.Type.IsData() && f.session != nil && !f.isSessionStopped {
+	} else if route.Type == wire.TypeData && f.session != nil && !f.isSessionStopped {
 		f.session.HandlePacket(now, source, route, datagram)
 	} else if route.Type == wire.TypeHandshakeResponse && f.session == nil {
 		outcome, err := f.initiator.Finish(datagram[wire.RouteSize:])
