@@ -13,6 +13,8 @@ const (
 	redundancyDivisor  = 8
 	redundancyRate     = 24 * wire.Kbit
 	maxRedundancyBytes = 64 << 10
+	// repairReserveBytes of the budget remain for copies and early resends.
+	repairReserveBytes = 2 * wire.MaxSegmentSize
 
 	maxLateLossScore = 12
 
@@ -31,9 +33,12 @@ func (b *redundancyBudget) earn(byteCount int) {
 	b.availableBytes = min(b.availableBytes+byteCount, maxRedundancyBytes)
 }
 
+func (b *redundancyBudget) getAvailableBytes(now machine.Time) int {
+	return min(b.availableBytes+redundancyRate.GetByteCount(min(now.Sub(b.updatedAt), time.Minute)), maxRedundancyBytes)
+}
+
 func (b *redundancyBudget) take(now machine.Time, byteCount int) bool {
-	b.earn(redundancyRate.GetByteCount(min(now.Sub(b.updatedAt), time.Minute)))
-	b.updatedAt = now
+	b.availableBytes, b.updatedAt = b.getAvailableBytes(now), now
 	if b.availableBytes < byteCount {
 		return false
 	}
@@ -66,8 +71,12 @@ func countSegments(byteCount int) int {
 }
 
 // countRepairSymbols returns how many repair symbols protect segmentCount
-// packets against a burst of loss. A single packet is copied instead.
-func (f *Flow) countRepairSymbols(segmentCount int) (count int) {
+// packets against a burst of loss. A single packet is copied instead. The count fits the budget once
+// the message is sent, because a plan for symbols that are then refused loads the paths unevenly.
+func (f *Flow) countRepairSymbols(now machine.Time, segmentCount int) (count int) {
+	if f.session.GetBacklogDuration(now) >= time.Second {
+		return 0
+	}
 	if segmentCount >= 2 && !f.session.Resources.IsCapacityScarce {
 		count = 2 + segmentCount/7
 	}
@@ -75,7 +84,8 @@ func (f *Flow) countRepairSymbols(segmentCount int) (count int) {
 		// These cost about 0.3% of a full cell's bytes, and spare its short first responses most resends.
 		count += segmentCount / 12
 	}
-	return count
+	availableBytes := f.session.redundancy.getAvailableBytes(now) + int(f.send.buffer.GetEnd()-f.send.nextOffset)/redundancyDivisor
+	return max(min(count, (availableBytes-repairReserveBytes)/stream.SymbolSize), 0)
 }
 
 // pendingRepair holds repair symbols that wait for a path.
@@ -102,8 +112,8 @@ func (f *Flow) prepareRepair(now machine.Time) {
 		block.Start = block.End - maxRepairBlock
 	}
 	send.repair = pendingRepair{block: block}
-	count := f.countRepairSymbols(countSegments(block.Len()))
-	if count > 0 && session.GetBacklogDuration(now) < time.Second && session.takeRedundancy(now, count*stream.SymbolSize) {
+	count := f.countRepairSymbols(now, countSegments(block.Len()))
+	if count > 0 && session.takeRedundancy(now, count*stream.SymbolSize) {
 		send.repair.symbols = send.buffer.EncodeRepair(session.Resources.pool, block, count)
 	}
 }

@@ -1,6 +1,10 @@
 package transport
 
-import "testing"
+import (
+	"testing"
+
+	"lirra.example/lirra/internal/stream"
+)
 
 func TestOnlyShortResponsesKeepRepairSymbolsWhenCapacityIsScarce(t *testing.T) {
 	for _, test := range []struct {
@@ -24,8 +28,17 @@ func TestOnlyShortResponsesKeepRepairSymbolsWhenCapacityIsScarce(t *testing.T) {
 		if _, err := flow.send.buffer.Fill(flow.session.Resources.pool, test.size, &endlessSocket{isSource: true}); err != nil {
 			t.Fatal(err)
 		}
-		if count := flow.countRepairSymbols(countSegments(test.size)); count != test.expectedCount {
+		if count := flow.countRepairSymbols(pair.now, countSegments(test.size)); count != test.expectedCount {
 			t.Errorf("%s: %d repair symbols, expected %d", test.name, count, test.expectedCount)
 		}
+	}
+}
+
+func TestPlannedRepairSymbolsFitTheBudget(t *testing.T) {
+	pair := newTestPair(t)
+	flow := &Flow{session: pair.gateway.session}
+	flow.session.takeRedundancy(pair.now, maxRedundancyBytes-repairReserveBytes-4*stream.SymbolSize)
+	if count := flow.countRepairSymbols(pair.now, 44); count != 4 {
+		t.Errorf("%d repair symbols are planned, but the budget pays for 4", count)
 	}
 }

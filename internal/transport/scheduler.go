@@ -120,14 +120,14 @@ type demand struct {
 	allowance   time.Duration
 }
 
-func (f *Flow) getDemand() demand {
+func (f *Flow) getDemand(now machine.Time) demand {
 	send := &f.send
 	if !send.resend.IsEmpty() {
 		return demand{packetCount: countSegments(send.resend.First().Len()) + send.resend.Len() - 1, allowance: shortAllowance}
 	}
 	result := demand{packetCount: countSegments(int(send.getSendableEnd() - send.nextOffset)), isOpenEnded: send.isReadable}
 	if f.isRepairable() {
-		result.packetCount += f.countRepairSymbols(result.packetCount)
+		result.packetCount += f.countRepairSymbols(now, result.packetCount)
 	}
 	if send.repair.symbols != nil {
 		result.packetCount += send.repair.symbols.Len() - send.repair.nextIndex
@@ -171,7 +171,7 @@ func getPacerRoom(now machine.Time, pacer *congestion.Pacer, allowance, queueLim
 // runTurn sends flow's data in bursts on paths picked at random, weighted by
 // delivery. If it can send nothing, it returns when to try again.
 func (s *Session) runTurn(now machine.Time, flow *Flow) (sentCount int, retryAt machine.Time) {
-	request := flow.getDemand()
+	request := flow.getDemand(now)
 	accessRoom, accessReadyAt := getPacerRoom(now, &s.access.Pacer, request.allowance, relaystate.MaxQueueLimit)
 	if accessRoom == 0 {
 		return 0, accessReadyAt
