@@ -56,7 +56,7 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 	if r.shaper.isEmpty() && r.shaper.takeTokens(now, getLinkSize(output.destination, datagram)) {
 		r.sendForwarded(output.destination, datagram)
 	} else {
-		r.counters.DroppedPackets += uint64(r.shaper.enqueue(now, output, datagram))
+		r.counters.DroppedPackets += uint64(r.shaper.enqueue(output, datagram))
 	}
 	return true
 }

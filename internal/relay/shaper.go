@@ -21,18 +21,11 @@ const (
 	maxQueuePacketCount = 4096
 	// maxDebtSeconds bounds how far control datagrams can overdraw the bucket.
 	maxDebtSeconds = 10
-	// priorityWeight is the number of priority packets that a queue sends per round, in which other queues send one packet.
-	priorityWeight = 16
 )
-
-// priorityLimit bounds a queue's priority packets, in seconds of the relay's rate. A burst
-// of a sender who rarely has a backlog thus passes the queues of those who often have one.
-var priorityLimit = machine.RateLimit{PerSecond: 0.01, Burst: 0.1}
 
 type packet struct {
 	next             *packet
 	length, linkSize int
-	hasPriority      bool
 	data             [wire.MaxDatagramSize]byte
 }
 
@@ -44,8 +37,7 @@ var packetPool = sync.Pool{New: func() any { return new(packet) }}
 // packetQueue is the FIFO queue of one direction of an attachment.
 type packetQueue struct {
 	fifo.Queue[packet]
-	destination    netip.AddrPort
-	priorityBudget machine.TokenBucket
+	destination netip.AddrPort
 	// next links the queue into newQueues or oldQueues while isActive.
 	next               *packetQueue
 	byteCount, deficit int32
@@ -109,10 +101,9 @@ func (s *shaper) getSendTime(linkSize int) machine.Time {
 }
 
 // enqueue copies datagram into queue and returns the number of packets dropped to make room.
-func (s *shaper) enqueue(now machine.Time, queue *packetQueue, datagram []byte) (droppedCount int) {
+func (s *shaper) enqueue(queue *packetQueue, datagram []byte) (droppedCount int) {
 	added, _ := packetPool.Get().(*packet)
 	added.length, added.linkSize = copy(added.data[:], datagram), getLinkSize(queue.destination, datagram)
-	added.hasPriority = queue.priorityBudget.Take(now, priorityLimit, float64(added.linkSize)/float64(max(s.rate, 1)))
 	queue.Push(added, getPacketLink)
 	queue.byteCount += int32(added.linkSize)
 	s.queuedBytes += added.linkSize
@@ -164,11 +155,7 @@ func (s *shaper) selectQueue() *packetQueue {
 
 // dequeue removes the head of the selected queue after its transmission.
 func (s *shaper) dequeue(queue *packetQueue) {
-	cost := queue.GetHead().linkSize
-	if queue.GetHead().hasPriority && queue != s.newQueues.GetHead() {
-		cost /= priorityWeight
-	}
-	queue.deficit -= int32(cost)
+	queue.deficit -= int32(queue.GetHead().linkSize)
 	if s.removeHead(queue); !s.isEmpty() {
 		return
 	}

@@ -177,29 +177,3 @@ func BenchmarkForwardTwoDatagrams(b *testing.B) {
 		step()
 	}
 }
-
-func TestRareBurstPassesBackloggedSenders(t *testing.T) {
-	const rate, burstPacketCount = 4 * wire.Mbit, 30
-	f, _ := newDirectFixture(t, rate)
-	bursting, backlogged := f.attachSender(), []*testSender{f.attachSender(), f.attachSender(), f.attachSender()}
-	counts := f.countSentBytes()
-	for _, s := range backlogged {
-		s.offerLoad(rate, wire.MaxDatagramSize)
-	}
-	f.RunFor(2 * time.Second)
-	measureBurstShare := func() float64 {
-		clear(counts)
-		for range burstPacketCount {
-			bursting.gateway.Data.Send(bursting.relayAddress, bursting.buildDatagram(wire.MaxDatagramSize))
-		}
-		f.RunFor(rate.GetDuration(burstPacketCount * wire.MaxDatagramSize))
-		return float64(counts[bursting.GetLocalAddress()]) / float64(counts[netip.AddrPort{}])
-	}
-	shares := []float64{measureBurstShare(), measureBurstShare(), measureBurstShare(), measureBurstShare()}
-	if shares[0] < 0.5 || shares[3] > 0.35 {
-		t.Errorf("consecutive bursts got the shares %.2f, expected over 0.5 for the first and about 0.25 for the last", shares)
-	}
-	if f.RunFor(10 * time.Second); measureBurstShare() < 0.5 {
-		t.Error("the priority budget did not refill in 10 s")
-	}
-}
