@@ -15,9 +15,10 @@ Sent rate as a fraction of the limit, under overload, in the worse of two 10 s i
 |---|---|---|---|
 | 2 packets | 1.001 | 0.962 | 0.164 |
 | 1 packet + 2 ms, at least 2 packets | 1.001 | 0.962 | 0.860 |
-| 1 packet + 4 ms, at least 2 packets (chosen) | 1.001 | 0.999 | 0.999 |
+| 1 packet + 4 ms, at least 2 packets | 1.001 | 0.999 | 0.999 |
 
 A burst equal to the timer lateness is not enough, because the relay also sleeps at least 1 ms between batches, and tokens above the burst are lost.
+We chose the last row, and later [removed its minimum](tail-latency.md#a-second-search).
 
 ## Scheduler
 
