@@ -35,7 +35,7 @@ type LoopConfig struct {
 	// CoalesceInterval, if positive, is the minimum time between two waits, so
 	// that batches form. It delays events and timers by up to that time, so it is
 	// off by default. Set it where CPU per packet matters more, as on a gateway:
-	// journal/event-loop.md has the gain. The portable implementation ignores it.
+	// journal/gateway-cpu.md has the gain. The portable implementation ignores it.
 	CoalesceInterval time.Duration
 }
 
