@@ -28,7 +28,7 @@ each, 35 s), and again with the builds exchanged. A value is the geometric mean 
 |---|---|---|
 | Per batch, load what every packet needs (session, path, cipher, relay), with a smaller `Path` and the next row | 0.945, 0.949 | Adopted |
 | Packet records in slabs of 16, and a load of the flow IDs | 0.983. `confirmTracked` halved in the profile | Adopted |
-| Prefetch instructions instead of loads, also for the next segment and the chosen paths | 0.970, 0.979 | Adopted |
+| Prefetch instructions instead of loads, also for the next segment and the chosen paths | 0.970, 0.979 | In `3a24ee9`. The instructions need assembly, and the brief requires Go, so all these places now use loads |
 | Polling every 3 ms instead of 1 ms | 0.88 without the exchange, where identical builds gave 0.97 | 2 ms adopted: a bulk sender wakes 2.7 ms before its relay runs empty |
 | Load all paths, relays and outstanding packets of each session | 0.98, 0.97 without the exchange, both overloaded | No gain: the time moved into the loads |
 | Profile-guided optimization | 0.98 without the exchange, and five times the allocations | No gain |

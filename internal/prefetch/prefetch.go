@@ -1,4 +1,4 @@
-// Package prefetch loads memory into the cache without waiting for it. A gateway and a large simulation
+// Package prefetch loads memory into the cache ahead of its use. A gateway and a large simulation
 // are bound by cache misses, which overlap only if a batch is prefetched before it is processed.
 package prefetch
 
@@ -15,7 +15,6 @@ func LoadValue[T any](value *T) {
 }
 
 // LoadField prefetches the cache line at offset within *value unless value is nil.
-// LoadValue(&value.field) would wait, because the compiler's nil check reads *value.
 func LoadField[T any](value *T, offset uintptr) {
 	if value != nil {
 		loadRange(unsafe.Add(unsafe.Pointer(value), offset), 1)
@@ -39,4 +38,17 @@ func LoadElements[T any](data []T) {
 // GetBytes returns the memory of *value, for a later LoadElements.
 func GetBytes[T any](value *T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
+}
+
+// loadRange uses ordinary loads, which the processor overlaps. The result only keeps the compiler
+// from removing them, so a concurrent write to the range is harmless.
+//
+//go:noinline
+//go:norace
+func loadRange(address unsafe.Pointer, byteCount uintptr) (sum byte) {
+	const cacheLineSize = 64
+	for offset := uintptr(0); offset < byteCount; offset += cacheLineSize {
+		sum += *(*byte)(unsafe.Add(address, offset))
+	}
+	return sum
 }

@@ -43,7 +43,7 @@ func TestNoticesOfManyOverdueFlowsFitOnePacket(t *testing.T) {
 	gateway := pair.gateway.session
 	for index := range MaxFlowCount {
 		flow := newFlow(gateway.Counters)
-		gateway.insertFlow(flow, wire.FlowID(1<<31+index))
+		gateway.insertFlow(flow, 1<<31+wire.FlowID(index))
 		flow.reason, flow.isClosed, flow.endedAt = wire.ReasonStalled, true, pair.now.Add(-age)
 	}
 	for index := range 2 * MaxPathCount {

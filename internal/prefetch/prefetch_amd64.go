@@ -1,6 +1,0 @@
-package prefetch
-
-import "unsafe"
-
-//go:noescape
-func loadRange(address unsafe.Pointer, byteCount uintptr)
