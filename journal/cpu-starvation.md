@@ -56,6 +56,19 @@ Refusing flows after one slow round trip refused opens after a pause of the send
 
 Not fixed: a sudden bottleneck that all nodes share still breaks most open flows. Senders probe for about 2 s before the first late answer can slow them, which adds seconds to the queue.
 
+## Before and after
+
+Three pairs of simultaneous runs on swapped cores. The first pair had the throttle's earlier floor.
+
+| Case | Version | Mbit/s | Longest stall, s | Broken flows |
+|---|---|---|---|---|
+| Scale 2 on 4 cores, seconds 30 to 80 | `5a99718` | 0, 0, 0 | At most 25 flows were accepted | All |
+| | After | 337, 322, 297 | 9.5, 9.6, 10.09 | 879, 1,494, 7,298 |
+| Scale 0.45, gateway beside six busy loops, seconds 30 to 50 | `5a99718` | 1, 1, 2 | 24.3, 24.3, 24.5 | 5,685, 6,464, 6,684 |
+| | After | 25, 42, 38 | 9.3, 9.3, 9.3 | 599, 1,060, 983 |
+
+The stall of 10.09 s was not traced. That run's p99 lag was 1.15 s, above the timers' margin. On 6 cores, scale 2 reached 419 Mbit/s in seconds 10 to 20, and 607 to 805 afterwards.
+
 ## The 1,000-machine scenario
 
 With 10 gateways and a warm-up of 12 s, `thousand-machines.toml` failed no request on one machine, before or after these changes. Neither did it in virtual time,
@@ -65,3 +78,8 @@ even when each pair of addresses held its first packets for up to 8 s, as a tunn
 ## Cost
 
 `latency.toml` in virtual time at scale 0.3, seeds 1 to 3, all changes together: probe p99 0.869, 0.861 and 0.961 s before, and 0.861, 0.852 and 0.980 s after, with equal medians and wire bytes.
+In `gateway-lagging.toml` it rose on all three seeds: from 0.835, 0.852 and 1.000 s to 0.887, 0.869 and 1.030 s.
+
+At `eb2d4ae`, seeds 20829 and 34415 of `TestDegradedGatewayWithLowSizeThresholds` had late evictions, and none of about 4,500 did before. We first blamed an echo that precedes
+overdue timers, but a change for that did not help. In 20829 the relay's first drop is a single packet that its successor overtook, which the eviction bound excludes.
+In 34415 it also falls in a lone burst of five, which we did not trace further. Both seeds pass at `38fd696`, as do about 4,900 others.
