@@ -47,7 +47,7 @@ func TestNoticesOfManyOverdueFlowsFitOnePacket(t *testing.T) {
 		flow.reason, flow.isClosed, flow.endedAt = wire.ReasonStalled, true, pair.now.Add(-age)
 	}
 	for index := range 2 * MaxPathCount {
-		gateway.closingPaths = append(gateway.closingPaths, closingPath{wire.PathID(1<<31 + index), pair.now.Add(-age)})
+		gateway.closingPaths = append(gateway.closingPaths, closingPath{1<<31 + wire.PathID(index), pair.now.Add(-age)})
 	}
 	encoded := gateway.encodeNotices(pair.now)
 	reader := wire.NewReader(encoded)
