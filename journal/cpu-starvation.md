@@ -83,3 +83,33 @@ In `gateway-lagging.toml` it rose on all three seeds: from 0.835, 0.852 and 1.00
 At `eb2d4ae`, seeds 20829 and 34415 of `TestDegradedGatewayWithLowSizeThresholds` had late evictions, and none of about 4,500 did before. We first blamed an echo that precedes
 overdue timers, but a change for that did not help. In 20829 the relay's first drop is a single packet that its successor overtook, which the eviction bound excludes.
 In 34415 it also falls in a lone burst of five, which we did not trace further. Both seeds pass at `38fd696`, as do about 4,900 others.
+
+## The backoff used up the promised bounds
+
+The independent review added a constant delay to one user's datagrams, with no overload. A sender cannot tell that from a shared queue, and its longer timers exceeded the fixed bounds. Failures in 20 seeds:
+
+| Case | Before the backoff | With it | Now |
+|---|---|---|---|
+| Another gateway within 10 s, at a round trip of 0.8 or 1.2 s | 0 | 20 | 0 |
+| The same at 2 s | 20 | 20 | 20 |
+| A flow survives the death of its whole window, at 1.2 s | 0 | 8 | 0 |
+| The same at 2 s | 20 | 20 | 20 |
+| An idle flow survives an outage of a link with 2 s | 0 | 19 | 0 |
+| It survives an address change right after a pause of 4 s | 0 | 1 | 0 |
+| A new flow works 3 s after an outage that began with a delay of 5 s | 0 | 13 | 0 |
+
+- The outage timer added two round trips to a timeout that already contained one. It now takes the larger of the two, and the round trips count for at most 3 s.
+- The attempt at another gateway waits for two signal round trips instead of six. With these two changes, only the last row still had new failures (9).
+- Address requests on a silent link followed a stale round trip of up to 8 s. They are now at most 2 s apart while flows wait.
+
+Mbit/s and broken flows behind the FIFO queue above, one run each:
+
+| Version | 50, cold start | 35, cold start | 20 at the gateways | 14 at the gateways |
+|---|---|---|---|---|
+| Without these changes | 90; 0 | 50; 7 | 65; 0 | 36; 16 |
+| **With them** | 90; 0 | 44; 28 | 64; 0 | 36; 19 |
+| Also: path timeouts grow by one round trip | 90; 0 | 46; 22 | 64; 0 | 34; 40 |
+| Or: they grow by at most 2 s | | 46; 9 | | 30; 82 |
+
+One cost remains. At a round trip of 2 s with 3% loss each way, 12 of 150 flows of 15 requests break, visibly, where none did before the backoff. At 1.2 s none does.
+The last two rows lower that to 4 and 3, but break more flows behind a starved gateway, so we kept neither.

@@ -14,6 +14,8 @@ import (
 const (
 	minAddressRequestInterval = time.Second
 	maxObservedIPCount        = 16
+	// maxLinkPollInterval finds the return of the link in time even if the round trip before its outage was long.
+	maxLinkPollInterval = 2 * time.Second
 	// A signal shows the return of the link if requests were lost, and not only delayed, for linkReturnLoss.
 	linkReturnLoss = 3 * minAddressRequestInterval / 2
 	// A signal after backoffResetSilence shows that an outage, not overload, made the lookups fail.
@@ -42,6 +44,8 @@ func (s *Sender) getAddressRequestTime(now machine.Time, d *destination) machine
 	hasFlows := d.getFlowCount() > 0 || slices.ContainsFunc(s.regions, func(r *region) bool { return len(r.pending) > 0 })
 	if !hasFlows || s.unansweredSince == 0 {
 		interval = max(interval, d.window.GetRescueInterval(now))
+	} else {
+		interval = min(interval, maxLinkPollInterval)
 	}
 	return s.lastAddressRequestAt.Add(interval)
 }

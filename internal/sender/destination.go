@@ -73,11 +73,18 @@ func (d *destination) getFlowCount() int {
 func (d *destination) isPreferable() bool { return !d.isDraining && d.window.IsDelivering() }
 
 func (d *destination) hasFailed(now machine.Time) bool {
-	rtt := d.sender.signalRTT.Get(now)
 	if d.hasConnected || d.refusal != wire.ReasonNone {
-		return d.window.GetRescueDuration(now) > max(failoverDelay, window.ConnectRoundTripCount/2*rtt) && (d.session == nil || d.localLinkAt != 0)
+		return d.window.GetRescueDuration(now) > d.getFailoverDelay(now) && (d.session == nil || d.localLinkAt != 0)
 	}
-	return d.window.GetRescueDuration(now) > max(connectDelay, window.ConnectRoundTripCount*rtt)
+	return d.window.GetRescueDuration(now) > max(connectDelay, window.ConnectRoundTripCount*d.sender.signalRTT.Get(now))
+}
+
+// getFailoverDelay backs off only at a round-trip time at which no failover can finish within the promised 10 s.
+func (d *destination) getFailoverDelay(now machine.Time) time.Duration {
+	if rtt := d.sender.signalRTT.Get(now); rtt > maxFailoverRTT {
+		return window.ConnectRoundTripCount / 2 * rtt
+	}
+	return failoverDelay
 }
 
 // getExpectedRTT estimates the round trip to the gateway, which has twice the hops of a signal's.

@@ -18,6 +18,8 @@ const (
 	// gateway is tried in parallel, and connectDelay the same for a first connection.
 	failoverDelay = 2 * time.Second
 	connectDelay  = 4 * time.Second
+	// A failover takes failoverDelay and six round trips: a lost packet, a lookup, two for an attach, a handshake and a probe.
+	maxFailoverRTT = (10*time.Second - failoverDelay) / 6
 	// Without a pending open, a sender waits up to failoverSpread longer. That spreads the
 	// lookups of a cell's users over the time before gatewayTimeout makes them reopen their flows.
 	failoverSpread = 5 * time.Second

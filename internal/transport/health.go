@@ -15,6 +15,9 @@ const (
 	recentConfirmation = 90 * time.Millisecond
 	// outageTimeout runs from the moment at which a confirmation is late.
 	outageTimeout = 600 * time.Millisecond
+	// maxCongestedOutageDelay bounds the wait for a confirmation behind a shared queue. After a keepalive
+	// interval and this delay, linkSilenceTimeout must still expire before attestationTimeout.
+	maxCongestedOutageDelay = 3 * time.Second
 	// A lagging event loop checks its paths every lagCheckInterval, and extends their
 	// timeouts, unless nothing has been confirmed for maxLagSilence beyond the lag.
 	lagCheckInterval = time.Second

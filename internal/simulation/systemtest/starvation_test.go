@@ -33,7 +33,7 @@ func (n *network) limitDatagramRate(datagramsPerSecond int) *sharedQueue {
 }
 
 // delayUserDatagrams adds delay to every datagram that a user sends.
-func (n *network) delayUserDatagrams(delay time.Duration) {
+func (n *network) delayUserDatagrams(delay time.Duration) (removeDelay func()) {
 	filter := n.world.Filter
 	n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
 		if isPassed := filter(source, destination, datagram); !isPassed || getRole(source) != roleUser {
@@ -42,6 +42,7 @@ func (n *network) delayUserDatagrams(delay time.Duration) {
 		n.injectLater(delay, source, destination, datagram)
 		return false
 	}
+	return func() { n.world.Filter = filter }
 }
 
 var starvedLink = link.Config{Delay: 10 * time.Millisecond}

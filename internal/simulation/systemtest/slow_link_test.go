@@ -1,0 +1,64 @@
+package systemtest
+
+import (
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+// Retries back off with the round-trip time, but the promised bounds do not grow with it.
+
+// runSlowLinkTest calls test once every path has measured rtt. removeDelay restores the fast link.
+func (c cluster) runSlowLinkTest(t *testing.T, rtt time.Duration, test func(n *network, idle *flow, removeDelay func())) {
+	c.runTest(t, func(n *network, user *userNode) {
+		idle := user.openIdleFlow()
+		removeDelay := n.delayUserDatagrams(rtt)
+		n.world.RunFor(drawBetween(n, 25*time.Second, 30*time.Second))
+		test(n, idle, removeDelay)
+	})
+}
+
+func TestSlowLinkReachesAnotherGatewayWithinTenSeconds(t *testing.T) {
+	cluster{gatewayCount: 2}.runSlowLinkTest(t, 1200*time.Millisecond, func(n *network, idle *flow, _ func()) {
+		idle.user.allowFailures(maxStall)
+		idle.gateway.Process.Kill()
+		for range maxStall / time.Second {
+			idle.user.openFlow(idlePlan)
+			n.world.RunFor(time.Second)
+		}
+		n.require(idle.user.isConnected(), "no session %v after the gateway's death", maxStall)
+	})
+}
+
+func TestFlowOnSlowLinkSurvivesTheLossOfItsWindow(t *testing.T) {
+	cluster{}.runSlowLinkTest(t, 1200*time.Millisecond, func(_ *network, idle *flow, _ func()) {
+		for _, r := range idle.user.listWindowRelays() {
+			r.process.Kill()
+		}
+		idle.client.expectDelivery(1000, maxStall)
+	})
+}
+
+func TestIdleFlowSurvivesAnOutageOfSlowLink(t *testing.T) {
+	cluster{}.runSlowLinkTest(t, 2*time.Second, func(n *network, idle *flow, removeDelay func()) {
+		removeDelay()
+		idle.user.partitionLink(30 * time.Second)
+		n.world.RunFor(30*time.Second + maxStall)
+		idle.origin.expectDelivery(1000, 2*time.Second)
+	})
+}
+
+func TestNewFlowWorksSoonAfterAnOutageThatBeganWithDelay(t *testing.T) {
+	cluster{nat: wire.ReachabilityCone}.runTest(t, func(n *network, user *userNode) {
+		user.openIdleFlow()
+		user.allowFailures(0)
+		removeDelay := n.delayUserDatagrams(5 * time.Second)
+		n.world.RunFor(10 * time.Second)
+		removeDelay()
+		outage := drawBetween(n, 6*time.Second, 20*time.Second)
+		user.changeAddress(outage)
+		n.world.RunFor(outage)
+		user.openFlow(planDownload(3000)).expectSuccess(3 * time.Second)
+	})
+}
