@@ -27,6 +27,8 @@ type inputLag struct {
 	lag, minimum time.Duration
 	intervalEnd  machine.Time
 	sampleCount  int
+	// lowDelayAt is the time of the last sample of at most lagThreshold.
+	lowDelayAt machine.Time
 	// overloadedSince is the time from which lag has been above overloadLag, or zero.
 	overloadedSince machine.Time
 }
@@ -41,6 +43,9 @@ func (l *inputLag) add(now machine.Time, delay time.Duration, countedUntil *mach
 		l.minimum, l.intervalEnd, l.sampleCount = math.MaxInt64, now.Add(lagInterval), 0
 	}
 	l.minimum = min(l.minimum, delay)
+	if delay <= lagThreshold {
+		l.lowDelayAt = now
+	}
 	if *countedUntil != l.intervalEnd {
 		*countedUntil = l.intervalEnd
 		l.sampleCount++
@@ -89,6 +94,10 @@ type loopTicks struct{ previous, last, drainedUntil machine.Time }
 
 // RecordTick shows that the event loop is running. A gateway calls it several times per second.
 func (r *Resources) RecordTick(now machine.Time, activeSessionCount int) {
+	if r.inputLag.lowDelayAt > r.ticks.last {
+		// The lag has not persisted. Colluding users can raise it between two honest acknowledgments.
+		r.throttle.previousLag = 0
+	}
 	r.throttle.update(now.Sub(r.ticks.last), r.inputLag.get(now), activeSessionCount)
 	r.ticks.previous, r.ticks.last = r.ticks.last, now
 }

@@ -95,3 +95,24 @@ func TestLagWithoutDataLeavesEachSessionAMinimumRate(t *testing.T) {
 		t.Errorf("rate = %d, expected %d", rate, sessionCount*minSessionRate)
 	}
 }
+
+// Two credentials provide minLagSampleCount sessions, which can fill an interval between two honest acknowledgments.
+func TestFalseDelaysDoNotThrottleBesideAnHonestSession(t *testing.T) {
+	var resources Resources
+	var countedUntil [minLagSampleCount + 1]machine.Time
+	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += time.Millisecond {
+		now := machine.Time(time.Hour).Add(elapsed)
+		if elapsed%(70*time.Millisecond) == 0 {
+			resources.inputLag.add(now, time.Millisecond, &countedUntil[minLagSampleCount])
+		}
+		for index := range minLagSampleCount {
+			resources.inputLag.add(now, time.Minute, &countedUntil[index])
+		}
+		if elapsed%(250*time.Millisecond) == 0 {
+			resources.RecordTick(now, len(countedUntil))
+		}
+		if resources.IsThrottled() {
+			t.Fatalf("the loop is throttled after %v", elapsed)
+		}
+	}
+}
