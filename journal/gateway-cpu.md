@@ -47,7 +47,7 @@ System calls are now about half of the time, so 1.7 Gbit/s per core would need f
 
 The interval had been lowered to 1 ms because it limited one fast upload to one socket buffer per poll. A write of 128 KiB now cancels the next pause. At 3 ms that
 raised a SOCKS5 upload from 1.4 and 1.4 to 3.2 and 2.7 Gbit/s. The longer interval still slows closed loops without network delay: `lirra-cost relay` carries
-3.5 to 4.5 Gbit/s instead of 4.2 to 6.0.
+3.5 to 4.5 Gbit/s instead of 4.2 to 6.0. Cancelling the pause after a send of 128 datagrams in long bursts did not speed up one download (three alternating runs).
 
 ## Memory
 

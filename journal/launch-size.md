@@ -100,3 +100,15 @@ Both kept the promises. Compared with the launch run, failed requests after the 
 The product, the checker and the tunnels all differ, so this does not say which of them caused the earlier failures. The loss of the fastest relays still failed 2.5% of the requests in virtual time.
 
 Item 1 of the projections now has a remedy, in [cell-placement.md](cell-placement.md), which has been measured only in virtual time.
+
+## Three users who lost their gateway
+
+The faults at scale 2 again, at `3c08aec`, broke 0.034% of the flows, the sampled ones at seconds 403 to 407. The same run at `95c57a7` had broken none after the gateway kill.
+All three sampled users are behind a symmetric NAT and share a gateway. Its machine lost a tenth of its CPU time to steal throughout, and the tunnels were healthy.
+
+| Guess | Test | Result |
+|---|---|---|
+| The new timers for shared queues | `load-75.toml` without its fiber relays for 60 s, scale 0.64, two cells, four seeds, virtual time | No flow broke at `5a99718` or `3c08aec`. Failed requests were 6 to 14% and 10 to 15% |
+| Windows that run out | The same faults and population in virtual time, with a log of small windows | Idle windows fall to two or three relays for several seconds. Their cached candidates are minutes old, attaches to dead ones count as members, and the lookup then has 10 s of jitter |
+
+The second is a weakness, but we did not show that it broke these flows. We left the jitter alone, because peak lookups after a mass loss are already 0.028 of the permitted 0.033 per user and second.
