@@ -195,24 +195,34 @@ func TestOnlyBytesInTheOriginsKernelCountAsDelivered(t *testing.T) {
 }
 
 func TestUploadAtTheEndOfTheRunAwaitsTheProxysReports(t *testing.T) {
-	system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
-	system.scenario.TrafficClasses[0].RequestTimeoutS, system.recorder.UsesOriginProxy = 0, true
-	var monitors []*checker.FlowMonitor
-	system.configure = func(connection *testConnection) {
-		withholdUpload(connection)
-		monitors = append(monitors, connection.application.monitor)
-	}
-	system.world.RunFor(scenario.ConvertSeconds(system.scenario.Run.DrainEndS))
-	now := system.world.Now()
-	reportReads := func(endOffset int64) {
-		for _, monitor := range monitors {
-			for upload, readTime := &monitor.Upload, now.Add(-time.Second); upload.GetReceivedBytes() < endOffset; {
-				monitor.RecordProxyRead(now, readTime, readTime, upload.Payload.GetBytes(upload.GetReceivedBytes(), 1))
+	for name, test := range map[string]struct {
+		endOffset int64
+		lateness  time.Duration
+		expected  float64
+	}{
+		"read before the end": {500, -time.Second, 0},
+		"read after the end":  {500, time.Millisecond, 400},
+		"never read":          {100, 0, 400},
+	} {
+		system := newTestSystem(parseTestScenario(t, oneRequestPerUser, promiseCriteria), 0, 1)
+		system.scenario.TrafficClasses[0].RequestTimeoutS, system.recorder.UsesOriginProxy = 0, true
+		var monitors []*checker.FlowMonitor
+		system.configure = func(connection *testConnection) {
+			withholdUpload(connection)
+			monitors = append(monitors, connection.application.monitor)
+		}
+		system.world.RunFor(scenario.ConvertSeconds(system.scenario.Run.DrainEndS))
+		now := system.world.Now()
+		reportReads := func(endOffset int64, readTime machine.Time) {
+			for _, monitor := range monitors {
+				for upload := &monitor.Upload; upload.GetReceivedBytes() < endOffset; {
+					monitor.RecordProxyRead(now, readTime, readTime, upload.Payload.GetBytes(upload.GetReceivedBytes(), 1))
+				}
 			}
 		}
+		reportReads(100, now.Add(-time.Second))
+		system.generator.EndFlows(now)
+		reportReads(test.endOffset, now.Add(test.lateness))
+		expectNear(t, "overcounted bytes, "+name, system.computeResult(t).Summary.OvercountedBytesMax, test.expected, 0)
 	}
-	reportReads(100)
-	system.generator.EndFlows(now)
-	reportReads(500)
-	expectNear(t, "overcounted bytes", system.computeResult(t).Summary.OvercountedBytesMax, 0, 0)
 }
