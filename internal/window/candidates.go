@@ -117,11 +117,11 @@ func (w *Window) RefreshManifest(now machine.Time) {
 	}
 }
 
-// PollForRelays looks up without backoff if the window has no relay and the directory's last answer
-// had few or none. The sender calls it while the relays of a failed gateway may be moving to this cell.
+// PollForRelays looks up without backoff if the window has few relays, none of which delivers, and the cell is small.
+// The sender calls it while the relays of a failed gateway may be moving to this cell.
 func (w *Window) PollForRelays(now machine.Time) {
-	if cache := &w.cache; len(w.members) == 0 && !cache.isSample && !cache.isLookingUp && cache.lastError == nil && cache.answeredAt != 0 &&
-		now >= max(cache.answeredAt.Add(pollInterval), cache.retryAt) {
+	if cache := &w.cache; w.rescueSince != 0 && len(w.members) < w.Policy.GetSize().Min && !cache.isSample && !cache.isLookingUp && cache.lastError == nil &&
+		cache.answeredAt != 0 && now >= max(cache.answeredAt.Add(pollInterval), cache.retryAt) {
 		cache.isPolling, cache.lookupAt, w.deadline = true, now, now
 	}
 }
