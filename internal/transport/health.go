@@ -18,6 +18,8 @@ const (
 	// maxCongestedOutageDelay bounds the wait for a confirmation behind a shared queue. After a keepalive
 	// interval and this delay, linkSilenceTimeout must still expire before attestationTimeout.
 	maxCongestedOutageDelay = 3 * time.Second
+	// congestedStartDuration is the age up to which a session without a short round trip may be part of an overloaded cold start.
+	congestedStartDuration = 30 * time.Second
 	// A lagging event loop checks its paths every lagCheckInterval, and extends their
 	// timeouts, unless nothing has been confirmed for maxLagSilence beyond the lag.
 	lagCheckInterval = time.Second
@@ -102,6 +104,16 @@ func (p *Path) getLateTime(packet *sentPacket) machine.Time {
 // getSuspectTime returns when packet's missing confirmation stops new data on the path.
 func (p *Path) getSuspectTime(packet *sentPacket) machine.Time {
 	return p.getLateTime(packet).Add(2*p.rtt.Deviation + suspectMargin)
+}
+
+// getOutageTime returns when an outage starts unless a packet that is sent now, and late at lateAt, or any other is confirmed.
+// A sender's promised bounds depend on it, so it backs off fully only at a gateway or in a congested start.
+func (s *Session) getOutageTime(now, lateAt machine.Time) machine.Time {
+	backoff := 2 * s.GetCongestedRTT(now)
+	if s.isGateway() || now.Sub(s.createdAt) < congestedStartDuration && s.commonRTT.base.Get() > minCommonQueue {
+		return lateAt.Add(outageTimeout + backoff)
+	}
+	return max(lateAt.Add(outageTimeout), now.Add(min(backoff, maxCongestedOutageDelay)))
 }
 
 func (s *Session) checkHealth(now machine.Time) {

@@ -116,3 +116,18 @@ func TestFalseDelaysDoNotThrottleBesideAnHonestSession(t *testing.T) {
 		}
 	}
 }
+
+func TestSendersOutageTimerBacksOffFullyOnlyInACongestedStart(t *testing.T) {
+	const rtt = 2 * time.Second
+	for age, expected := range map[time.Duration]time.Duration{0: 3*rtt + outageTimeout, congestedStartDuration: maxCongestedOutageDelay} {
+		sender := newTestPair(t).sender.session
+		now := sender.createdAt.Add(age)
+		sender.commonRTT = commonRTT{}
+		for path := range wire.PathID(2) {
+			sender.commonRTT.addSample(now, path+1, now.Add(-rtt), rtt)
+		}
+		if actual := sender.getOutageTime(now, now.Add(rtt)).Sub(now); actual != expected {
+			t.Errorf("outage timeout = %v at a session age of %v, expected %v", actual, age, expected)
+		}
+	}
+}

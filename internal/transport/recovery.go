@@ -93,7 +93,7 @@ func (s *Session) sendTracked(now machine.Time, path *Path, packet []byte) *sent
 	lateAt := path.getLateTime(record)
 	s.pathTimerAt = min(s.pathTimerAt, lateAt)
 	if s.outageAt == machine.Never && (path.state == pathHealthy || !s.HasHealthyPath()) {
-		s.outageAt = max(lateAt.Add(outageTimeout), now.Add(min(2*s.GetCongestedRTT(now), maxCongestedOutageDelay)))
+		s.outageAt = s.getOutageTime(now, lateAt)
 	}
 	return record
 }
