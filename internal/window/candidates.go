@@ -20,6 +20,8 @@ const (
 	depletedLookupInterval = 2 * time.Second
 	// pollInterval separates the lookups of PollForRelays.
 	pollInterval = 500 * time.Millisecond
+	// lookupRoundTripCount covers TCP, TLS and the request, and has one to spare.
+	lookupRoundTripCount = 4
 	// refreshInterval is the age at which a busy sender replaces its candidates.
 	refreshInterval       = 35 * time.Second
 	busyReviewsPerRefresh = 18
@@ -56,8 +58,8 @@ type candidateCache struct {
 	// suspendedUntil is the time before which the current rescue does not use the directory, or zero.
 	suspendedUntil machine.Time
 
-	lookupAt, firstAnsweredAt, answeredAt, retryAt machine.Time
-	lookups, refreshes, introductions              machine.TokenBucket
+	lookupAt, requestedAt, firstAnsweredAt, answeredAt, retryAt machine.Time
+	lookups, refreshes, introductions                           machine.TokenBucket
 }
 
 func (c *candidateCache) getEarliestLookupTime() machine.Time {
@@ -120,10 +122,15 @@ func (w *Window) RefreshManifest(now machine.Time) {
 // PollForRelays looks up without backoff if the window has few relays, none of which delivers, and the cell is small.
 // The sender calls it while the relays of a failed gateway may be moving to this cell.
 func (w *Window) PollForRelays(now machine.Time) {
-	if cache := &w.cache; w.rescueSince != 0 && len(w.members) < w.Policy.GetSize().Min && !cache.isSample && !cache.isLookingUp && cache.lastError == nil &&
+	if cache := &w.cache; w.rescueSince != 0 && len(w.members) < w.Policy.GetSize().Min && !cache.isSample && !w.isAwaitingLookup(now) && cache.lastError == nil &&
 		cache.answeredAt != 0 && now >= max(cache.answeredAt.Add(pollInterval), cache.retryAt) {
 		cache.isPolling, cache.lookupAt, w.deadline = true, now, now
 	}
+}
+
+// isAwaitingLookup excludes an overdue lookup, because each lost segment of its TCP handshake costs a second or more.
+func (w *Window) isAwaitingLookup(now machine.Time) bool {
+	return w.cache.isLookingUp && now.Sub(w.cache.requestedAt) < max(pollInterval, lookupRoundTripCount*w.SignalRTT.Get(now))
 }
 
 func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
@@ -148,8 +155,8 @@ func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
 	}
 }
 
-func (w *Window) lookUp() {
-	w.cache.isLookingUp, w.cache.lookupAt = true, machine.Never
+func (w *Window) lookUp(now machine.Time) {
+	w.cache.isLookingUp, w.cache.lookupAt, w.cache.requestedAt = true, machine.Never, now
 	w.Counters.Lookups++
 	w.Directory.Lookup(w.buildLookup(), w.handleLookup)
 }

@@ -21,3 +21,16 @@ func TestPollingContinuesUntilTheWindowHasEnoughRelays(t *testing.T) {
 		}
 	}
 }
+
+func TestPollDoesNotWaitForAnOverdueLookup(t *testing.T) {
+	now := machine.Time(time.Hour)
+	for rtt, expected := range map[time.Duration]bool{10 * time.Millisecond: true, time.Second: false} {
+		w := New(Config{Policy: Adaptive{}, SignalRTT: &SignalRTT{now.Add(-rtt), now}}, 1)
+		w.rescueSince, w.cache.answeredAt = now.Add(-5*time.Second), now.Add(-2*pollInterval)
+		w.cache.isLookingUp, w.cache.requestedAt = true, now.Add(-pollInterval)
+		w.PollForRelays(now)
+		if isPolling := w.cache.lookupAt == now; isPolling != expected {
+			t.Errorf("polling = %t at a round-trip time of %v, expected %t", isPolling, rtt, expected)
+		}
+	}
+}

@@ -185,7 +185,7 @@ func (w *Window) Advance(now machine.Time) {
 	}
 	attachAt := w.sendAttaches(now)
 	if now >= w.cache.lookupAt {
-		w.lookUp()
+		w.lookUp(now)
 	}
 	w.deadline = min(w.reviewAt, w.rescueAt, attachAt, w.cache.lookupAt)
 }
