@@ -71,3 +71,9 @@ A relay's 20.3 to 20.5 MiB include 12 MiB of the executable and 1.4 MiB of the C
   2.6 to 3.1 Gbit/s in four runs. With 48, eight commits from `e87cc30` to `95c57a7` rose from 0.9 to 1.0. The limit on a warm start was a wrong guess: removing it changed nothing.
 - **SOCKS5 below HTTP.** The HTTP flows reused the session that the SOCKS5 flows had ramped up. On that session SOCKS5 downloads at 5.0 to 5.9 Gbit/s and HTTP at 5.0 to 6.1.
   On a new session `e87cc30` gave 2.9 and 3.1, and `5a99718` 2.7 and 3.2.
+
+## A download regression that did not reproduce
+
+In three alternating rounds of `lirra-cost flow --duration 4s`, `3c08aec` downloaded more slowly than `5a99718` in 10 of 12 pairs, down to 1.5 Gbit/s.
+Two of its three runs had also waited far longer for the host's CPUs. Three more rounds on an uncontended host gave overlapping ranges: 3.1 to 3.2 against
+3.1 to 3.4 Gbit/s for SOCKS5 on a new session, and 4.8 to 5.3 against 4.7 to 5.6 on a warm one. `docs/performance.md` reports all six rounds.
