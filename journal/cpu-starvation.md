@@ -98,18 +98,28 @@ The independent review added a constant delay to one user's datagrams, with no o
 | It survives an address change right after a pause of 4 s | 0 | 1 | 0 |
 | A new flow works 3 s after an outage that began with a delay of 5 s | 0 | 13 | 0 |
 
-- The outage timer added two round trips to a timeout that already contained one. It now takes the larger of the two, and the round trips count for at most 3 s.
-- The attempt at another gateway waits for two signal round trips instead of six. With these two changes, only the last row still had new failures (9).
-- Address requests on a silent link followed a stale round trip of up to 8 s. They are now at most 2 s apart while flows wait.
+- A sender's outage timer added two round trips to a timeout that already contained one. It now takes the larger of the two, and the round trips count for at most 3 s.
+- The attempt at another gateway waited for six round trips. Two always failed `TestColdStartBehindSharedQueueCompletes`, so the six now apply only above 1.33 s, where the bound cannot hold.
+- Address requests on a silent link followed a stale round trip of up to 8 s. They are now at most 2 s apart while flows wait. Without this, the last row still failed 9 times.
 
-Mbit/s and broken flows behind the FIFO queue above, one run each:
+We landed that after one seed of the FIFO queue above, which was a mistake. Mbit/s and broken flows in the cold start at a rate of 35:
 
-| Version | 50, cold start | 35, cold start | 20 at the gateways | 14 at the gateways |
+| Version | Seed 1 | 2 | 3 | 4 |
 |---|---|---|---|---|
-| Without these changes | 90; 0 | 50; 7 | 65; 0 | 36; 16 |
-| **With them** | 90; 0 | 44; 28 | 64; 0 | 36; 19 |
-| Also: path timeouts grow by one round trip | 90; 0 | 46; 22 | 64; 0 | 34; 40 |
-| Or: they grow by at most 2 s | | 46; 9 | | 30; 82 |
+| Before these changes | 50; 7 | 47; 7 | 47; 31 | 40; 352 |
+| With them (`99abac9`) | 42; 229 | 20; 733 | 28; 422 | 14; 2,752 |
+| The full outage backoff again: everywhere | | 48; 16 | 44; 83 | 44; 20 |
+| Only at gateways | | 32; 446 | 32; 329 | 44; 43 |
+| There, and above a round trip of 2.2 s | | 38; 259 | 42; 54 | 44; 43 |
+| There, and in a session's first 20 s | | 47; 21 | 42; 95 | 41; 141 |
+| **There, and in the first 30 s of a session with no round trip below 300 ms** | 46; 32 | 45; 63 | 30; 538 | 41; 57 |
 
-One cost remains. At a round trip of 2 s with 3% loss each way, 12 of 150 flows of 15 requests break, visibly, where none did before the backoff. At 1.2 s none does.
-The last two rows lower that to 4 and 3, but break more flows behind a starved gateway, so we kept neither.
+Of the last three, only the chosen one spares a fast link that is delayed and then fails. At seed 1 it keeps the goodput at the rates 50 (cold start), 20 and 14 (gateways), and gives 17 instead of 8 Mbit/s in the cold start at 20.
+
+One more cost remains. At a round trip of 2 s with 3% loss each way, 13 of 150 flows of 15 requests break, visibly, where none did before the backoff. At 1.2 s none does.
+Extending path timeouts by one round trip, or by at most 2 s, gave 4 and 3. We kept neither, because 40 and 82 flows broke instead of 19 at the gateways' rate of 14.
+
+## Two users could throttle a gateway
+
+The input lag needs 32 sessions, which two credentials provide. They can fill an interval of 20 ms between two honest acknowledgments, and in a unit test the loop was throttled after 0.5 s.
+Now one acknowledgment with a low delay prevents the decrease of its tick. Three seeds of the cold start above are identical with and without this rule.

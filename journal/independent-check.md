@@ -142,3 +142,25 @@ The broken flows were reproducible. Ten runs per commit of `--phases directory,r
 |---|---|---|
 | `95c57a7` | 9 | 9.42 |
 | `aaccec7` | 0 | 4.40 |
+
+## Failover to an empty cell under loss
+
+Full runs: one with loss passed at `dda5c8a`. At `99abac9` the one with loss had a failover of 11.4 s, and the other passed. Both passed at `d174093`.
+
+After two gateway faults all relays are in one cell, and they leave it only 7.2 to 8.6 s after the next fault. The sender had its new session at 8.05 s, but no delivering path for another 3.3 s.
+We infer that its only relay lost a probation probe: polling stopped at the first relay. In virtual time, with a first relay that loses large probes and 250 ms of delay for the others' registrations,
+12 of 60 seeds exceeded 10 s. With polling up to six relays, 2 did.
+
+One of six runs of the gateway phase then took 10.7 s. A log of slow lookups showed a second cause: a lookup that takes over a second, as after a lost TCP segment, blocks the polls.
+Thirty runs per commit, 12 at a time on four cores of a machine with a load average near 80:
+
+| Commit | Runs with a failover above 10 s | Longest (s) | Other violations |
+|---|---|---|---|
+| `d174093` | 8 | 27.0; the next 10.8 | None |
+| `ccf35ff`, which polls beside an overdue lookup | 3 | 10.07 | `availability` in 2 runs, and `stall` in one of those |
+
+- In the 27 s, a new session had no delivering path for the 6 s until its gateway failed too. We did not find out why.
+- The refusals came about 8 s after a failover, with the SOCKS5 code of overload. We did not establish that the new cell was overloaded.
+- The stall of 10.5 s is the rule's error. The client waited for an EOF that invariant 1 withholds, and its upload had progressed 7.7 s before the reset. The rule is unchanged.
+
+Not tried: a relay's `failoverTimeout` of less than 8 s, which is what leaves so little slack.

@@ -168,3 +168,46 @@ We removed each eviction fix that `TestDegradedGatewayRegressions` was written f
 
 Three tests described the 1 s that an origin got for a flow of which it had read nothing. Two of them expected bytes that were written after the flow's end to count as delivered.
 `TestOnlyBytesInTheOriginsKernelCountAsDelivered` replaces all three and is stricter: at a break and at the end of the run, bytes that reach the accept queue 1 ms before count, and those 1 ms after do not.
+
+## Changes from `5a99718` to `3c08aec`
+
+| Change | Verdict |
+|---|---|
+| A paused sender's uplink keeps running (`8ecaec6`) | As strict, and the old emulation was wrong |
+| The delivery check without a drain timeout (`c2aacba`) | Stricter |
+| A flow that is open at `drain_end_s` waits for the origin proxy's reports (`c2aacba`) | The rule is right: bytes that reach the proxy after the end still do not count. Its test was **incomplete**: it passed if the deferred check never ran. Two added cases expect an overcount |
+| Workers collect at `GOGC=50` (`a95726f`) | Shows growth better. Resident memory is not comparable with earlier runs |
+| Workers trim their shared pool (`96b7696`) | Right: a production sender does so at the same interval, and a leaked buffer is not in the pool |
+| The epoch test requires no loss; the payload test has two more offsets | Stricter |
+| The checker's verifier and codec moved (`517ecdd`) | As strict. A verifier that accepts everything fails two tests. The audit's filter only moved |
+| Fixtures of the overload, shaper, forger, key and notice tests | No input or assertion changed |
+| The scaling benchmark has 256 requests per loop instead of 128 (`05c65e2`) | Not a fault test. A comparison needs that count at both commits |
+
+Product mutations, with `go test -overlay`, and the failing seeds of the tests that pause a sender (`TestRandomFaults` and the repeated-outage test excepted):
+
+| Mutation | Uplink paused | Uplink running |
+|---|---|---|
+| No path is restricted | 147 | 147, and 10 in the new test |
+| The peer's path notices are ignored | 2 | 2 |
+| A pause counts as a stall | 18 | 18 |
+| No data lease, or no budget for small packets | 0 | 0 |
+
+Harness mutations, and whether a test of `workload`, `origin` or `checker` fails:
+
+| Mutation | Before `c2aacba` | After |
+|---|---|---|
+| No check at a break, or none at the end of the run | Yes | Yes |
+| A flow of which the origin read nothing is excused | Yes | Yes |
+| The accept queue is not drained | Yes | Yes |
+| Late bytes at the proxy count, or deferred checks never finish | Yes | Yes |
+| The check does not read untagged connections | No | Yes |
+| It does not drain a known connection, which can only cause a false violation | No | No |
+
+`memory_growth_ratio` from 75 to 135 s of `promises.toml`, on real sockets at scale 0.08, one valid run each:
+
+| `GOGC` | No leak | The worker leaks 512 KiB/s |
+|---|---|---|
+| 200 | 1.145 | 1.140 |
+| 50 | 1.016 | 1.167 |
+
+The old setting hid this leak. The new one shows it, but the ratio covers all processes, so a limit of 1.2 would still pass it in so short a window.
