@@ -164,3 +164,10 @@ Thirty runs per commit, 12 at a time on four cores of a machine with a load aver
 - The stall of 10.5 s is the rule's error. The client waited for an EOF that invariant 1 withholds, and its upload had progressed 7.7 s before the reset. The rule is unchanged.
 
 Not tried: a relay's `failoverTimeout` of less than 8 s, which is what leaves so little slack.
+
+## Refusals after a short outage
+
+At `ccf35ff` the full run with loss passed, and the one without failed `availability`. It was not repeated. After 7 s without inbound packets, one sender connected its waiting flows at once,
+but most of them finished only 6 to 7 s later. Seven opens were refused just before that, 13 s after the outage began.
+
+That fits the session's rationing of new flows, with most paths still waiting for a large probe. The records have no path states, so both are guesses. Not fixed.
