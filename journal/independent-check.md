@@ -171,3 +171,4 @@ At `ccf35ff` the full run with loss passed, and the one without failed `availabi
 but most of them finished only 6 to 7 s later. Seven opens were refused just before that, 13 s after the outage began.
 
 That fits the session's rationing of new flows, with most paths still waiting for a large probe. The records have no path states, so both are guesses. Not fixed.
+We also suspected the backoff of probes behind a shared queue. But ten simulated outages of 7 s, with dropped or buffered inbound packets, left the sender's paths healthy a second later.
