@@ -117,9 +117,9 @@ func (s *Session) getOutageTime(now, lateAt machine.Time) machine.Time {
 }
 
 func (s *Session) checkHealth(now machine.Time) {
-	extension := 2 * s.GetCongestedRTT(now)
+	var extension time.Duration
 	if now >= min(s.pathTimerAt, s.outageAt) && s.isLagging(now) && now.Sub(s.lastConfirmAt) < maxLagSilence+s.Resources.inputLag.lag {
-		extension = max(extension, lagCheckInterval+s.Resources.inputLag.lag)
+		extension = lagCheckInterval + s.Resources.inputLag.lag
 		s.pathTimerAt = max(s.pathTimerAt, min(now.Add(lagThreshold), s.pathsCheckedAt.Add(lagCheckInterval)))
 		s.outageAt = max(s.outageAt, now.Add(outageTimeout))
 	}
@@ -136,6 +136,7 @@ func (s *Session) checkHealth(now machine.Time) {
 		return
 	}
 	s.pathTimerAt, s.pathsCheckedAt = machine.Never, now
+	extension = max(extension, 2*s.GetCongestedRTT(now))
 	s.prefetchPaths()
 	// The owner may remove a failed path, so iterate from the end.
 	for index := len(s.paths) - 1; index >= 0; index = min(index, len(s.paths)) - 1 {

@@ -322,10 +322,10 @@ func (w *Window) HandleSignal(now machine.Time, source netip.AddrPort, signal wi
 	}
 	switch signal.Type {
 	case wire.TypeChallenge:
-		if member.receiptAt == 0 && member.attemptCount == 1 && member.candidate.Reachability == wire.ReachabilityPublic {
-			w.SignalRTT.AddSample(now, member.joinedAt)
-		}
 		if member.receiptAt == 0 {
+			if member.attemptCount == 1 && member.candidate.Reachability == wire.ReachabilityPublic {
+				w.SignalRTT.AddSample(now, member.joinedAt)
+			}
 			// The second round trip takes about as long as the first.
 			member.attachAt = max(member.attachAt, now.Add(now.Sub(member.joinedAt)*5/4))
 		}

@@ -71,12 +71,18 @@ type RelayClassSummary struct {
 // scopeReader reads the totals of one scope over one window.
 type scopeReader struct {
 	output *checker.Output
-	scope  string
-	window scenario.Window
+	// query selects the scope and the window. Each read replaces its Quantity.
+	query checker.Query
+}
+
+func newSummaryReader(s *scenario.Scenario, output *checker.Output, scope string) scopeReader {
+	return scopeReader{output, checker.NewSummaryQuery(s, 0, scope)}
 }
 
 func (r scopeReader) buildQuery(quantity checker.Quantity) checker.Query {
-	return checker.Query{Quantity: quantity, Scope: r.scope, Window: r.window}
+	query := r.query
+	query.Quantity = quantity
+	return query
 }
 
 func (r scopeReader) getTotal(quantity checker.Quantity) Number {
@@ -84,7 +90,7 @@ func (r scopeReader) getTotal(quantity checker.Quantity) Number {
 }
 
 func (r scopeReader) getRate(quantity checker.Quantity) Number {
-	return r.getTotal(quantity) / Number(r.window.GetSeconds())
+	return r.getTotal(quantity) / Number(r.query.Window.GetSeconds())
 }
 
 func (r scopeReader) getRatio(numerator, denominator checker.Quantity) Number {
@@ -96,8 +102,7 @@ func (r scopeReader) getQuantile(quantity checker.Quantity, probability float64)
 }
 
 func buildSummary(s *scenario.Scenario, output *checker.Output) Summary {
-	window := s.Run.GetMeasurementWindow()
-	all, probes := scopeReader{output, scenario.All, window}, scopeReader{output, scenario.ProbeClassName, window}
+	all, probes := newSummaryReader(s, output, scenario.All), newSummaryReader(s, output, scenario.ProbeClassName)
 	summary := Summary{
 		ProbeP50S:      probes.getQuantile(checker.CompletionSeconds, 0.5),
 		ProbeP99S:      probes.getQuantile(checker.CompletionSeconds, 0.99),
@@ -123,7 +128,7 @@ func buildSummary(s *scenario.Scenario, output *checker.Output) Summary {
 }
 
 func (summary *Summary) addRunTotals(s *scenario.Scenario, output *checker.Output) {
-	run := scopeReader{output, scenario.All, s.Run.GetFullWindow()}
+	run := scopeReader{output, checker.NewRunQuery(s, 0)}
 	summary.IntegrityErrorCount = run.getTotal(checker.IntegrityErrors)
 	summary.SilentTruncationCount = run.getTotal(checker.SilentTruncations)
 	summary.OvercountedBytesMax = run.getQuantile(checker.OvercountedBytes, 1)
@@ -139,9 +144,8 @@ func (summary *Summary) addRunTotals(s *scenario.Scenario, output *checker.Outpu
 }
 
 func (summary *Summary) addClasses(s *scenario.Scenario, output *checker.Output) {
-	window := s.Run.GetMeasurementWindow()
 	for index, class := range s.TrafficClasses {
-		reader := scopeReader{output, class.Name, window}
+		reader := newSummaryReader(s, output, class.Name)
 		var transfers [2]int64
 		copy(transfers[:], output.Transfers[index])
 		summary.TrafficClasses = append(summary.TrafficClasses, TrafficClassSummary{
@@ -158,7 +162,7 @@ func (summary *Summary) addClasses(s *scenario.Scenario, output *checker.Output)
 		})
 	}
 	for _, class := range s.RelayClasses {
-		reader := scopeReader{output, class.Name, window}
+		reader := newSummaryReader(s, output, class.Name)
 		summary.RelayClasses = append(summary.RelayClasses, RelayClassSummary{
 			Name:                  class.Name,
 			CapacityMbitS:         reader.getRate(checker.RelayCapacityBytes) / BytesPerMbit,

@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	machineFileVersion = checker.OutputVersion
 	machineFilePattern = "machine-*.json.gz"
 	maxListedMachines  = 20
 )
@@ -52,8 +51,8 @@ func readMachineFile(path string) (*machineFile, error) {
 	switch err := checker.DecodeCompressed(compressed, &file); {
 	case err != nil:
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
-	case file.Version != machineFileVersion || file.Run.Scenario == nil || file.Output == nil:
-		return nil, fmt.Errorf("%s is not a machine output of format version %d", path, machineFileVersion)
+	case file.Version != checker.OutputVersion || file.Run.Scenario == nil || file.Output == nil:
+		return nil, fmt.Errorf("%s is not a machine output of format version %d", path, checker.OutputVersion)
 	}
 	return &file, nil
 }

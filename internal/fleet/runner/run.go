@@ -108,7 +108,7 @@ func Run(ctx context.Context, options RunOptions) (int, error) {
 	if r.HostsPath == "" {
 		return r.publishResult(s, output)
 	}
-	file := machineFile{machineFileVersion, runIdentity{s, r.Policy, r.Scale, r.StartTime.UnixNano(), len(r.layout.hosts)}, r.HostIndex, output}
+	file := machineFile{checker.OutputVersion, runIdentity{s, r.Policy, r.Scale, r.StartTime.UnixNano(), len(r.layout.hosts)}, r.HostIndex, output}
 	path, err := file.writeFile(r.OutputDirectory)
 	if err != nil {
 		return ExitInvalid, err
