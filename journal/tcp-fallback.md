@@ -9,7 +9,7 @@ protocol is an ordinary change of address. The alternatives below were rejected 
 |---|---|
 | Keep sending each datagram over both protocols | An attachment has one address, so it would move back and forth |
 | Count 1.5 s from the first unanswered datagram | The last acknowledgment before an idle period is never answered, so the next flow would dial. Each interval between transmissions counts at most 0.5 s |
-| Close all connections when UDP answers again | Every path would fail at once |
+| Close all connections when any relay answers over UDP | Every path would fail at once |
 | Give the relay a TCP peer's plain ip:port | TCP and UDP ports are independent, so a host behind the same NAT could get a UDP user's datagrams. TCP peers carry an address zone |
 
 **Measured** on loopback, 32 relays of 2 Mbit/s, 3 runs (`lirra-bench 'tcp-fallback-*' 'bulk-*'`, commit a3ee6a7):
@@ -21,3 +21,26 @@ protocol is an ordinary change of address. The alternatives below were rejected 
 
 A new sender connects in 1.25 s. In one run, an nftables rule dropped the sender's UDP during a download: the first TCP connection followed
 1.9 s later, and the download was intact.
+
+## TCP outlasted its cause
+
+At `ccf35ff` one audit had seven refused opens, 6 s after a link outage of 7 s. We first blamed the backoff of probes, whose cap is also 6 s. That was wrong:
+`TestAllPathsRecoverAfterBufferedOutage` passed 360 runs without a change.
+
+The sender's log showed that it had used TCP since an address change 31 s earlier. A dial had won the race against the UDP challenge, and nothing moved an attachment back.
+TCP retransmits about 6.3 and 13 s after a loss, so the paths returned 6 s after the link. A user without UDP had that delay after every outage.
+
+| Change | Effect |
+|---|---|
+| Until a relay is attached over TCP, signals use both protocols and other datagrams only UDP | TCP no longer wins against working UDP |
+| Each connection's relay is probed over UDP | Attachments return. One probe timer for all connections was built first, but a relay that answers only over TCP could draw 10 probes/s from it |
+| A connection ends 3 s after an unanswered request | A dial replaces the retransmission timeout. `TCP_USER_TIMEOUT` would do the same only on Linux |
+
+The new audit phase `fallback-outage`, three simultaneous runs per version, with all changes together:
+
+| | Before | After |
+|---|---|---|
+| Violations of `recovery` | 254, 287, 180 | 0 |
+| Of `stall` (idle flows, up to 26 s) | 13, 12, 4 | 0 |
+| Of `availability` | 0, 33, 0 | 0 |
+| Median small download, 2 to 5 s after an outage without UDP | 1.5 to 9 s | 0.03 to 0.13 s |

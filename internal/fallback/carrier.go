@@ -68,8 +68,13 @@ func (c *carrier) markReady(current *connection) {
 }
 
 func (c *carrier) deliverDatagram(now machine.Time, source *connection, datagram []byte) {
-	if source.isAttached || c.isSender && wire.Type(datagram[0]) == wire.TypeAttached {
-		source.isAttached, source.expiryTime = true, now.Add(idleTimeout)
+	if c.isSender && wire.Type(datagram[0]) == wire.TypeAttached {
+		if signal, err := wire.ParseSignal(datagram); err == nil {
+			source.isAttached, source.token = true, signal.Token
+		}
+	}
+	if source.isAttached {
+		source.expiryTime = now.Add(idleTimeout)
 	}
 	c.inner.HandleDatagram(now, source.peer, datagram)
 }

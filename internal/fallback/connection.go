@@ -3,8 +3,10 @@ package fallback
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
 )
 
 const (
@@ -23,6 +25,11 @@ type connection struct {
 	// vector is the argument of the socket's calls. As a field it needs no allocation.
 	vector     [1][]byte
 	expiryTime machine.Time
+	// token identifies a sender's newest attachment on the connection.
+	token wire.AttachToken
+	// probeTime is when a sender next tests whether the relay answers over UDP.
+	probeTime     machine.Time
+	probeInterval time.Duration
 	// isAttached is set once the relay has admitted the sender. Only then does input postpone expiryTime.
 	isAttached                                    bool
 	isReadable, isWriteBlocked, isReady, hasEnded bool

@@ -29,18 +29,49 @@ func TestIdlenessAfterUnansweredDatagramCausesNoDial(t *testing.T) {
 	}
 }
 
-func TestNewRelaysUseUDPOnceItWorks(t *testing.T) {
+func TestAllRelaysUseUDPOnceItWorks(t *testing.T) {
 	f := newConnectedFixture(t)
+	f.sendAttaches(0, 2*idleTimeout)
 	f.isUDPBlocked = false
 	f.sendAttaches(1, time.Second)
-	f.sendAttaches(0, 2*idleTimeout)
-	if f.relays[1].isLastSourceTCP() || !f.relays[0].isLastSourceTCP() {
-		t.Fatal("expected UDP for the new relay and TCP for the attached relay")
+	f.sendAttaches(0, maxProbeInterval+time.Second)
+	if f.relays[0].isLastSourceTCP() || f.relays[1].isLastSourceTCP() || f.process.GetSocketCount() != 0 {
+		t.Fatalf("%d sockets remain, expected UDP for both relays", f.process.GetSocketCount())
+	}
+}
+
+func TestConnectionLastsUntilIdleTimeoutWhileUDPIsBlocked(t *testing.T) {
+	f, probeCount := newConnectedFixture(t), 0
+	f.Filter = func(_, _ netip.AddrPort, _ []byte) bool { probeCount++; return false }
+	if f.sendAttaches(0, 2*idleTimeout); f.dialCount != 1 || probeCount > 16 {
+		t.Fatalf("%d dials and %d UDP datagrams, expected 1 and at most 16", f.dialCount, probeCount)
 	}
 	if f.RunFor(idleTimeout + time.Second); f.process.GetSocketCount() != 0 {
 		t.Fatalf("%d sockets remain after the idle timeout", f.process.GetSocketCount())
 	}
 }
+
+func TestUDPSignalWithoutTokenKeepsConnection(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.Inject(relayAddresses[0], senderAddress, wire.Signal{Type: wire.TypeChallenge, Token: 8}.Append(nil))
+	if f.RunFor(time.Second); f.process.GetSocketCount() != 2 {
+		t.Fatalf("socket count = %d, expected 2", f.process.GetSocketCount())
+	}
+}
+
+func TestSilentConnectionIsReplaced(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.relayWrappers[relayAddresses[0]].connections[0].socket.SetHandler(stalledReader{})
+	f.sender.datagrams = nil
+	if f.sendAttaches(0, responseTimeout+time.Second); len(f.sender.datagrams) == 0 {
+		t.Fatalf("no answer after %d dials", f.dialCount)
+	}
+}
+
+// stalledReader never reads, like the peer of a connection whose retransmission timeout has grown.
+type stalledReader struct{}
+
+func (stalledReader) HandleSocketEvents(machine.Time, machine.SocketEvents) {}
 
 func TestSenderRedialsAtLimitedRate(t *testing.T) {
 	f := newConnectedFixture(t)

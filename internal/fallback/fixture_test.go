@@ -21,10 +21,10 @@ const (
 var (
 	senderAddress  = netip.MustParseAddrPort("192.0.2.1:1000")
 	relayAddresses = []netip.AddrPort{netip.MustParseAddrPort("198.51.100.1:2000"), netip.MustParseAddrPort("198.51.100.2:2000")}
-	attachRequest  = []byte{byte(wire.TypeAttach)}
+	attachRequest  = wire.Signal{Type: wire.TypeAttach, Token: 7}.Append(nil)
 )
 
-// recordingMachine records datagrams, and answers Attach with Attached.
+// recordingMachine records datagrams, answers Attach with Attached, and challenges a receipt request.
 type recordingMachine struct {
 	host      machine.Host
 	sources   []netip.AddrPort
@@ -33,8 +33,9 @@ type recordingMachine struct {
 
 func (m *recordingMachine) HandleDatagram(_ machine.Time, source netip.AddrPort, datagram []byte) {
 	m.sources, m.datagrams = append(m.sources, source), append(m.datagrams, bytes.Clone(datagram))
-	if wire.Type(datagram[0]) == wire.TypeAttach {
-		m.host.Send(source, []byte{byte(wire.TypeAttached)})
+	responseTypes := map[wire.Type]wire.Type{wire.TypeAttach: wire.TypeAttached, wire.TypeReceiptRequest: wire.TypeChallenge}
+	if request, err := wire.ParseSignal(datagram); err == nil && request.Type.IsRequest() {
+		m.host.Send(source, wire.Signal{Type: responseTypes[request.Type], Token: request.Token, ObservedAddress: source}.Append(nil))
 	}
 }
 

@@ -17,6 +17,12 @@ func isCarried(datagram []byte) bool {
 	return datagramType.IsForwarded() || datagramType >= wire.TypeAttach && datagramType <= wire.TypeReceipt
 }
 
+// hasToken reports whether datagram is a signal with token.
+func hasToken(datagram []byte, token wire.AttachToken) bool {
+	signal, err := wire.ParseSignal(datagram)
+	return err == nil && signal.Token == token
+}
+
 func appendFrame(buffer, datagram []byte) []byte {
 	return append(binary.BigEndian.AppendUint16(buffer, uint16(len(datagram))), datagram...)
 }

@@ -16,6 +16,11 @@ const (
 	maxCountedInterval       = 500 * time.Millisecond
 	dialTimeout              = 3 * time.Second
 	maxSenderConnectionCount = 128
+	// responseTimeout ends a connection that stays silent after a request. After an
+	// outage, TCP's next retransmission can be as far away as the outage was long.
+	responseTimeout  = dialTimeout
+	minProbeInterval = time.Second
+	maxProbeInterval = 16 * time.Second
 )
 
 // Dialer opens TCP connections. *netio.Loop implements it.
@@ -25,8 +30,8 @@ type Dialer interface {
 
 // SenderWrapper is a sender's machine.Host and its UDP endpoint's machine.Machine.
 // While no relay answers over UDP, it dials each relay that the sender addresses.
-// An established connection carries all of that relay's datagrams, because an
-// attachment has one address. Once UDP works again, further relays use UDP.
+// A connection with an attachment carries all of that relay's datagrams, because an
+// attachment has one address. It ends once that relay answers a probe over UDP.
 type SenderWrapper struct {
 	carrier
 	dialer Dialer
@@ -36,7 +41,8 @@ type SenderWrapper struct {
 	unansweredDuration time.Duration
 	hasSent            bool
 	// isReported is set from the first established connection until the next UDP answer.
-	isReported bool
+	isReported                  bool
+	probeTime, backoffStartTime machine.Time
 }
 
 // NewSenderWrapper wraps host. Create the sender on the wrapper, then call SetMachine.
@@ -48,10 +54,10 @@ func NewSenderWrapper(host machine.Host, dialer Dialer, logger *slog.Logger) *Se
 func (w *SenderWrapper) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
 	if w.now = now; isCarried(datagram) {
 		if w.isReported {
-			w.logger.Info("a relay answers over UDP again; new relays use UDP")
+			w.logger.Info("a relay answers over UDP again; returning to UDP")
 		}
 		w.unansweredDuration, w.lastSendTime, w.isReported = 0, now, false
-		if existing := w.byPeer[source]; existing != nil && !existing.isAttached {
+		if existing := w.byPeer[source]; existing != nil && (!existing.isAttached || hasToken(datagram, existing.token)) {
 			w.removeConnections(now, func(current *connection) bool { return current == existing })
 		}
 	}
@@ -69,19 +75,35 @@ func (w *SenderWrapper) Advance(now machine.Time) machine.Time {
 	return deadline
 }
 
+// probeUDP requests a receipt over UDP, with exponential backoff. The relay challenges the
+// unknown address, which ends the connection, and the sender's answer moves the attachment.
+func (w *SenderWrapper) probeUDP(current *connection) {
+	if w.now >= current.probeTime {
+		current.probeInterval = min(max(2*current.probeInterval, minProbeInterval), maxProbeInterval)
+		current.probeTime = w.now.Add(current.probeInterval)
+		w.Host.Send(current.peer, wire.Signal{Type: wire.TypeReceiptRequest, Token: current.token}.Append(w.GetSendBuffer()))
+	}
+}
+
 // Send implements machine.Host.
 func (w *SenderWrapper) Send(destination netip.AddrPort, datagram []byte) {
 	if isCarried(datagram) {
 		// A relay answers only signals itself. Forwarded datagrams also go unanswered when the gateway fails.
-		w.hasSent = w.hasSent || !wire.Type(datagram[0]).IsForwarded()
+		datagramType := wire.Type(datagram[0])
+		w.hasSent = w.hasSent || !datagramType.IsForwarded()
 		current := w.byPeer[destination]
 		if current == nil && w.unansweredDuration > activationDelay && len(w.connections) < maxSenderConnectionCount {
 			current = w.dialRelay(destination)
 		}
-		if current != nil {
-			if current.enqueueDatagram(datagram); current.socket != nil {
-				return
+		if current != nil && (current.isAttached || !datagramType.IsForwarded()) {
+			current.enqueueDatagram(datagram)
+		}
+		if current != nil && current.isAttached {
+			if datagramType.IsRequest() {
+				current.expiryTime = min(current.expiryTime, w.now.Add(responseTimeout))
 			}
+			w.probeUDP(current)
+			return
 		}
 	}
 	w.Host.Send(destination, datagram)

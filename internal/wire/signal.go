@@ -49,7 +49,8 @@ type Signal struct {
 	ReceivedBytes uint64
 }
 
-func (t Type) isPaddedRequest() bool {
+// IsRequest reports whether the receiver of a signal of type t answers it.
+func (t Type) IsRequest() bool {
 	return t == TypeAttach || t == TypeReceiptRequest || t == TypeAddressRequest
 }
 
@@ -72,7 +73,7 @@ func (s Signal) Append(buffer []byte) []byte {
 		buffer = AppendAddress(buffer, s.ObservedAddress)
 	default:
 	}
-	if s.Type.isPaddedRequest() {
+	if s.Type.IsRequest() {
 		buffer = append(buffer, make([]byte, start+signalRequestSize-len(buffer))...)
 	}
 	return buffer
@@ -99,7 +100,7 @@ func ParseSignal(datagram []byte) (Signal, error) {
 	default:
 		reader.Fail()
 	}
-	if s.Type.isPaddedRequest() && len(datagram) < signalRequestSize {
+	if s.Type.IsRequest() && len(datagram) < signalRequestSize {
 		reader.Fail()
 	}
 	return s, reader.Err()

@@ -54,7 +54,7 @@ func (l *lab) runWithRandomLoss(ctx context.Context, schedule step) error {
 // filterPackets drops at the router, so that no node gets a send error.
 func (l *lab) filterPackets(ctx context.Context, fault *audit.Fault, duration time.Duration, nodes []*node) error {
 	inbound, outbound := "ip daddr {"+joinAddresses(nodes)+"}", "ip saddr {"+joinAddresses(nodes)+"}"
-	table, rules := nodes[0].getName(), map[audit.Action]string{
+	table, rules := nodes[0].getName()+"-"+string(fault.Action), map[audit.Action]string{
 		audit.ActionDropInbound:  inbound + " drop",
 		audit.ActionDropOutbound: outbound + " drop",
 		audit.ActionPartition:    inbound + " drop; " + outbound + " drop",

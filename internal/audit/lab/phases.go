@@ -24,26 +24,27 @@ const (
 // PhaseNames lists all phases in their default order.
 var PhaseNames = []string{
 	"directory", "relay", "gateway", "sender", "rollback", "overload",
-	"restart", "drain", "address", "slow-reader", "recovery", "outage", "no-gateway", "eviction", "window", "fallback",
+	"restart", "drain", "address", "slow-reader", "recovery", "outage", "no-gateway", "eviction", "window", "fallback", "fallback-outage",
 }
 
 var phases = map[string]func(*lab) step{
-	"directory":   (*lab).planDirectoryPhase,
-	"relay":       (*lab).planRelayPhase,
-	"gateway":     (*lab).planGatewayPhase,
-	"sender":      (*lab).planSenderPhase,
-	"rollback":    (*lab).planRollbackPhase,
-	"overload":    (*lab).planOverloadPhase,
-	"restart":     (*lab).planRestartPhase,
-	"drain":       (*lab).planDrainPhase,
-	"address":     (*lab).planAddressPhase,
-	"slow-reader": (*lab).planSlowReaderPhase,
-	"outage":      (*lab).planOutagePhase,
-	"window":      (*lab).planWindowPhase,
-	"recovery":    (*lab).planRecoveryPhase,
-	"no-gateway":  (*lab).planNoGatewayPhase,
-	"eviction":    (*lab).planEvictionPhase,
-	"fallback":    (*lab).planFallbackPhase,
+	"directory":       (*lab).planDirectoryPhase,
+	"relay":           (*lab).planRelayPhase,
+	"gateway":         (*lab).planGatewayPhase,
+	"sender":          (*lab).planSenderPhase,
+	"rollback":        (*lab).planRollbackPhase,
+	"overload":        (*lab).planOverloadPhase,
+	"restart":         (*lab).planRestartPhase,
+	"drain":           (*lab).planDrainPhase,
+	"address":         (*lab).planAddressPhase,
+	"slow-reader":     (*lab).planSlowReaderPhase,
+	"outage":          (*lab).planOutagePhase,
+	"window":          (*lab).planWindowPhase,
+	"recovery":        (*lab).planRecoveryPhase,
+	"no-gateway":      (*lab).planNoGatewayPhase,
+	"eviction":        (*lab).planEvictionPhase,
+	"fallback":        (*lab).planFallbackPhase,
+	"fallback-outage": (*lab).planFallbackOutagePhase,
 }
 
 // step is a part of the schedule.
@@ -189,13 +190,18 @@ func (l *lab) planWindowPhase() step {
 	return combineSerial(shortFault, l.startSpareRelays, l.planWindowFault(audit.ActionKill, sender), l.planWindowFault(audit.ActionPartition, sender))
 }
 
+// planLinkOutages partitions one user, and drops what another receives.
+func (l *lab) planLinkOutages(duration time.Duration) step {
+	senders := l.listNodes(audit.RoleSender)
+	return combineParallel(l.planFault(audit.ActionPartition, duration, senders[0]), l.planFault(audit.ActionDropInbound, duration, senders[1]))
+}
+
 // planRecoveryPhase ends outages of the users' links at different points of the senders' timeouts and probe intervals.
 func (l *lab) planRecoveryPhase() step {
 	senders := l.listNodes(audit.RoleSender)
 	var steps []step
 	for _, duration := range []time.Duration{7 * time.Second, 16 * time.Second, 25 * time.Second} {
-		steps = append(steps, combineParallel(l.planFault(audit.ActionPartition, duration, senders[0]), l.planFault(audit.ActionDropInbound, duration, senders[1])),
-			planDelay(shortFault))
+		steps = append(steps, l.planLinkOutages(duration), planDelay(shortFault))
 	}
 	// Without load, no waiting open makes the second sender probe during the outage.
 	openAfterOutage := combineSerial(0, l.planFault(audit.ActionPartition, longFault, senders[1]), planFlows(senders[1], 1, audit.Plan{DownloadBytes: 20_000}))
@@ -212,7 +218,15 @@ func (l *lab) planEvictionPhase() step {
 	return combineSerial(recoveryDelay, l.planFault(audit.ActionBlackhole, 45*time.Second, l.listNodes(audit.RoleRelay)[:3]...))
 }
 
-// planFallbackPhase first restarts the senders, because earlier outages leave relays attached over TCP.
+// planFallbackPhase first restarts the senders, so that no relay is attached over TCP already.
 func (l *lab) planFallbackPhase() step {
 	return combineSerial(shortFault, l.planUserFaults(audit.ActionKill, time.Second), l.planUserFaults(audit.ActionBlockUDP, longFault), planDelay(0))
+}
+
+// planFallbackOutagePhase interrupts the users' links while they depend on TCP, and again after UDP has returned.
+// Each outage ends just after a retransmission, whose interval TCP has doubled from 0.2 s.
+func (l *lab) planFallbackOutagePhase() step {
+	const shortOutage = 7 * time.Second
+	outages := combineSerial(2*shortFault, l.planLinkOutages(shortOutage), l.planLinkOutages(2*shortOutage))
+	return combineSerial(shortFault, combineParallel(l.planUserFaults(audit.ActionBlockUDP, 45*time.Second), outages), l.planLinkOutages(shortOutage), planDelay(shortFault))
 }
