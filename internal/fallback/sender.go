@@ -41,8 +41,7 @@ type SenderWrapper struct {
 	unansweredDuration time.Duration
 	hasSent            bool
 	// isReported is set from the first established connection until the next UDP answer.
-	isReported                  bool
-	probeTime, backoffStartTime machine.Time
+	isReported bool
 }
 
 // NewSenderWrapper wraps host. Create the sender on the wrapper, then call SetMachine.
