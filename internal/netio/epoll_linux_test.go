@@ -119,6 +119,30 @@ func TestLargeWriteSuspendsCoalescing(t *testing.T) {
 	}
 }
 
+func TestHighDatagramRateShortensCoalescing(t *testing.T) {
+	const interval = batchSampleInterval / 5
+	loop := requireValue(NewLoop(LoopConfig{CoalesceInterval: interval}))
+	defer loop.Close()
+	now := Now()
+	for _, sample := range []struct {
+		sentCount, receivedCount uint64
+		expected                 time.Duration
+	}{
+		{0, 0, interval},
+		{4 * fullBatchSize, fullBatchSize, interval},
+		{10 * fullBatchSize, 0, interval / 2},
+		{0, 20 * fullBatchSize, interval / 4},
+		{1, 0, interval},
+	} {
+		loop.counters.SentDatagrams += sample.sentCount
+		loop.counters.ReceivedDatagrams += sample.receivedCount
+		now = now.Add(batchSampleInterval)
+		if actual := loop.poller.updateCoalesceInterval(now); actual != sample.expected {
+			t.Errorf("the interval is %v after %d sent and %d received datagrams, expected %v", actual, sample.sentCount, sample.receivedCount, sample.expected)
+		}
+	}
+}
+
 type prefetchingMachine struct {
 	testMachine
 	prefetched chan []byte

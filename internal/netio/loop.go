@@ -33,9 +33,10 @@ func ReserveProcessors(loopCount int) {
 // LoopConfig holds the parameters of a Loop.
 type LoopConfig struct {
 	// CoalesceInterval, if positive, is the minimum time between two waits, so
-	// that batches form. It delays events and timers by up to that time, so it is
-	// off by default. Set it where CPU per packet matters more, as on a gateway:
-	// journal/gateway-cpu.md has the gain. The portable implementation ignores it.
+	// that batches form. A loop whose batches fill sooner waits less. It delays events
+	// and timers by up to that time, so it is off by default. Set it where CPU per packet
+	// matters more, as on a gateway: journal/gateway-cpu.md has the gain. The portable
+	// implementation ignores it.
 	CoalesceInterval time.Duration
 }
 

@@ -23,6 +23,11 @@ const (
 	maxHoldDuration = 5 * time.Millisecond
 	// runtimeSyncInterval is the period of syncWithRuntime while a loop does not park.
 	runtimeSyncInterval = 5 * time.Millisecond
+	// fullBatchSize is the number of sent and received datagrams per iteration
+	// beyond which coalescing adds delay and saves no CPU time.
+	fullBatchSize = sendQueueCapacity
+	// batchSampleInterval spans several iterations, whose batch sizes alternate in a closed loop.
+	batchSampleInterval = 10 * time.Millisecond
 )
 
 // openLoopCount is the number of loops in this process.
@@ -45,6 +50,10 @@ type waiter struct {
 	eventCount int
 	// backlogged is set by a source that left input in the kernel or wrote a full socket buffer.
 	backlogged bool
+	// sampledCount is the number of datagrams that the loop had sent and received at sampleTime.
+	sampledCount     uint64
+	sampleTime       machine.Time
+	coalesceInterval time.Duration
 
 	// parkFD is an epoll set of epollFD and timerFD that the runtime polls. epollFD
 	// is armed in it only while the loop is parked, so other events wake no thread.
@@ -110,7 +119,7 @@ func (w *waiter) wait(deadline machine.Time) error {
 		w.syncWithRuntime(now)
 	}
 	hasWork := deadline <= now || w.backlogged
-	if delay := w.wakeTime.Add(w.loop.config.CoalesceInterval).Sub(now); delay > 0 && !hasWork && !w.idle {
+	if delay := w.wakeTime.Add(w.updateCoalesceInterval(now)).Sub(now); delay > 0 && !hasWork && !w.idle {
 		w.sleep(delay)
 		now = Now()
 	}
@@ -126,6 +135,17 @@ func (w *waiter) wait(deadline machine.Time) error {
 	w.wakeTime, w.backlogged = Now(), false
 	w.idle = w.wakeTime.Sub(now) >= maxHoldDuration
 	return err
+}
+
+// updateCoalesceInterval returns LoopConfig.CoalesceInterval, limited to the
+// time in which the last sample transferred fullBatchSize datagrams.
+func (w *waiter) updateCoalesceInterval(now machine.Time) time.Duration {
+	if elapsed := now.Sub(w.sampleTime); elapsed >= batchSampleInterval {
+		datagramCount := w.loop.counters.SentDatagrams + w.loop.counters.ReceivedDatagrams
+		fillTime := min(elapsed, time.Second) * fullBatchSize / time.Duration(max(datagramCount-w.sampledCount, 1))
+		w.sampledCount, w.sampleTime, w.coalesceInterval = datagramCount, now, min(fillTime, w.loop.config.CoalesceInterval)
+	}
+	return w.coalesceInterval
 }
 
 // syncWithRuntime makes one ordinary system call, which wakes sysmon if it fell
