@@ -80,23 +80,23 @@ func (r *Relay) RepeatClassification(now machine.Time) {
 	}
 }
 
-func (r *Relay) startClassification(now machine.Time, verdict relaywire.Message, rtt time.Duration) {
-	c := &r.link.classification
-	c.probeAddress, c.mappingToken, c.rtt = netip.AddrPortFrom(r.link.address.Addr(), verdict.ProbePort), verdict.Token, rtt
+func (r *Relay) startClassification(now machine.Time, link *gatewayLink, verdict relaywire.Message, rtt time.Duration) {
+	c := &link.classification
+	c.probeAddress, c.mappingToken, c.rtt = netip.AddrPortFrom(link.address.Addr(), verdict.ProbePort), verdict.Token, rtt
 	if publicIP := verdict.ObservedAddress.Addr(); publicIP != r.nat.publicIP {
 		r.nat = natHistory{publicIP: publicIP}
 	}
 	switch {
 	case verdict.ProbePort == 0:
-	case slices.Contains(r.nat.gateways, r.link.gateway.ID):
+	case slices.Contains(r.nat.gateways, link.gateway.ID):
 		c.enterPhase(now, phaseTestingMapping)
 	default:
 		c.enterPhase(now, phaseRequestingProbes)
 	}
 }
 
-func (r *Relay) handleProbeSent(now machine.Time) {
-	if c := &r.link.classification; c.phase == phaseRequestingProbes {
+func (c *classification) handleProbeSent(now machine.Time) {
+	if c.phase == phaseRequestingProbes {
 		if c.missedProbeCount++; c.missedProbeCount == missedProbeThreshold {
 			// The probes leave through another socket and may arrive slightly later.
 			c.transmitTime = now.Add(2 * probeTrainInterval)
@@ -105,8 +105,8 @@ func (r *Relay) handleProbeSent(now machine.Time) {
 }
 
 // concludeFilteringTest runs after the probes have failed to arrive.
-func (r *Relay) concludeFilteringTest(now machine.Time) {
-	c, onFiltered := &r.link.classification, r.config.OnFiltered
+func (r *Relay) concludeFilteringTest(now machine.Time, c *classification) {
+	onFiltered := r.config.OnFiltered
 	if onFiltered == nil {
 		c.enterPhase(now, phaseTestingMapping)
 		return
@@ -116,8 +116,8 @@ func (r *Relay) concludeFilteringTest(now machine.Time) {
 	onFiltered()
 }
 
-func (r *Relay) advanceClassification(now machine.Time) machine.Time {
-	c := &r.link.classification
+func (r *Relay) advanceClassification(now machine.Time, link *gatewayLink) machine.Time {
+	c := &link.classification
 	for c.phase != phaseDone && now >= c.transmitTime {
 		c.transmissionCount++
 		c.transmitTime = now.Add(c.rtt + retransmitInterval)
@@ -125,16 +125,16 @@ func (r *Relay) advanceClassification(now machine.Time) machine.Time {
 		case c.transmissionCount > maxClassificationTransmissionCount:
 			c.phase = phaseDone
 		case c.phase == phaseEchoingProbe:
-			r.sendMessage(now, relaywire.Message{Kind: relaywire.KindProbeEcho, Token: c.probeToken})
+			r.sendMessage(now, link, relaywire.Message{Kind: relaywire.KindProbeEcho, Token: c.probeToken})
 		case c.phase == phaseTestingMapping:
-			if r.nat.lastOpenTime = now; !slices.Contains(r.nat.gateways, r.link.gateway.ID) {
-				r.nat.gateways = append(r.nat.gateways, r.link.gateway.ID)
+			if r.nat.lastOpenTime = now; !slices.Contains(r.nat.gateways, link.gateway.ID) {
+				r.nat.gateways = append(r.nat.gateways, link.gateway.ID)
 			}
 			r.sendPacket(now, c.probeAddress, relaywire.Packet{Type: relaywire.TypeMappingTest, Token: c.mappingToken, Relay: r.id})
 		case c.missedProbeCount >= missedProbeThreshold:
-			r.concludeFilteringTest(now)
+			r.concludeFilteringTest(now, c)
 		default:
-			r.sendMessage(now, relaywire.Message{Kind: relaywire.KindProbeRequest})
+			r.sendMessage(now, link, relaywire.Message{Kind: relaywire.KindProbeRequest})
 			if trainCount := c.transmissionCount / probeTrainLength; c.transmissionCount%probeTrainLength == 0 {
 				c.transmitTime = now.Add(c.rtt + time.Duration(trainCount)*retransmitInterval)
 			} else {

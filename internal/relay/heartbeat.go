@@ -42,8 +42,8 @@ func (m *activityMeter) addSample(now machine.Time, forwardedBytes uint64) {
 	}
 }
 
-func (r *Relay) getHeartbeatTime() machine.Time {
-	link, interval := r.link, idleHeartbeatInterval
+func (r *Relay) getHeartbeatTime(link *gatewayLink) machine.Time {
+	interval := idleHeartbeatInterval
 	switch silence := link.lastHeartbeatTime.Sub(link.lastHeardTime); {
 	case link.isHeartbeatRequested || r.counters.ForwardedBytes-r.activity.windowStartBytes > busyByteCount:
 		interval = busyHeartbeatInterval
@@ -56,22 +56,22 @@ func (r *Relay) getHeartbeatTime() machine.Time {
 }
 
 // advanceHeartbeat sends a heartbeat if one is due and returns the time of the next.
-func (r *Relay) advanceHeartbeat(now machine.Time) machine.Time {
-	if dueTime := r.getHeartbeatTime(); now < dueTime {
+func (r *Relay) advanceHeartbeat(now machine.Time, link *gatewayLink) machine.Time {
+	if dueTime := r.getHeartbeatTime(link); now < dueTime {
 		return dueTime
 	}
-	r.sendHeartbeat(now)
-	return r.getHeartbeatTime()
+	r.sendHeartbeat(now, link)
+	return r.getHeartbeatTime(link)
 }
 
-func (r *Relay) sendHeartbeat(now machine.Time) {
-	r.link.lastHeartbeatTime, r.link.isHeartbeatRequested = now, false
+func (r *Relay) sendHeartbeat(now machine.Time, link *gatewayLink) {
+	link.lastHeartbeatTime, link.isHeartbeatRequested = now, false
 	r.activity.addSample(now, r.counters.ForwardedBytes)
-	r.sendMessage(now, relaywire.Message{Kind: relaywire.KindHeartbeat, Heartbeat: relaywire.Heartbeat{
+	r.sendMessage(now, link, relaywire.Message{Kind: relaywire.KindHeartbeat, Heartbeat: relaywire.Heartbeat{
 		SendTime:     now,
 		SentBytes:    r.counters.SentBytes,
 		QueuedBytes:  r.shaper.queuedBytes,
 		Full:         r.attachments.isFull(),
-		ReplyOverdue: now.Sub(r.link.lastHeardTime) >= replyOverdueTimeout,
+		ReplyOverdue: now.Sub(link.lastHeardTime) >= replyOverdueTimeout,
 	}})
 }

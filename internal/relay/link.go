@@ -2,6 +2,7 @@ package relay
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -13,7 +14,10 @@ import (
 )
 
 const (
-	// failoverTimeout is the gateway's silence after which the relay seeks another one.
+	// standbyTimeout is the gateway's silence after which the relay also registers with another one.
+	// A gateway answers once a second, so a pause of 5 s ends before that registration.
+	standbyTimeout = 6 * time.Second
+	// failoverTimeout is the silence after which the relay moves to that gateway although no sender has asked for it.
 	failoverTimeout = 8 * time.Second
 	// linkTimeout is the silence after which the relay also ends its attachments.
 	linkTimeout = 60 * time.Second
@@ -27,6 +31,7 @@ type gatewayLink struct {
 	address, observedAddress netip.AddrPort
 	channel                  *relaywire.Channel
 	classification           classification
+	ticket                   []byte
 
 	lastHeardTime, lastHeartbeatTime machine.Time
 	isHeartbeatRequested             bool
@@ -37,7 +42,7 @@ type gatewayLink struct {
 }
 
 func (l *gatewayLink) isSilent(now machine.Time) bool {
-	return now.Sub(l.lastHeardTime) >= failoverTimeout
+	return now.Sub(l.lastHeardTime) >= standbyTimeout
 }
 
 func (l *gatewayLink) isListedIn(manifest *identity.Manifest) bool {
@@ -45,45 +50,89 @@ func (l *gatewayLink) isListedIn(manifest *identity.Manifest) bool {
 	return entry != nil && entry.ExchangeKey == l.gateway.ExchangeKey && slices.Contains(entry.Addresses, l.address)
 }
 
-// advanceLink runs the link's timers. Timeouts are checked at each heartbeat.
-func (r *Relay) advanceLink(now machine.Time) machine.Time {
+// advanceLinks runs the timers of the link and the standby. Timeouts are checked at each heartbeat.
+func (r *Relay) advanceLinks(now machine.Time) machine.Time {
+	if r.standby != nil && now.Sub(r.link.lastHeardTime) >= failoverTimeout {
+		r.moveToStandby(now)
+	}
 	link := r.link
 	if link.isRevoked || now.Sub(link.lastHeardTime) >= linkTimeout {
-		r.leaveGateway(now)
+		r.leaveGateways(now)
 		return machine.Never
+	}
+	if r.standby != nil {
+		return min(r.advanceLink(now, link), r.advanceLink(now, r.standby))
 	}
 	if r.search == nil && link.isSilent(now) {
 		r.search = &gatewaySearch{gateway: link.gateway}
 		r.failAttempt(now, "stopped answering")
 	}
-	return min(r.advanceHeartbeat(now), r.advanceClassification(now))
+	return r.advanceLink(now, link)
 }
 
-// leaveGateway ends the registration, if there is one, and all attachments.
-func (r *Relay) leaveGateway(now machine.Time) {
-	if r.link == nil {
-		return
-	}
-	for range leavingCopyCount {
-		r.sendMessage(now, relaywire.Message{Kind: relaywire.KindLeaving})
-	}
+func (r *Relay) advanceLink(now machine.Time, link *gatewayLink) machine.Time {
+	return min(r.advanceHeartbeat(now, link), r.advanceClassification(now, link))
+}
+
+// leaveGateways ends all registrations and attachments.
+func (r *Relay) leaveGateways(now machine.Time) {
+	r.sendLeaving(now, r.link)
 	r.link = nil
+	r.cancelStandby(now)
 	r.closeAttachments(now)
 }
 
-func (r *Relay) sendMessage(now machine.Time, message relaywire.Message) {
-	r.sendUnqueued(now, r.link.address, r.link.channel.Seal(r.host.GetSendBuffer(), message))
+func (r *Relay) cancelStandby(now machine.Time) {
+	r.sendLeaving(now, r.standby)
+	r.standby = nil
+}
+
+// moveToStandby leaves the current gateway, if there is one, and makes the standby the link.
+func (r *Relay) moveToStandby(now machine.Time) {
+	r.sendLeaving(now, r.link)
+	r.closeAttachments(now)
+	r.applyShapingRate(0)
+	r.config.Logger.Info("registered", "gateway", r.standby.gateway.Name)
+	r.setLink(r.standby)
+}
+
+func (r *Relay) setLink(link *gatewayLink) {
+	r.link, r.standby, r.placement, r.lastError = link, nil, placement{link.gateway.ID, link.ticket}, ""
+}
+
+// sendLeaving does nothing if link is nil.
+func (r *Relay) sendLeaving(now machine.Time, link *gatewayLink) {
+	if link == nil {
+		return
+	}
+	for range leavingCopyCount {
+		r.sendMessage(now, link, relaywire.Message{Kind: relaywire.KindLeaving})
+	}
+}
+
+func (r *Relay) sendMessage(now machine.Time, link *gatewayLink, message relaywire.Message) {
+	r.sendUnqueued(now, link.address, link.channel.Seal(r.host.GetSendBuffer(), message))
 }
 
 func (r *Relay) sendPacket(now machine.Time, destination netip.AddrPort, packet relaywire.Packet) {
 	r.sendUnqueued(now, destination, packet.Append(r.host.GetSendBuffer()))
 }
 
+// findLink returns the link or standby whose gateway is at address, or nil.
+func (r *Relay) findLink(address netip.AddrPort) *gatewayLink {
+	for _, link := range [...]*gatewayLink{r.link, r.standby} {
+		if link != nil && link.address == address {
+			return link
+		}
+	}
+	return nil
+}
+
 // handleControl reports whether datagram is a valid control datagram of a gateway.
 func (r *Relay) handleControl(now machine.Time, source netip.AddrPort, datagram []byte) bool {
-	isFromGateway := r.link != nil && source == r.link.address
+	link, newest := r.findLink(source), cmp.Or(r.standby, r.link)
 	if wire.Type(datagram[0]) == relaywire.TypeSealed {
-		return isFromGateway && r.handleSealed(now, datagram)
+		return link != nil && r.handleSealed(now, link, datagram)
 	}
 	packet, err := relaywire.ParsePacket(datagram)
 	switch {
@@ -91,39 +140,41 @@ func (r *Relay) handleControl(now machine.Time, source netip.AddrPort, datagram 
 		return false
 	case packet.Type == relaywire.TypeCookie || packet.Type == relaywire.TypeRegisterReply:
 		r.handleSearchPacket(now, source, packet)
-	case packet.Type == relaywire.TypeUnregistered && isFromGateway:
+	case packet.Type == relaywire.TypeUnregistered && link != nil && link == r.link:
 		r.handleUnregistered(now, packet.Channel)
-	case packet.Type == relaywire.TypeProbe && r.link != nil && packet.Channel == r.link.channel.GetID():
-		r.link.classification.handleProbe(now, packet.Token)
+	case packet.Type == relaywire.TypeProbe && newest != nil && packet.Channel == newest.channel.GetID():
+		newest.classification.handleProbe(now, packet.Token)
 	default:
 		return false
 	}
 	return true
 }
 
-func (r *Relay) handleSealed(now machine.Time, datagram []byte) bool {
-	link := r.link
+func (r *Relay) handleSealed(now machine.Time, link *gatewayLink, datagram []byte) bool {
 	message, err := link.channel.Open(datagram)
 	if err != nil {
 		return false
 	}
-	if link.isSilent(now) && r.search != nil && !r.isRenewing() {
+	if link == r.link && (r.standby != nil || link.isSilent(now) && !r.isRenewing()) {
 		r.search, r.lastError = nil, ""
+		r.cancelStandby(now)
 	}
 	link.lastHeardTime = now
 	switch message.Kind {
 	case relaywire.KindHeartbeatReply:
-		r.applyShapingRate(message.ShapingRate)
+		if link == r.link {
+			r.applyShapingRate(message.ShapingRate)
+		}
 	case relaywire.KindIntroduction:
 		r.handleIntroduction(now, message.Introduction)
 	case relaywire.KindRedirect:
-		if isListed := r.config.Manifest.FindGateway(message.Gateway) != nil; isListed && r.search == nil {
+		if isListed := r.config.Manifest.FindGateway(message.Gateway) != nil; isListed && r.search == nil && link == r.link {
 			r.startSearch(now, placement{message.Gateway, bytes.Clone(message.Ticket)})
 		} else if !isListed && r.config.OnUnknownGateway != nil {
 			r.config.OnUnknownGateway()
 		}
 	case relaywire.KindProbeSent:
-		r.handleProbeSent(now)
+		link.classification.handleProbeSent(now)
 	case relaywire.KindClassified:
 		link.classification.finish(message.Reachability)
 	default:

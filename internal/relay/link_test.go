@@ -76,6 +76,50 @@ func TestFailoverAfterGatewayDeath(t *testing.T) {
 	}
 }
 
+// waitForStandby returns the gateway that lists the relay while current is silent.
+func (f *fixture) waitForStandby(current *celltest.Gateway) *celltest.Gateway {
+	other := f.Gateways[2-current.ID]
+	f.WaitUntil(6700*time.Millisecond, "the standby registration", func() bool { return len(other.BuildTable(f.Now()).Entries) == 1 })
+	return other
+}
+
+func TestStandbyEndsWhenTheGatewayAnswers(t *testing.T) {
+	f := newFixture(t, relay.Config{}, link.Config{})
+	s, unverified := f.attachSender(), f.newSender(f.AllocateIP())
+	s.isForwarding()
+	s.gateway.Process.Pause(7 * time.Second)
+	unverified.gateway = f.waitForStandby(s.gateway)
+	f.expectSignal(unverified.exchangeSignal(wire.TypeAttach, 0), wire.TypeChallenge, 0)
+	if f.RunFor(2 * time.Second); !s.isForwarding() || unverified.gateway.FindByID(f.getStatus().ID) != nil || f.getStatus().LastError != "" {
+		t.Fatalf("expected the first registration only, with its attachment: %+v", f.getStatus())
+	}
+	f.expectSignal(unverified.attach(), wire.TypeDetached, wire.DetachWrongGateway)
+}
+
+func TestFirstSenderOfTheStandbyCompletesTheMove(t *testing.T) {
+	f := newFixture(t, relay.Config{}, link.Config{})
+	previous, s := f.attachSender(), f.newSender(f.AllocateIP())
+	previous.gateway.Process.Pause(7 * time.Second)
+	s.gateway = f.waitForStandby(previous.gateway)
+	f.expectSignal(s.attach(), wire.TypeAttached, 0)
+	f.expectSignal(previous.receiveSignal(), wire.TypeDetached, wire.DetachLeaving)
+	if f.RunFor(3 * time.Second); !s.isForwarding() || previous.gateway.FindByID(f.getStatus().ID) != nil {
+		t.Fatalf("expected the second registration only, with its attachment: %+v", f.getStatus())
+	}
+}
+
+func TestFiveSecondGatewayPauseCausesNoRegistration(t *testing.T) {
+	for offset := time.Duration(0); offset < time.Second; offset += 50 * time.Millisecond {
+		f := newFixture(t, relay.Config{}, link.Config{})
+		s := f.attachSender()
+		f.RunFor(offset)
+		s.gateway.Process.Pause(5 * time.Second)
+		if f.RunFor(10 * time.Second); f.getStatus().Counters.RegistrationCount != 1 {
+			t.Errorf("offset %v: expected one registration: %+v", offset, f.getStatus())
+		}
+	}
+}
+
 func TestReplayedAndForgedControlDatagramsChangeNothing(t *testing.T) {
 	f := newFixture(t, relay.Config{}, link.Config{})
 	s := f.attachSender()

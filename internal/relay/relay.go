@@ -59,6 +59,9 @@ type Relay struct {
 	// Both exist during a move: the old gateway is left after the new one accepts.
 	link   *gatewayLink
 	search *gatewaySearch
+	// standby is a registration with another gateway while link is silent. It has no attachments,
+	// and excludes a search. It ends if link answers, and replaces link at its first sender.
+	standby *gatewayLink
 	// placement is the most recent acceptance.
 	placement placement
 	instance  relaywire.Token
@@ -124,7 +127,7 @@ func (r *Relay) Advance(now machine.Time) machine.Time {
 		if lateness := now.Sub(r.deadline); lateness > processPauseThreshold {
 			r.link.lastHeardTime = min(now, r.link.lastHeardTime.Add(lateness))
 		}
-		deadline = min(deadline, r.advanceLink(now))
+		deadline = min(deadline, r.advanceLinks(now))
 	}
 	if r.link == nil && r.search == nil && !r.isPaused && r.config.Manifest != nil {
 		r.startSearch(now, r.placement)
@@ -153,7 +156,7 @@ func (r *Relay) SetPaused(now machine.Time, isPaused bool) {
 	}
 	if r.isPaused = isPaused; isPaused {
 		r.search = nil
-		r.leaveGateway(now)
+		r.leaveGateways(now)
 	}
 	r.host.Wake()
 }
@@ -163,6 +166,9 @@ func (r *Relay) SetManifest(manifest *identity.Manifest) {
 	r.config.Manifest, r.search = manifest, nil
 	if r.link != nil {
 		r.link.isRevoked = !r.link.isListedIn(manifest)
+	}
+	if r.standby != nil && !r.standby.isListedIn(manifest) {
+		r.standby = nil
 	}
 	r.host.Wake()
 }

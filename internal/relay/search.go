@@ -58,6 +58,7 @@ func (r *Relay) startSearch(now machine.Time, first placement) {
 		// The time distinguishes restarts with the same seed.
 		r.instance = relaywire.Token(r.random.Uint64() ^ uint64(now))
 	}
+	r.cancelStandby(now)
 	r.search = &gatewaySearch{}
 	r.startAttempt(now, first)
 }
@@ -168,7 +169,7 @@ func (r *Relay) handleCookie(now machine.Time, source netip.AddrPort, packet rel
 	if r.link != nil && !r.isRenewing() {
 		// If the relay's own link was down, the current gateway answers this
 		// heartbeat before the other one accepts, and the attachments survive.
-		if r.sendHeartbeat(now); r.link.isSilent(now) {
+		if r.sendHeartbeat(now, r.link); r.link.isSilent(now) {
 			s.transmitTime = now.Add(retransmitInterval)
 		}
 	}
@@ -194,7 +195,9 @@ func (r *Relay) handleVerdict(now machine.Time, channel *relaywire.Channel, verd
 
 func (r *Relay) establishLink(now machine.Time, channel *relaywire.Channel, verdict relaywire.Message) {
 	s := r.search
-	link := &gatewayLink{gateway: s.gateway, address: s.address, observedAddress: verdict.ObservedAddress, channel: channel, lastHeardTime: now}
+	link := &gatewayLink{
+		gateway: s.gateway, address: s.address, observedAddress: verdict.ObservedAddress, channel: channel, ticket: bytes.Clone(verdict.Ticket), lastHeardTime: now,
+	}
 	if r.link != nil && r.isRenewing() {
 		link.renewals, link.classification.result = r.link.renewals, r.link.classification.result
 		for a := range r.attachments.iterate() {
@@ -202,14 +205,12 @@ func (r *Relay) establishLink(now machine.Time, channel *relaywire.Channel, verd
 				a.toGateway.destination = s.address
 			}
 		}
-	} else {
-		r.leaveGateway(now)
-		r.applyShapingRate(0)
-		r.config.Logger.Info("registered", "gateway", s.gateway.Name)
+		r.setLink(link)
+	} else if r.standby = link; r.link == nil || !r.link.isSilent(now) {
+		r.moveToStandby(now)
 	}
-	r.link, r.search, r.lastError = link, nil, ""
-	r.placement = placement{s.gateway.ID, bytes.Clone(verdict.Ticket)}
+	r.search = nil
 	r.counters.RegistrationCount++
-	r.sendHeartbeat(now)
-	r.startClassification(now, verdict, s.rtt)
+	r.sendHeartbeat(now, link)
+	r.startClassification(now, link, verdict, s.rtt)
 }

@@ -64,6 +64,13 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 
 // admitSender answers an Attach with an unknown token.
 func (r *Relay) admitSender(now machine.Time, source netip.AddrPort, request wire.Signal, isVerified bool) {
+	if r.standby != nil && request.Gateway == r.standby.gateway.ID {
+		if !isVerified {
+			r.sendChallenge(now, source, request.Token)
+			return
+		}
+		r.moveToStandby(now)
+	}
 	switch {
 	case r.link == nil:
 		// The sender retransmits, and the registration may complete before then.

@@ -33,7 +33,7 @@ type Status struct {
 	// Gateway is zero while the relay has none.
 	Gateway     wire.GatewayID
 	GatewayName string
-	// Registered means that Gateway has answered within the failover timeout.
+	// Registered means that Gateway has answered within the last 6 s.
 	Registered bool
 	Paused     bool
 	// Reachability and ObservedAddress are the gateway's view of the relay.
