@@ -25,9 +25,6 @@ const (
 	failoverSpread = 5 * time.Second
 	// handshakeTimeout gives up on a standby whose relays answer while the gateway does not.
 	handshakeTimeout = 1500 * time.Millisecond
-	// The relays of a failed gateway register with others between these times after its sessions notice the failure.
-	minRelayArrivalDelay = 4 * time.Second
-	maxRelayArrivalDelay = 12 * time.Second
 	// failoverCheckInterval is the period of those checks.
 	failoverCheckInterval = 250 * time.Millisecond
 	maxHoldDownSeconds    = 3600
@@ -143,8 +140,8 @@ func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
 		r.rotationCount++
 		r.standby = s.connectAfter(now, r, r.standby.gateway.ID)
 	}
-	if duration := r.active.window.GetRescueDuration(now); r.standby != nil && duration > minRelayArrivalDelay && duration < maxRelayArrivalDelay {
-		r.standby.window.PollForRelays(now)
+	if duration := r.active.window.GetRescueDuration(now); r.standby != nil && duration > 0 {
+		r.standby.window.ExpectRelays(now.Add(-duration))
 	}
 	if r.active.session == nil && (r.standby == nil || r.active.refusal == wire.ReasonUnauthorized || r.standby.refusal != wire.ReasonNone) {
 		return r.active.refusal

@@ -18,7 +18,10 @@ const (
 	minLookupInterval = 25 * time.Second
 	// depletedLookupInterval applies instead while isDepleted holds.
 	depletedLookupInterval = 2 * time.Second
-	// pollInterval separates the lookups of PollForRelays.
+	// The relays of a failed gateway are listed in other cells between these times after its sessions notice the failure.
+	minRelayArrivalDelay = 4 * time.Second
+	maxRelayArrivalDelay = 10 * time.Second
+	// pollInterval separates the lookups for those relays.
 	pollInterval = 500 * time.Millisecond
 	// lookupRoundTripCount covers TCP, TLS and the request, and has one to spare.
 	lookupRoundTripCount = 4
@@ -46,12 +49,14 @@ var (
 type candidateCache struct {
 	candidates []discovery.Candidate
 	// isSample is set if the cell has more relays than the last lookup returned.
-	isSample    bool
+	isSample bool
+	// isLookingUp is set until the newest lookup, sent at requestedAt, ends. Only polls overlap.
 	isLookingUp bool
-	isPolling   bool
 	lastError   error
-	// evictedAt is the time of the last eviction, and polledAt that of the last answer to PollForRelays.
-	evictedAt, polledAt machine.Time
+	// evictedAt is the time of the last eviction, and failoverAt the argument of ExpectRelays.
+	evictedAt, failoverAt machine.Time
+	// batchRequestedAt is the send time of the newest lookup that succeeded.
+	batchRequestedAt machine.Time
 	// busyReviewCount counts the busy seconds since the last lookup.
 	busyReviewCount int
 
@@ -72,7 +77,7 @@ func (w *Window) isAdmissible(now machine.Time, candidate discovery.Candidate) b
 
 // isDepleted reports whether the window has recently become short of relays in a cell that has no others.
 func (w *Window) isDepleted(now machine.Time) bool {
-	return !w.cache.isSample && (len(w.members) < w.Policy.GetSize().Min || w.rescueSince != 0) && now.Sub(max(w.cache.evictedAt, w.cache.polledAt)) < initialQuarantine
+	return !w.cache.isSample && (len(w.members) < w.Policy.GetSize().Min || w.rescueSince != 0) && now.Sub(max(w.cache.evictedAt, w.cache.failoverAt)) < initialQuarantine
 }
 
 // isQuarantined spares a relay that only detached or was silent while the window has no others.
@@ -119,18 +124,22 @@ func (w *Window) RefreshManifest(now machine.Time) {
 	}
 }
 
-// PollForRelays looks up without backoff if the window has few relays, none of which delivers, and the cell is small.
-// The sender calls it while the relays of a failed gateway may be moving to this cell.
-func (w *Window) PollForRelays(now machine.Time) {
-	if cache := &w.cache; w.rescueSince != 0 && len(w.members) < w.Policy.GetSize().Min && !cache.isSample && !w.isAwaitingLookup(now) && cache.lastError == nil &&
-		cache.answeredAt != 0 && now >= max(cache.answeredAt.Add(pollInterval), cache.retryAt) {
-		cache.isPolling, cache.lookupAt, w.deadline = true, now, now
-	}
-}
+// ExpectRelays makes the window poll for the relays of another gateway, whose failure the sender noticed at failoverAt.
+func (w *Window) ExpectRelays(failoverAt machine.Time) { w.cache.failoverAt = failoverAt }
 
-// isAwaitingLookup excludes an overdue lookup, because each lost segment of its TCP handshake costs a second or more.
-func (w *Window) isAwaitingLookup(now machine.Time) bool {
-	return w.cache.isLookingUp && now.Sub(w.cache.requestedAt) < max(pollInterval, lookupRoundTripCount*w.SignalRTT.Get(now))
+// getPollTime returns the time of the next lookup for the relays of ExpectRelays, or machine.Never.
+// Only a small cell needs them, and only until the window is full and delivers.
+func (w *Window) getPollTime(now machine.Time) machine.Time {
+	cache, interval := &w.cache, pollInterval
+	if now.Sub(cache.failoverAt) >= maxRelayArrivalDelay || cache.answeredAt == 0 || cache.lastError != nil ||
+		cache.isSample || w.rescueSince == 0 && len(w.members) >= w.Policy.GetSize().Base {
+		return machine.Never
+	}
+	if cache.isLookingUp {
+		// A poll does not wait for an overdue lookup, because each lost segment of a TCP handshake costs a second or more.
+		interval = max(interval, lookupRoundTripCount*w.SignalRTT.Get(now))
+	}
+	return max(cache.failoverAt.Add(minRelayArrivalDelay), cache.requestedAt.Add(interval), cache.retryAt)
 }
 
 func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
@@ -144,21 +153,33 @@ func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
 	case isUrgent:
 		cache.lookupAt = min(cache.lookupAt, earliest.Add(w.drawJitter(min(now.Sub(w.rescueSince)/2, lookupJitter))))
 	case w.isDepleted(now) && cache.lookupAt > earliest.Add(2*depletedLookupInterval):
-		interval := depletedLookupInterval
-		if cache.answeredAt.Sub(cache.polledAt) < depletedLookupInterval {
-			// The answer had only the first relays to arrive.
-			interval = pollInterval
-		}
-		cache.lookupAt = max(earliest, cache.answeredAt.Add(interval)).Add(w.drawJitter(interval / 2))
+		cache.lookupAt = max(earliest, cache.answeredAt.Add(depletedLookupInterval)).Add(w.drawJitter(depletedLookupInterval / 2))
 	case cache.lookupAt == machine.Never:
 		cache.lookupAt = max(earliest, cache.answeredAt.Add(minLookupInterval)).Add(w.drawJitter(lookupJitter))
 	}
 }
 
-func (w *Window) lookUp(now machine.Time) {
+// advanceLookups starts a lookup if one is due, and returns the time of the next.
+func (w *Window) advanceLookups(now machine.Time) machine.Time {
+	if isPoll := now >= w.getPollTime(now); isPoll || now >= w.cache.lookupAt {
+		w.lookUp(now, isPoll)
+	}
+	return min(w.cache.lookupAt, w.getPollTime(now))
+}
+
+// pendingLookup is the state of one request.
+type pendingLookup struct {
+	requestedAt machine.Time
+	isPoll      bool
+}
+
+func (w *Window) lookUp(now machine.Time, isPoll bool) {
 	w.cache.isLookingUp, w.cache.lookupAt, w.cache.requestedAt = true, machine.Never, now
 	w.Counters.Lookups++
-	w.Directory.Lookup(w.buildLookup(), w.handleLookup)
+	lookup := pendingLookup{now, isPoll}
+	w.Directory.Lookup(w.buildLookup(), func(now machine.Time, response discovery.LookupResponse, err error) {
+		w.handleLookup(now, lookup, response, err)
+	})
 }
 
 func (w *Window) buildLookup() discovery.LookupRequest {
@@ -173,20 +194,23 @@ func (w *Window) addCandidates(now machine.Time, encoded []byte) {
 	}
 }
 
-func (w *Window) handleLookup(now machine.Time, response discovery.LookupResponse, err error) {
+func (w *Window) handleLookup(now machine.Time, lookup pendingLookup, response discovery.LookupResponse, err error) {
 	cache := &w.cache
-	wasPoll := cache.isPolling
 	isSample := len(response.Candidates) >= largeBatchSize || w.NAT.isSymmetric && len(response.Candidates) >= largePublicBatchSize
-	if cache.isPolling = false; wasPoll {
-		// The caller bounds the polls, so they leave the budget for the lookups that follow.
-		cache.polledAt = now
-	} else if !isSample || !cache.lookups.Take(now, lookupLimit, largeBatchCost) {
+	// maxRelayArrivalDelay bounds the polls, so they leave the budget for the lookups that follow.
+	if !lookup.isPoll && (!isSample || !cache.lookups.Take(now, lookupLimit, largeBatchCost)) {
 		cache.lookups.Take(now, lookupLimit, 1)
 	}
-	cache.isLookingUp, cache.lastError, cache.answeredAt = false, err, now
+	cache.retryAt = max(cache.retryAt, now.Add(response.RetryAfter+w.drawJitter(response.RetryAfter)))
+	if lookup.requestedAt < cache.batchRequestedAt {
+		return
+	}
+	if err == nil {
+		cache.batchRequestedAt = lookup.requestedAt
+	}
+	cache.isLookingUp, cache.lastError, cache.answeredAt = cache.isLookingUp && lookup.requestedAt < cache.requestedAt, err, now
 	cache.firstAnsweredAt = cmp.Or(cache.firstAnsweredAt, now)
 	w.updateLookupBackoff(now, err)
-	cache.retryAt = now.Add(response.RetryAfter + w.drawJitter(response.RetryAfter))
 	w.deadline = now
 	if len(response.Candidates) == 0 {
 		if err != nil && w.IsDelivering() {

@@ -184,10 +184,7 @@ func (w *Window) Advance(now machine.Time) {
 		w.rescue(now)
 	}
 	attachAt := w.sendAttaches(now)
-	if now >= w.cache.lookupAt {
-		w.lookUp(now)
-	}
-	w.deadline = min(w.reviewAt, w.rescueAt, attachAt, w.cache.lookupAt)
+	w.deadline = min(w.reviewAt, w.rescueAt, attachAt, w.advanceLookups(now))
 }
 
 // review applies the policy to every member and adapts the window's size to demand.
