@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"lirra.example/lirra/internal/fleet/scenario"
+	"lirra.example/lirra/internal/transport"
 )
 
 // Traffic is the number of bytes that the relay, user or gateway at Index has forwarded.
@@ -33,6 +34,25 @@ func GetSelectedCount(event *scenario.Event, targetCount int) int {
 // SelectRandom returns the indexes, from 0 to targetCount - 1, that the event at eventIndex selects.
 func SelectRandom(s *scenario.Scenario, eventIndex, targetCount int) []int {
 	return s.NewRandom("event", eventIndex).Perm(targetCount)[:GetSelectedCount(&s.Events[eventIndex], targetCount)]
+}
+
+// SelectOperatorNodes returns the indexes of the gateways or directories that the event at eventIndex selects.
+// getCounters returns nil for a gateway that is down. If getCounters is nil, every selection is random.
+func SelectOperatorNodes(s *scenario.Scenario, eventIndex, gatewayCount, directoryCount int, getCounters func(gatewayIndex int) *transport.Counters) []int {
+	event := &s.Events[eventIndex]
+	if !scenario.IsGatewayAction(event.Action) {
+		return SelectRandom(s, eventIndex, directoryCount)
+	}
+	if event.Selection != scenario.SelectionTopForwardedBytes || getCounters == nil {
+		return SelectRandom(s, eventIndex, gatewayCount)
+	}
+	var targets []Traffic
+	for index := range gatewayCount {
+		if counters := getCounters(index); counters != nil {
+			targets = append(targets, Traffic{Index: index, ForwardedBytes: counters.SentBytes + counters.ReceivedBytes})
+		}
+	}
+	return SelectTop(targets, GetSelectedCount(event, gatewayCount))
 }
 
 // SelectTop sorts targets and returns the indexes of the count busiest.

@@ -16,6 +16,7 @@ import (
 	"lirra.example/lirra/internal/fleet/population"
 	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/localnet"
+	"lirra.example/lirra/internal/transport"
 )
 
 const statusTimeout = time.Second
@@ -69,23 +70,21 @@ func (o *operatorNodes) scheduleEvent(eventIndex int) {
 
 // selectNodes returns this machine's targets of an event. It can rank gateways by traffic only if it runs all of them.
 func (o *operatorNodes) selectNodes(ctx context.Context, eventIndex int) []*operatorNode {
-	s := o.run.scenario
-	event, role, totalCount := &s.Events[eventIndex], localnet.RoleDirectory, len(o.run.layout.directories)
-	if scenario.IsGatewayAction(event.Action) {
-		role, totalCount = localnet.RoleGateway, len(o.run.layout.gateways)
+	s, layout, role := o.run.scenario, o.run.layout, localnet.RoleDirectory
+	if scenario.IsGatewayAction(s.Events[eventIndex].Action) {
+		role = localnet.RoleGateway
 	}
 	nodes := slices.DeleteFunc(slices.Clone(o.nodes), func(node *operatorNode) bool { return node.Role != role })
-	indexes := population.SelectRandom(s, eventIndex, totalCount)
-	if role == localnet.RoleGateway && len(nodes) == totalCount && event.Selection == scenario.SelectionTopForwardedBytes {
-		var traffic []population.Traffic
-		for _, node := range nodes {
-			if status := node.fetchGatewayStatus(ctx); status != nil {
-				forwardedBytes := status.Transport.SentBytes + status.Transport.ReceivedBytes
-				traffic = append(traffic, population.Traffic{Index: node.index, ForwardedBytes: forwardedBytes})
+	var getCounters func(int) *transport.Counters
+	if len(nodes) == len(layout.gateways) {
+		getCounters = func(index int) *transport.Counters {
+			if status := nodes[index].fetchGatewayStatus(ctx); status != nil {
+				return &status.Transport
 			}
+			return nil
 		}
-		indexes = population.SelectTop(traffic, len(indexes))
 	}
+	indexes := population.SelectOperatorNodes(s, eventIndex, len(layout.gateways), len(layout.directories), getCounters)
 	return slices.DeleteFunc(nodes, func(node *operatorNode) bool { return !slices.Contains(indexes, node.index) })
 }
 

@@ -9,6 +9,7 @@ import (
 	"lirra.example/lirra/internal/fleet/population"
 	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/simulation/operator"
+	"lirra.example/lirra/internal/transport"
 )
 
 type action struct {
@@ -76,7 +77,7 @@ func (f *fleet) addEvents() {
 		case population.IsOperatorAction(event.Action):
 			var indexes []int
 			f.addAction(event.AtS, func() {
-				indexes = f.selectNodes(eventIndex)
+				indexes = population.SelectOperatorNodes(f.Scenario, eventIndex, f.GatewayCount, f.DirectoryCount, f.getGatewayCounters)
 				updateFaults(event, indexes, 1)
 			})
 			if !population.IsPermanent(event) {
@@ -99,20 +100,12 @@ func (f *fleet) applyRankedEvent(eventIndex int) {
 	}
 }
 
-func (f *fleet) selectNodes(eventIndex int) []int {
-	event := &f.Scenario.Events[eventIndex]
-	if !scenario.IsGatewayAction(event.Action) {
-		return population.SelectRandom(f.Scenario, eventIndex, f.DirectoryCount)
+func (f *fleet) getGatewayCounters(index int) *transport.Counters {
+	g := f.deployment.Gateways[index]
+	if g.Process.IsKilled() {
+		return nil
 	}
-	if event.Selection != scenario.SelectionTopForwardedBytes {
-		return population.SelectRandom(f.Scenario, eventIndex, f.GatewayCount)
-	}
-	var targets []population.Traffic
-	for index, g := range f.deployment.Gateways {
-		counters := g.Machine.GetStatus().Transport
-		targets = append(targets, population.Traffic{Index: index, ForwardedBytes: counters.SentBytes + counters.ReceivedBytes})
-	}
-	return population.SelectTop(targets, population.GetSelectedCount(event, len(targets)))
+	return new(g.Machine.GetStatus().Transport)
 }
 
 // setFault starts or ends an event for the gateway or directory at index.
