@@ -79,6 +79,15 @@ func (d *destination) hasFailed(now machine.Time) bool {
 	return d.window.GetRescueDuration(now) > max(connectDelay, window.ConnectRoundTripCount*d.sender.signalRTT.Get(now))
 }
 
+// needsEarlyFailover reports an outage at a round-trip time that allows neither failoverDelay nor a test of the local link.
+func (d *destination) needsEarlyFailover(now machine.Time) bool {
+	if d.session == nil || d.session.GetOutageStart() == 0 || now < d.session.GetOutageStart() {
+		return false
+	}
+	rtt := max(d.session.GetMinRTT(), d.session.GetCongestedRTT(now), d.sender.signalRTT.Get(now))
+	return rtt > slowLinkRTT && rtt <= maxFailoverRTT
+}
+
 // getFailoverDelay backs off only at a round-trip time at which no failover can finish within the promised 10 s.
 func (d *destination) getFailoverDelay(now machine.Time) time.Duration {
 	if rtt := d.sender.signalRTT.Get(now); rtt > maxFailoverRTT {

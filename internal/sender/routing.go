@@ -18,8 +18,10 @@ const (
 	// gateway is tried in parallel, and connectDelay the same for a first connection.
 	failoverDelay = 2 * time.Second
 	connectDelay  = 4 * time.Second
-	// A failover takes failoverDelay and six round trips: a lost packet, a lookup, two for an attach, a handshake and a probe.
-	maxFailoverRTT = (10*time.Second - failoverDelay) / 6
+	// A failover takes six round trips: two to notice the outage, two for an attach, a handshake and a probe.
+	// The lookup adds up to three. Above slowLinkRTT they leave no time for failoverDelay within the promised 10 s.
+	slowLinkRTT    = 500 * time.Millisecond
+	maxFailoverRTT = 10 * time.Second / 6
 	// Without a pending open, a sender waits up to failoverSpread longer. That spreads the
 	// lookups of a cell's users over the time before gatewayTimeout makes them reopen their flows.
 	failoverSpread = 5 * time.Second
@@ -127,7 +129,7 @@ func (s *Sender) selectGateway(now machine.Time, r *region) wire.Reason {
 		if len(r.pending) == 0 && r.active.session != nil {
 			checkTime = now.Add(-s.failoverJitter)
 		}
-		if r.active.isDraining || r.active.hasFailed(checkTime) || r.active.refusal != wire.ReasonNone {
+		if r.active.isDraining || r.active.hasFailed(checkTime) || r.active.needsEarlyFailover(checkTime) || r.active.refusal != wire.ReasonNone {
 			r.standby = s.connectAfter(now, r, r.active.gateway.ID)
 		}
 	case r.standby.window.IsDelivering() && (!r.standby.isDraining || !r.active.window.IsDelivering()):

@@ -77,6 +77,7 @@ type userNode struct {
 	credential identity.Credential
 	routes     []sender.Route
 	sender     *sender.Sender
+	directory  *operator.DirectoryClient
 	log        strings.Builder
 	// unavailableUntil ends a pause of the sender or an outage of its link.
 	unavailableUntil machine.Time
@@ -103,10 +104,10 @@ func (u *userNode) restartSender() {
 	u.startProcess()
 	u.label.Generation++
 	n := u.network
+	u.directory = &operator.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, Latency: 3 * u.link.Delay}
 	u.sender = sender.New(hostile.LabelUser(u.host, u.label), sender.Config{
 		Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Seed: operator.DrawSeed(n.entropy),
-		Directory: &operator.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, Latency: 3 * u.link.Delay},
-		Logger:    slog.New(slog.NewTextHandler(&u.log, nil)),
+		Directory: u.directory, Logger: slog.New(slog.NewTextHandler(&u.log, nil)),
 	})
 	u.host.Start(u.sender)
 }

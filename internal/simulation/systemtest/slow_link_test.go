@@ -19,15 +19,31 @@ func (c cluster) runSlowLinkTest(t *testing.T, rtt time.Duration, test func(n *n
 	})
 }
 
+func checkFailover(n *network, idle *flow, _ func()) {
+	idle.user.allowFailures(maxStall)
+	idle.gateway.Process.Kill()
+	for range maxStall / time.Second {
+		idle.user.openFlow(idlePlan)
+		n.world.RunFor(time.Second)
+	}
+	n.require(idle.user.isConnected(), "no session %v after the gateway's death", maxStall)
+}
+
 func TestSlowLinkReachesAnotherGatewayWithinTenSeconds(t *testing.T) {
-	cluster{gatewayCount: 2}.runSlowLinkTest(t, 1200*time.Millisecond, func(n *network, idle *flow, _ func()) {
-		idle.user.allowFailures(maxStall)
-		idle.gateway.Process.Kill()
-		for range maxStall / time.Second {
-			idle.user.openFlow(idlePlan)
-			n.world.RunFor(time.Second)
-		}
-		n.require(idle.user.isConnected(), "no session %v after the gateway's death", maxStall)
+	cluster{gatewayCount: 2}.runSlowLinkTest(t, 1200*time.Millisecond, checkFailover)
+}
+
+// Six round trips follow the first open that is sent after the last confirmation, which can take 1 s.
+func TestSlowLinkStartsItsFailoverWithTheOutage(t *testing.T) {
+	cluster{gatewayCount: 2}.runSlowLinkTest(t, 1400*time.Millisecond, checkFailover)
+}
+
+// TCP, TLS and the request take a round trip each.
+func TestSlowLinkFailoverIncludesALookupOfThreeRoundTrips(t *testing.T) {
+	const rtt = 900 * time.Millisecond
+	cluster{gatewayCount: 2}.runSlowLinkTest(t, rtt, func(n *network, idle *flow, removeDelay func()) {
+		idle.user.directory.Latency += 3 * rtt / 2
+		checkFailover(n, idle, removeDelay)
 	})
 }
 
