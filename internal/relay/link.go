@@ -45,6 +45,10 @@ func (l *gatewayLink) isSilent(now machine.Time) bool {
 	return now.Sub(l.lastHeardTime) >= standbyTimeout
 }
 
+func (l *gatewayLink) hasFailed(now machine.Time) bool {
+	return now.Sub(l.lastHeardTime) >= failoverTimeout
+}
+
 func (l *gatewayLink) isListedIn(manifest *identity.Manifest) bool {
 	entry := manifest.FindGateway(l.gateway.ID)
 	return entry != nil && entry.ExchangeKey == l.gateway.ExchangeKey && slices.Contains(entry.Addresses, l.address)
@@ -52,7 +56,7 @@ func (l *gatewayLink) isListedIn(manifest *identity.Manifest) bool {
 
 // advanceLinks runs the timers of the link and the standby. Timeouts are checked at each heartbeat.
 func (r *Relay) advanceLinks(now machine.Time) machine.Time {
-	if r.standby != nil && now.Sub(r.link.lastHeardTime) >= failoverTimeout {
+	if r.standby != nil && r.link.hasFailed(now) {
 		r.moveToStandby(now)
 	}
 	link := r.link

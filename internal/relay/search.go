@@ -169,7 +169,8 @@ func (r *Relay) handleCookie(now machine.Time, source netip.AddrPort, packet rel
 	if r.link != nil && !r.isRenewing() {
 		// If the relay's own link was down, the current gateway answers this
 		// heartbeat before the other one accepts, and the attachments survive.
-		if r.sendHeartbeat(now, r.link); r.link.isSilent(now) {
+		// An earlier registration need not wait, because it starts as a standby.
+		if r.sendHeartbeat(now, r.link); r.link.hasFailed(now.Add(retransmitInterval)) {
 			s.transmitTime = now.Add(retransmitInterval)
 		}
 	}
