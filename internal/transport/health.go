@@ -52,11 +52,7 @@ type doubt struct {
 	lastProbeAt machine.Time
 	// partialAckSentAt is the send time of the peer's last acknowledgment that covered only this path.
 	partialAckSentAt machine.Time
-	// largeLossAt is when a large packet was last found lost. It is zero once recheckLosses has handled it.
-	largeLossAt machine.Time
-	streak      lossStreak
-	// hasRepeatedLoss is set if another large loss preceded that one by less than maxReorderDelay.
-	hasRepeatedLoss bool
+	streak           lossStreak
 	// restrictedProbeCount counts the large probes sent while the path was restricted.
 	restrictedProbeCount uint8
 	// isSmallConfirmed is set if a later, but smaller, packet has been confirmed since the last outage.

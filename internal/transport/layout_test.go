@@ -12,7 +12,7 @@ func TestStateFitsItsSizeClass(t *testing.T) {
 		name            string
 		size, sizeClass uintptr
 	}{
-		{"Path and ProbeBudget", unsafe.Sizeof(Path{}) + unsafe.Sizeof(ProbeBudget{}), 640},
+		{"Path and pathBudget", unsafe.Sizeof(Path{}) + unsafe.Sizeof(pathBudget{}), 640},
 		{"Flow", unsafe.Sizeof(Flow{}), 640},
 		{"Session", unsafe.Sizeof(Session{}), 1152},
 	} {

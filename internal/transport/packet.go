@@ -175,7 +175,7 @@ func (s *Session) acceptPath(now machine.Time, id wire.PathID, source netip.Addr
 			return cmp.Compare(a.received.highestAt, b.received.highestAt)
 		}), wire.VerdictRetired)
 	}
-	path, budget := allocatePath[ProbeBudget](id, relay, source, route.Attachment)
+	path, budget := allocatePath[pathBudget](id, relay, source, route.Attachment)
 	path.budget = budget
 	if user := s.Acceptor.ConfirmUser(); state != nil {
 		path.shared = state.Attach(user)

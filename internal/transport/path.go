@@ -65,7 +65,8 @@ type Path struct {
 	baseDelay                 congestion.BaseDelay
 	untracked                 untrackedPackets
 	doubt                     doubt
-	budget                    *ProbeBudget
+	losses                    recentLosses
+	budget                    *pathBudget
 	// refilledAt is when the relay's allowance has refilled from this end's last large packet.
 	refilledAt machine.Time
 
@@ -222,7 +223,7 @@ func (s *Session) AddPath(now machine.Time, relay wire.RelayID, address netip.Ad
 		id++
 	}
 	path, unpooled := allocatePath[unpooledState](id, relay, address, attachment)
-	path.unpooled, path.budget = unpooled, budget
+	path.unpooled, path.budget = unpooled, &budget.pathBudget
 	s.insertPath(path)
 	if budget.handshakeSentAt != 0 {
 		path.doubt.size, path.doubt.since, budget.handshakeSentAt = budget.handshakeSize, budget.handshakeSentAt, 0

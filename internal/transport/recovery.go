@@ -144,8 +144,12 @@ func (s *Session) confirmUntracked(now machine.Time, path *Path, block *wire.Ack
 		return
 	}
 	since, reported := path.untrackedSince, wire.PacketRange{First: untracked.oldestNumber, Last: min(highest, untracked.newest.number)}
-	if !path.isRangeConfirmed(block, reported) && (untracked.newestSize < untracked.maxSize || !block.Contains(untracked.newest.number)) {
-		path.doubt.add(&sentPacket{transmission: transmission{number: reported.Last, sendTime: since}, size: untracked.maxSize})
+	if !path.isRangeConfirmed(block, reported) {
+		lost := &sentPacket{transmission: transmission{number: reported.Last, sendTime: since}, size: untracked.maxSize}
+		s.recordLoss(path, lost, untracked.newest.sendTime)
+		if untracked.newestSize < untracked.maxSize || !block.Contains(untracked.newest.number) {
+			path.doubt.add(lost)
+		}
 	}
 	path.untrackedSince = 0
 	if highest < untracked.newest.number {
@@ -187,10 +191,7 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 			s.Counters.LostPackets++
 			lostBytes += int(packet.size)
 			path.doubt.add(packet)
-			if packet.size > smallPacketSize {
-				path.doubt.hasRepeatedLoss = path.doubt.largeLossAt != 0
-				path.doubt.largeLossAt, s.lossRecheckAt = now, min(s.lossRecheckAt, now.Add(maxReorderDelay))
-			}
+			s.recordLoss(path, packet, packet.sendTime)
 			s.resendContent(now, packet)
 		}
 		s.releaseOldest(path)
@@ -218,6 +219,7 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 
 func (s *Session) confirmPacket(now machine.Time, path *Path, packet *sentPacket, mayHideDiscard bool) {
 	s.resolveDoubt(now, path, packet)
+	s.resolveLosses(path, packet)
 	if path.isPooled() && packet.size > smallPacketSize {
 		path.shared.ReportConfirmation()
 	}

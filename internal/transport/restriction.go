@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -21,8 +20,6 @@ const (
 	maxUnprovenAge = 6 * time.Second
 	// dataLease is the age of the peer's newest acknowledgment up to which data may be sent.
 	dataLease = 5 * time.Second
-	// maxReorderDelay is the longest time by which a packet is assumed to overtake another on its path.
-	maxReorderDelay = 5 * time.Second
 
 	// A restricted path gets large probes only while it confirms small ones,
 	// so a relay drops one kind or the other. Each kind stays below 150 bytes/s,
@@ -46,27 +43,32 @@ const (
 	maxDelayVariation = 3 * time.Second
 )
 
-// ProbeBudget limits the traffic of restricted paths through one relay. The zero value is that of an unused relay.
-type ProbeBudget struct {
+// pathBudget limits the traffic of restricted paths through one relay.
+type pathBudget struct {
 	largeProbeAt machine.Time
 	// smallPaidAt is when smallPacketRate has paid for all small packets so far.
 	smallPaidAt machine.Time
 	// lostSince is the send time of the oldest unproven packet with which a path ended, or zero.
 	// refilledAt is when the allowance has refilled from that path's data and later handshakes.
 	lostSince, refilledAt machine.Time
+	pathCount             int
+}
+
+// ProbeBudget is a sender's pathBudget, which also covers handshakes. The zero value is that of an unused relay.
+type ProbeBudget struct {
+	pathBudget
 	// handshakeSentAt is the send time of the oldest handshake that no path has taken over, or zero.
 	handshakeSentAt machine.Time
 	// handshakePaidAt is when smallPacketRate has paid for the last handshake.
 	handshakePaidAt machine.Time
 	handshakeSize   int32
-	pathCount       int16
 	isUsed          bool
 }
 
 // NewExpiredProbeBudget returns a budget that is at least as restrictive as an expired one with the given result of IsUnproven.
 func NewExpiredProbeBudget(now machine.Time, isUnproven bool) *ProbeBudget {
 	if isUnproven {
-		return &ProbeBudget{isUsed: true, lostSince: now.Add(-maxRefillAge)}
+		return &ProbeBudget{isUsed: true, pathBudget: pathBudget{lostSince: now.Add(-maxRefillAge)}}
 	}
 	return &ProbeBudget{isUsed: true}
 }
@@ -119,22 +121,27 @@ type closingPath struct {
 
 // getUnprovenSince returns the send time of the oldest unproven packet, or machine.Never.
 func (p *Path) getUnprovenSince() machine.Time {
+	switch {
+	case p.preference.IsTrusted():
+		return machine.Never
+	case p.state == pathHealthy:
+		return cmp.Or(p.untrackedSince, machine.Never)
+	default:
+		return min(cmp.Or(p.untrackedSince, machine.Never), p.getPendingSince())
+	}
+}
+
+// getPendingSince is getUnprovenSince for the packets that make a healthy path suspect by the age of maxUnprovenAge.
+func (p *Path) getPendingSince() machine.Time {
 	since := machine.Never
-	if p.preference.IsTrusted() {
-		return since
-	}
-	if p.untrackedSince != 0 {
-		since = p.untrackedSince
-	}
-	if p.state == pathHealthy {
-		// An outstanding packet or a doubt makes the path suspect before it is old enough to matter.
-		return since
-	}
 	if !p.outstanding.IsEmpty() {
-		since = min(since, p.getOldest().sendTime)
+		since = p.getOldest().sendTime
 	}
 	if p.doubt.size > 0 {
 		since = min(since, p.doubt.since)
+	}
+	if p.losses.size > 0 {
+		since = min(since, p.losses.since)
 	}
 	return since
 }
@@ -194,29 +201,6 @@ func (p *Path) refundLargeProbe() {
 	}
 }
 
-// recheckLosses probes each path maxReorderDelay after the last of several large losses. The packet
-// that resolved the doubt may have overtaken the lost ones, and passed before the relay began to drop.
-func (s *Session) recheckLosses(now machine.Time) {
-	s.lossRecheckAt = machine.Never
-	for _, path := range s.paths {
-		switch lossAt := path.doubt.largeLossAt; {
-		case lossAt == 0 || path.preference.IsTrusted():
-		case now.Sub(lossAt) < maxReorderDelay:
-			s.lossRecheckAt = min(s.lossRecheckAt, lossAt.Add(maxReorderDelay))
-			continue
-		case !path.doubt.hasRepeatedLoss:
-		case path.state == pathHealthy && s.isClearedByPeer(now, path) && now.Sub(lossAt) < maxUnprovenAge:
-			s.sendProbe(now, path, s.buildProbe(now, path, congestion.PacketSize))
-		default:
-			path.doubt.add(&sentPacket{transmission: transmission{number: path.nextNumber, sendTime: lossAt}, size: congestion.PacketSize})
-			if path.state == pathHealthy {
-				s.suspectPath(now, path)
-			}
-		}
-		path.doubt.largeLossAt = 0
-	}
-}
-
 // isClearedByPeer reports whether the peer has recently sent an acknowledgment without a notice on path.
 func (s *Session) isClearedByPeer(now machine.Time, path *Path) bool {
 	return !path.isUnprovenAtPeer && s.hasDataLease(now)
@@ -228,6 +212,10 @@ func (s *Session) hasDataLease(now machine.Time) bool {
 
 func (p *Path) appendNotice(now machine.Time, notices []wire.Notice) []wire.Notice {
 	since := p.getUnprovenSince()
+	if pendingSince := p.getPendingSince(); pendingSince <= now.Add(-maxUnprovenAge) && !p.preference.IsTrusted() {
+		// After a pause, echoes precede the overdue timer that makes the path suspect.
+		since = min(since, pendingSince)
+	}
 	if since > now.Add(-unprovenNoticeAge) {
 		return notices
 	}
@@ -239,9 +227,9 @@ func (p *Path) appendNotice(now machine.Time, notices []wire.Notice) []wire.Noti
 }
 
 func (s *Session) appendPathNotices(now machine.Time, notices []wire.Notice) []wire.Notice {
-	limit := now.Add(-unprovenNoticeAge)
+	limit, isTimerDue := now.Add(-unprovenNoticeAge), now >= min(s.pathTimerAt, s.lossRecheckAt)
 	for _, path := range s.paths {
-		if path.state != pathHealthy || path.untrackedSince != 0 {
+		if isTimerDue || path.state != pathHealthy || path.untrackedSince != 0 {
 			notices = path.appendNotice(now, notices)
 		}
 	}

@@ -30,13 +30,54 @@ func (p *testPair) expectLargePackets(t *testing.T, duration time.Duration, expe
 	}
 }
 
-func TestRepeatedLargeLossIsRecheckedAfterTheReorderDelay(t *testing.T) {
+func TestLargeLossIsRecheckedAfterTheReorderDelay(t *testing.T) {
+	for _, lossCount := range []int{1, 2} {
+		pair := newIdlePair(t)
+		for range lossCount {
+			pair.dropLargePacket()
+		}
+		pair.expectLargePackets(t, maxReorderDelay, 1)
+		pair.expectLargePackets(t, maxReorderDelay, 1)
+		pair.expectLargePackets(t, time.Minute, 0)
+	}
+}
+
+// deliverLargePacket sends a full-size packet from the sender and waits for its confirmation.
+func (p *testPair) deliverLargePacket() {
+	session := p.sender.session
+	session.sendProbe(p.now, session.paths[0], session.buildProbe(p.now, session.paths[0], congestion.PacketSize))
+	p.runSteps(1, nil)
+}
+
+func TestOvertakenLossIsRecheckedBeforeThePathIsRestricted(t *testing.T) {
 	pair := newIdlePair(t)
 	pair.dropLargePacket()
+	pair.deliverLargePacket()
+	pair.expectLargePackets(t, maxReorderDelay-2*time.Millisecond, 0)
+	pair.expectLargePackets(t, 2*time.Millisecond, 1)
+}
+
+func TestLossOnABusyPathNeedsNoProbe(t *testing.T) {
+	pair := newIdlePair(t)
 	pair.dropLargePacket()
-	pair.expectLargePackets(t, maxReorderDelay, 1)
-	pair.expectLargePackets(t, time.Second, 1)
+	for range maxUnprovenAge / time.Second {
+		pair.deliverLargePacket()
+		pair.expectLargePackets(t, time.Second, 0)
+	}
 	pair.expectLargePackets(t, time.Minute, 0)
+}
+
+func TestNoticeDoesNotWaitForAnOverdueTimer(t *testing.T) {
+	for _, isOvertaken := range []bool{false, true} {
+		pair := newIdlePair(t)
+		if pair.dropLargePacket(); isOvertaken {
+			pair.deliverLargePacket()
+		}
+		pair.sender.session.paths[0].untrackedSince = 0
+		if notices := pair.sender.session.appendPathNotices(pair.now.Add(maxUnprovenAge), nil); len(notices) != 1 {
+			t.Errorf("isOvertaken = %t: notices = %+v after a pause of %v, expected one", isOvertaken, notices, maxUnprovenAge)
+		}
+	}
 }
 
 func TestNextPathWaitsForTheAllowanceToRefill(t *testing.T) {
@@ -46,9 +87,9 @@ func TestNextPathWaitsForTheAllowanceToRefill(t *testing.T) {
 		pair.dropLargePacket()
 		sender, path := pair.sender.session, pair.sender.session.paths[0]
 		sender.RemovePath(pair.now, path)
-		path.budget.TakeHandshake(pair.now, handshakeSize)
+		pair.budget.TakeHandshake(pair.now, handshakeSize)
 		pair.now = pair.now.Add(gap)
-		sender.AddPath(pair.now, 1, relayAddress, 0, path.budget)
+		sender.AddPath(pair.now, 1, relayAddress, 0, &pair.budget)
 		pair.expectLargePackets(t, expectedDelay, 0)
 		pair.expectLargePackets(t, time.Second, 1)
 	}
@@ -57,7 +98,7 @@ func TestNextPathWaitsForTheAllowanceToRefill(t *testing.T) {
 func TestHandshakesAreLimitedOnlyLongAfterAnUnprovenPacket(t *testing.T) {
 	now := machine.Time(time.Hour)
 	for lostSince, expected := range map[machine.Time]bool{0: true, now.Add(-time.Second): true, now.Add(-minRefillAge): false} {
-		budget := ProbeBudget{lostSince: lostSince}
+		budget := ProbeBudget{pathBudget: pathBudget{lostSince: lostSince}}
 		if first, second := budget.TakeHandshake(now, 200), budget.TakeHandshake(now.Add(time.Second), 200); !first || second != expected {
 			t.Errorf("lostSince = %d: the results are %t and %t, expected true and %t", lostSince, first, second, expected)
 		}
@@ -113,12 +154,12 @@ func TestProbationFrameImpliesAPathNotice(t *testing.T) {
 func TestBudgetExpiresOnlyAfterItsPathsAndDelays(t *testing.T) {
 	pair := newIdlePair(t)
 	sender, path := pair.sender.session, pair.sender.session.paths[0]
-	if path.budget.IsExpired(pair.now.Add(time.Hour)) {
+	if pair.budget.IsExpired(pair.now.Add(time.Hour)) {
 		t.Error("the budget of a live path expired")
 	}
 	pair.dropLargePacket()
 	sender.RemovePath(pair.now, path)
-	if budget := path.budget; budget.IsExpired(budget.refilledAt) || !budget.IsExpired(pair.now.Add(time.Minute)) || !budget.IsUnproven() {
+	if budget := &pair.budget; budget.IsExpired(budget.refilledAt) || !budget.IsExpired(pair.now.Add(time.Minute)) || !budget.IsUnproven() {
 		t.Errorf("budget = %+v, expected it to be unproven, and to expire between refilledAt and one minute", *budget)
 	}
 }

@@ -89,6 +89,7 @@ func (e *testEnd) HandleFlowOpened(now machine.Time, flow *Flow) { flow.Attach(n
 type testPair struct {
 	now             machine.Time
 	sender, gateway testEnd
+	budget          ProbeBudget
 }
 
 // newTestPair returns a session with one lossless path and one download.
@@ -106,7 +107,7 @@ func newTestPair(t testing.TB) *testPair {
 		}
 		end.session = NewSession(pair.now, config)
 	}
-	pair.sender.session.AddPath(pair.now, 1, relayAddress, 0, &ProbeBudget{})
+	pair.sender.session.AddPath(pair.now, 1, relayAddress, 0, &pair.budget)
 	pair.sender.session.AddFlow(pair.now, NewFlow(pair.now, wire.Target{Host: "origin.test", Port: 1}, &pair.sender, &Counters{}))
 	return pair
 }

@@ -3,9 +3,12 @@ package systemtest
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/fleet/link"
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -53,6 +56,43 @@ func TestDegradedGatewayWithBlackholes(t *testing.T) {
 func TestDegradedGatewayWithLowSizeThresholds(t *testing.T) {
 	runSeeds(t, 100, func(t *testing.T, seed uint64) {
 		newNetworkWithBlackholes(t, seed, 50, 70, 100, 125).runDegradedGateway()
+	})
+}
+
+// Each hostile relay begins to drop with a packet that its successors have overtaken, so their confirmations prove nothing.
+func TestOvertakenFirstDropStaysWithinTheEvictionBound(t *testing.T) {
+	runSeeds(t, 40, func(t *testing.T, seed uint64) {
+		const honestCount, hostileCount, messageCount = 5, 5, 6
+		n, config := newNetwork(t, networkConfig{seed: seed}), link.Config{Delay: 10 * time.Millisecond}
+		// remainingCounts holds the number of packets up to each relay's first drop.
+		remainingCounts := make([]int, honestCount+hostileCount)
+		for index := range remainingCounts {
+			behavior := dropEverything
+			behavior.MinAffectedSize = drawOne(n, 0, 70, 700)
+			if n.addRelay(config, 4*wire.Mbit, behavior); index < hostileCount {
+				remainingCounts[index] = drawBetween(n, 1, 40)
+			}
+		}
+		n.world.RunFor(3 * time.Second)
+		f := n.addUser(config).openIdleFlow()
+		n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+			n.checkDatagram(source, destination, datagram)
+			index := slices.IndexFunc(n.relays, func(r *relayNode) bool { return r.link.Address == destination.Addr() })
+			if index < 0 || wire.Type(datagram[0]) != wire.TypeData {
+				return true
+			}
+			if remainingCounts[index]--; remainingCounts[index] != 0 {
+				return true
+			}
+			delay := drawBetween(n, 0, drawOne(n, 100*time.Millisecond, 4*time.Second))
+			n.world.Schedule(delay, func(machine.Time) { n.relays[index].isHostile = true })
+			n.injectLater(delay, source, destination, datagram)
+			return false
+		}
+		for range messageCount {
+			drawOne(n, &f.client, &f.origin).appendBytes(drawOne(n, 5000, 100_000))
+			n.world.RunFor(drawBetween(n, time.Second, 2*maxEviction))
+		}
 	})
 }
 
