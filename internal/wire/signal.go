@@ -1,6 +1,9 @@
 package wire
 
-import "net/netip"
+import (
+	"hash/crc32"
+	"net/netip"
+)
 
 type (
 	// AttachToken is a secret that a sender draws for one attachment. Only that
@@ -54,6 +57,13 @@ func (t Type) IsRequest() bool {
 	return t == TypeAttach || t == TypeReceiptRequest || t == TypeAddressRequest
 }
 
+// hasChecksum is set for the signals with an ObservedAddress. A sender puts that address in
+// its introductions, so a corrupted one would direct the relays' challenges to a third party.
+func (t Type) hasChecksum() bool { return t == TypeAttached || t == TypeAddressResponse }
+
+// computeChecksum returns 16 bits, because more would make an answer larger than its request.
+func computeChecksum(data []byte) uint64 { return uint64(uint16(crc32.ChecksumIEEE(data))) }
+
 // Append encodes s after buffer.
 func (s Signal) Append(buffer []byte) []byte {
 	start := len(buffer)
@@ -72,6 +82,9 @@ func (s Signal) Append(buffer []byte) []byte {
 	case TypeAddressResponse:
 		buffer = AppendAddress(buffer, s.ObservedAddress)
 	default:
+	}
+	if s.Type.hasChecksum() {
+		buffer = AppendUint(buffer, computeChecksum(buffer[start:]), 2)
 	}
 	if s.Type.IsRequest() {
 		buffer = append(buffer, make([]byte, start+signalRequestSize-len(buffer))...)
@@ -98,6 +111,9 @@ func ParseSignal(datagram []byte) (Signal, error) {
 		s.ObservedAddress = reader.ReadAddress()
 	case TypeDetach, TypeReceiptRequest, TypeAddressRequest:
 	default:
+		reader.Fail()
+	}
+	if covered := datagram[:len(datagram)-reader.Len()]; s.Type.hasChecksum() && reader.ReadUint(2) != computeChecksum(covered) {
 		reader.Fail()
 	}
 	if s.Type.IsRequest() && len(datagram) < signalRequestSize {

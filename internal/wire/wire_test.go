@@ -91,6 +91,24 @@ func FuzzSignalRoundTrip(f *testing.F) {
 	})
 }
 
+func TestCorruptedObservedAddressIsRejected(t *testing.T) {
+	for _, signalType := range []Type{TypeAttached, TypeAddressResponse} {
+		for _, address := range []string{"192.0.2.1:9", "[2001:db8::1]:9"} {
+			signal := Signal{Type: signalType, Token: 5, ObservedAddress: netip.MustParseAddrPort(address)}
+			if decoded, err := ParseSignal(signal.Append(nil)); err != nil || decoded != signal {
+				t.Fatalf("decoded %+v (%v), expected %+v", decoded, err, signal)
+			}
+			for bitIndex := 8; bitIndex < 8*len(signal.Append(nil)); bitIndex++ {
+				encoded := signal.Append(nil)
+				encoded[bitIndex/8] ^= 1 << (bitIndex % 8)
+				if decoded, err := ParseSignal(encoded); err == nil {
+					t.Errorf("decoded %+v with bit %d inverted, expected an error", decoded, bitIndex)
+				}
+			}
+		}
+	}
+}
+
 func TestStatelessResetIsBoundToSessionAndPacket(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	reset := AppendStatelessReset(nil, Route{Session: 4}, 77, key)
