@@ -94,11 +94,12 @@ type loopTicks struct{ previous, last, drainedUntil machine.Time }
 
 // RecordTick shows that the event loop is running. A gateway calls it several times per second.
 func (r *Resources) RecordTick(now machine.Time, activeSessionCount int) {
+	lag := r.inputLag.get(now)
 	if r.inputLag.lowDelayAt > r.ticks.last {
 		// The lag has not persisted. Colluding users can raise it between two honest acknowledgments.
-		r.throttle.previousLag = 0
+		lag = min(lag, lagThreshold)
 	}
-	r.throttle.update(now.Sub(r.ticks.last), r.inputLag.get(now), activeSessionCount)
+	r.throttle.update(now.Sub(r.ticks.last), lag, activeSessionCount)
 	r.ticks.previous, r.ticks.last = r.ticks.last, now
 }
 

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"time"
 
 	"lirra.example/lirra/internal/congestion"
@@ -14,8 +13,13 @@ const (
 	throttleLag = 150 * time.Millisecond
 	// Below minSessionRate per session, keepalives and heartbeats outnumber the data packets, and a lower rate would only break flows.
 	minSessionRate = 32 * wire.Kbit
-	// throttleStep is the least relative decrease of the rate in one tick, and the largest increase.
-	throttleStep = 0.2
+	// throttleStep is the least relative decrease with which the throttle starts, and the largest increase in one tick.
+	throttleStep        = 0.2
+	maxThrottleDecrease = 0.3
+	// The lag is the integral of the excess rate, and shows a change only two or three ticks
+	// later. Larger gains make the rate oscillate.
+	loadGain   = 0.03
+	growthGain = 0.4
 )
 
 // loopThrottle paces the data of all sessions while their event loop, or a link that they
@@ -26,8 +30,8 @@ type loopThrottle struct {
 	sentBytes   int64
 	sentRate    wire.Rate
 	previousLag time.Duration
-	// holdDuration is the time until the lag can show the effect of the last decrease.
-	holdDuration time.Duration
+	// lowLagDuration is the time since the last tick with a lag above lagThreshold.
+	lowLagDuration time.Duration
 }
 
 func (t *loopThrottle) charge(now machine.Time, packetCount int) {
@@ -35,22 +39,35 @@ func (t *loopThrottle) charge(now machine.Time, packetCount int) {
 	t.pacer.Charge(now, packetCount*congestion.PacketSize)
 }
 
-// update adapts the rate after a tick of length elapsed. The lag after a pause falls by itself, and has no effect.
+// update adapts the rate after a tick of length elapsed. The lag after a pause falls by itself, and does not start the throttle.
 func (t *loopThrottle) update(elapsed, lag time.Duration, sessionCount int) {
 	t.sentRate += (wire.ComputeRate(t.sentBytes, elapsed) - t.sentRate) / 2
-	t.holdDuration = max(t.holdDuration-elapsed, 0)
-	switch rate, load := t.pacer.GetRate(), float64(lag)/float64(throttleLag); {
-	case load > 1 && t.holdDuration == 0 && t.previousLag > lagThreshold && lag > t.previousLag-elapsed/8:
-		minRate := minSessionRate * wire.Rate(max(sessionCount, minLagSampleCount))
-		t.pacer.SetRate(max(min(cmp.Or(rate, t.sentRate), t.sentRate).Scale(min(1-throttleStep, (1+throttleStep)/load)), minRate))
-		t.holdDuration = 4 * min(lag, overloadLag)
-	case load > 1:
-	case rate > 4*t.sentRate:
+	if t.lowLagDuration += elapsed; lag > lagThreshold {
+		t.lowLagDuration = 0
+	}
+	load, growth := float64(lag)/float64(throttleLag), float64(lag-t.previousLag)/float64(elapsed)
+	minRate := minSessionRate * wire.Rate(max(sessionCount, minLagSampleCount))
+	switch rate := t.pacer.GetRate(); {
+	case rate == 0 && load > 1 && t.previousLag >= lagThreshold && growth > -1.0/8:
+		t.pacer.SetRate(max(t.sentRate.Scale(min(1-throttleStep, (1+throttleStep)/load)), minRate))
+	case rate == 0 || load <= 1 && rate > 4*t.sentRate:
 		t.pacer.SetRate(0)
 	default:
-		t.pacer.SetRate(rate.Scale(1 + throttleStep*(1-load)))
+		t.pacer.SetRate(max(t.computeNextRate(rate, load, growth), minRate))
 	}
 	t.sentBytes, t.previousLag = 0, lag
+}
+
+// computeNextRate is a proportional-integral controller. load is the lag
+// divided by throttleLag, and growth is the change of the lag per unit of time.
+func (t *loopThrottle) computeNextRate(rate wire.Rate, load, growth float64) wire.Rate {
+	// The gain rises with each second without a queue, because the bottleneck may have ended.
+	change := loadGain*(1+t.lowLagDuration.Seconds())*(1-load) - growthGain*growth
+	if change < 0 {
+		// Lowering the unused part of the rate would have no effect.
+		rate = min(rate, t.sentRate.Scale(1+throttleStep/2))
+	}
+	return rate.Scale(1 + min(max(change, -maxThrottleDecrease), throttleStep))
 }
 
 // IsThrottled reports whether input lag limits the rate of the sessions' data.
