@@ -116,10 +116,24 @@ We landed that after one seed of the FIFO queue above, which was a mistake. Mbit
 
 Of the last three, only the chosen one spares a fast link that is delayed and then fails. At seed 1 it keeps the goodput at the rates 50 (cold start), 20 and 14 (gateways), and gives 17 instead of 8 Mbit/s in the cold start at 20.
 
-One more cost remains. At a round trip of 2 s with 3% loss each way, 13 of 150 flows of 15 requests break, visibly, where none did before the backoff. At 1.2 s none does.
+One more cost remained. At a round trip of 2 s with 3% loss each way, 13 of 150 flows of 15 requests break, visibly, where none did before the backoff. At 1.2 s none does.
 Extending path timeouts by one round trip, or by at most 2 s, gave 4 and 3. We kept neither, because 40 and 82 flows broke instead of 19 at the gateways' rate of 14.
+That was one seed, and noise. With more seeds:
+
+| Path timeouts | Broken at 2 s with loss | Broken in the cold start at 35, mean of 12 seeds | At the gateways' rate of 14, mean of 6 |
+|---|---|---|---|
+| The path's own plus two common round trips | 30 of 400 | 438 | 9 |
+| At least two common round trips | 9 of 400 | | 8 |
+| The sum, but at most 2.8 s for a flow's first unconfirmed packet | 6 of 1,000 | 248 | 5 |
+| The sum, but at most 2.8 s for every packet | 5 of 400 | | 7 |
+| **The second and third together** | 2 of 1,000 | 222 | |
+
+Over 40 seeds the cold start breaks 508 flows before and 379 after, with a range of 3 to 3,000.
+We also tried to remove two special cases, and both are needed: that mean of 222 rises to 1,248 without the full outage backoff of a young session, and to 511 if probes restart at once after an outage.
 
 ## Two users could throttle a gateway
 
 The input lag needs 32 sessions, which two credentials provide. They can fill an interval of 20 ms between two honest acknowledgments, and in a unit test the loop was throttled after 0.5 s.
 Now one acknowledgment with a low delay prevents the decrease of its tick. Three seeds of the cold start above are identical with and without this rule.
+The same false lag still stretched every session's timeouts. The lag is now also limited to the age of the last low delay plus 60 ms, because a wait grows no faster than time passes.
+That changed the cold start's mean of 379 to 408, which is noise.

@@ -20,6 +20,8 @@ const (
 	maxCongestedOutageDelay = 3 * time.Second
 	// congestedStartDuration is the age up to which a session without a short round trip may be part of an overloaded cold start.
 	congestedStartDuration = 30 * time.Second
+	// maxResendBackoff allows two resends before a flow breaks.
+	maxResendBackoff = stallTimeout / 3
 	// A lagging event loop checks its paths every lagCheckInterval, and extends their
 	// timeouts, unless nothing has been confirmed for maxLagSilence beyond the lag.
 	lagCheckInterval = time.Second
@@ -97,6 +99,15 @@ func (p *Path) getLateTime(packet *sentPacket) machine.Time {
 	return packet.sendTime.Add(packet.queueDelay + p.rtt.Smoothed + maxAckDelay + 2*p.rtt.Deviation + lateMargin)
 }
 
+// getExtendedLateTime adds extension, but leaves time to resend the packet on which a flow's progress depends.
+func (p *Path) getExtendedLateTime(packet *sentPacket, extension time.Duration) machine.Time {
+	lateAt := p.getLateTime(packet)
+	if extension > 0 && packet.flow != nil && packet.data.Start <= packet.flow.send.buffer.GetStart() {
+		return max(lateAt, min(lateAt.Add(extension), packet.sendTime.Add(maxResendBackoff)))
+	}
+	return lateAt.Add(extension)
+}
+
 // getSuspectTime returns when packet's missing confirmation stops new data on the path.
 func (p *Path) getSuspectTime(packet *sentPacket) machine.Time {
 	return p.getLateTime(packet).Add(2*p.rtt.Deviation + suspectMargin)
@@ -114,8 +125,8 @@ func (s *Session) getOutageTime(now, lateAt machine.Time) machine.Time {
 
 func (s *Session) checkHealth(now machine.Time) {
 	var extension time.Duration
-	if now >= min(s.pathTimerAt, s.outageAt) && s.isLagging(now) && now.Sub(s.lastConfirmAt) < maxLagSilence+s.Resources.inputLag.lag {
-		extension = lagCheckInterval + s.Resources.inputLag.lag
+	if now >= min(s.pathTimerAt, s.outageAt) && s.isLagging(now) && now.Sub(s.lastConfirmAt) < maxLagSilence+s.Resources.inputLag.get(now) {
+		extension = lagCheckInterval + s.Resources.inputLag.get(now)
 		s.pathTimerAt = max(s.pathTimerAt, min(now.Add(lagThreshold), s.pathsCheckedAt.Add(lagCheckInterval)))
 		s.outageAt = max(s.outageAt, now.Add(outageTimeout))
 	}
@@ -132,13 +143,13 @@ func (s *Session) checkHealth(now machine.Time) {
 		return
 	}
 	s.pathTimerAt, s.pathsCheckedAt = machine.Never, now
-	extension = max(extension, 2*s.GetCongestedRTT(now))
+	congestedTimeout := 2 * s.GetCongestedRTT(now)
 	s.prefetchPaths()
 	// The owner may remove a failed path, so iterate from the end.
 	for index := len(s.paths) - 1; index >= 0; index = min(index, len(s.paths)) - 1 {
 		path := s.paths[index]
 		if path.inFlightBytes > 0 && (path.state == pathHealthy || path.preference.IsTrusted()) {
-			s.checkOutstanding(now, path, extension)
+			s.checkOutstanding(now, path, max(extension, congestedTimeout-path.rtt.Smoothed))
 		}
 		if path.state == pathHealthy {
 			continue
@@ -165,7 +176,7 @@ func (s *Session) checkOutstanding(now machine.Time, path *Path, extension time.
 		if packet.isLate {
 			continue
 		}
-		if lateAt := path.getLateTime(packet).Add(extension); now < lateAt {
+		if lateAt := path.getExtendedLateTime(packet, extension); now < lateAt {
 			deadline = min(deadline, lateAt)
 			break
 		}

@@ -67,7 +67,8 @@ func (l *inputLag) get(now machine.Time) time.Duration {
 	if now.Sub(l.intervalEnd) >= overloadLag {
 		return 0
 	}
-	return l.lag
+	// A wait grows no faster than time passes. Colluding users could otherwise raise it between two honest acknowledgments.
+	return min(l.lag, lagThreshold+now.Sub(l.lowDelayAt))
 }
 
 // recordInputLag adds the delay of an acknowledgment that the peer sent at ackTime.

@@ -114,6 +114,9 @@ func TestFalseDelaysDoNotThrottleBesideAnHonestSession(t *testing.T) {
 		if resources.IsThrottled() {
 			t.Fatalf("the loop is throttled after %v", elapsed)
 		}
+		if lag := resources.inputLag.get(now); 2*lag > probeInterval {
+			t.Fatalf("input lag = %v after %v, which slows the probes of all sessions", lag, elapsed)
+		}
 	}
 }
 

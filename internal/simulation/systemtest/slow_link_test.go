@@ -56,6 +56,16 @@ func TestFlowOnSlowLinkSurvivesTheLossOfItsWindow(t *testing.T) {
 	})
 }
 
+// The first transmission is lost, and the second one's path is as slow as ever.
+func TestLostPacketOnSlowLinkIsResentInTime(t *testing.T) {
+	cluster{}.runSlowLinkTest(t, 2*time.Second, func(n *network, idle *flow, _ func()) {
+		idle.client.expectDelivery(1000, 3*time.Second)
+		n.world.RunFor(3 * time.Second)
+		idle.user.outboundDownUntil = n.world.Now().Add(100 * time.Millisecond)
+		idle.client.expectDelivery(1000, 5500*time.Millisecond)
+	})
+}
+
 func TestIdleFlowSurvivesAnOutageOfSlowLink(t *testing.T) {
 	cluster{}.runSlowLinkTest(t, 2*time.Second, func(n *network, idle *flow, removeDelay func()) {
 		removeDelay()
