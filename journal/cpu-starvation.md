@@ -55,6 +55,8 @@ A floor of 32 kbit/s per session raised the last row to 36 Mbit/s with 20 broken
 Refusing flows after one slow round trip refused opens after a pause of the sender, so it now takes two. Fewer attaches during a silent outage gained nothing alone.
 
 Not fixed: a sudden bottleneck that all nodes share still breaks most open flows. Senders probe for about 2 s before the first late answer can slow them, which adds seconds to the queue.
+At `111dc4f` and a rate of 35, in the third and fourth second each user sends 13 attaches, 7 probes and 7 receipt requests per second. An idle user receives nothing that could tell it of the queue,
+and the promised bounds need those requests in a real outage, so we left them. Four seeds break 2,425 to 3,089 flows at that rate, and 0 to 651 at a rate of 40.
 
 ## Before and after
 
