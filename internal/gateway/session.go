@@ -180,6 +180,10 @@ func (s *session) HandleMessage(now machine.Time, message wire.Message) {
 	switch message.Kind {
 	case wire.MessageClosePath:
 		s.closePath(now, message)
+	case wire.MessageRetirePath:
+		if path := s.FindPath(wire.PathID(message.Subject)); path != nil && path.IsHealthy() {
+			s.ClosePath(now, path, wire.VerdictRetired)
+		}
 	case wire.MessageLookup:
 		s.answerLookup(now, message.Payload)
 	case wire.MessageIntroduce:

@@ -56,6 +56,9 @@ type member struct {
 	// path is set only while the member is attached and the window has a session.
 	path *transport.Path
 
+	// retiringUntil is the time up to which the gateway may still act on a MessageRetirePath.
+	retiringUntil machine.Time
+
 	joinedAt, attachAt machine.Time
 	attemptCount       int
 	challenges         machine.TokenBucket
@@ -121,9 +124,7 @@ func (w *Window) rescue(now machine.Time) {
 	}
 	for ; batchSize > 0 && now >= w.rescueAttaches.GetAvailableTime(rescueAttachLimit, 1); batchSize-- {
 		if len(w.members) == maxMemberCount {
-			oldestExtra := w.members[maxMemberCount-2*rescueBatchSize]
-			w.remove(now, oldestExtra, wire.VerdictRetired)
-			w.cache.candidates = append(w.cache.candidates, oldestExtra.candidate)
+			w.returnToCache(now, w.members[maxMemberCount-2*rescueBatchSize])
 		}
 		if w.admitCandidate(now, true) || w.admitCandidate(now, false) {
 			w.rescueAttaches.Take(now, rescueAttachLimit, 1)
@@ -383,8 +384,7 @@ func (w *Window) startRestoringPaths(now machine.Time) {
 		switch {
 		case !member.isAttached || member.path != nil:
 		case member.joinedAt >= w.rescueSince:
-			w.remove(now, member, wire.VerdictRetired)
-			w.cache.candidates = append(w.cache.candidates, member.candidate)
+			w.returnToCache(now, member)
 		default:
 			w.sendSignal(member, wire.Signal{Type: wire.TypeReceiptRequest})
 		}

@@ -23,6 +23,8 @@ const (
 	growthStep = 2
 	// minRedrawAge is the time that a member gets to show its delivery.
 	minRedrawAge = 10 * time.Second
+	// retirementTimeout is the time that the gateway gets to close or judge a member that the window has chosen to retire.
+	retirementTimeout = 4 * time.Second
 	// idleShrinkDelay is the idle time after which a grown window returns to its base size.
 	idleShrinkDelay = 30 * time.Second
 	// SaturationValidity is how long a gateway's report of saturation stops the window's growth.
@@ -195,7 +197,7 @@ func (w *Window) review(now machine.Time) {
 	}
 	healthyCount := 0
 	for _, member := range slices.Backward(w.members) {
-		if member.path != nil && w.applyPolicy(now, member, false) && member.path.IsHealthy() {
+		if member.path != nil && w.applyPolicy(now, member, false) && member.isRetirable(now) {
 			healthyCount++
 		}
 	}
@@ -207,10 +209,15 @@ func (w *Window) review(now machine.Time) {
 		w.targetSize = size.Base
 	}
 	for ; healthyCount > w.targetSize; healthyCount-- {
+		// The worst member may be dropping the gateway's packets, which only the gateway knows.
 		worst := w.findWorstMember(now)
-		w.remove(now, worst, wire.VerdictRetired)
-		w.cache.candidates = append(w.cache.candidates, worst.candidate)
+		worst.retiringUntil = now.Add(retirementTimeout)
+		w.session.SendMessage(now, wire.Message{Kind: wire.MessageRetirePath, Subject: uint64(worst.path.ID)})
 	}
+}
+
+func (m *member) isRetirable(now machine.Time) bool {
+	return m.path != nil && m.path.IsHealthy() && now >= m.retiringUntil
 }
 
 func (w *Window) adaptToDemand(now machine.Time, size Size) {
@@ -246,12 +253,12 @@ func (w *Window) applyPolicy(now machine.Time, member *member, hasFailed bool) b
 	return true
 }
 
-// findWorstMember returns a healthy member that is provisional or has the lowest delivery, preferring those old enough to judge.
+// findWorstMember returns a retirable member that is provisional or has the lowest delivery, preferring those old enough to judge.
 func (w *Window) findWorstMember(now machine.Time) *member {
 	var worst *member
 	var worstRate wire.Rate
 	for _, member := range w.members {
-		if member.path == nil || !member.path.IsHealthy() {
+		if !member.isRetirable(now) {
 			continue
 		}
 		if w.isProvisional(member) {
@@ -282,7 +289,11 @@ func (w *Window) HandleMessage(now machine.Time, message wire.Message) {
 			member := w.findMember(path.Relay)
 			w.session.RemovePath(now, path)
 			member.path, member.receiptAt = nil, max(member.receiptAt, path.GetLastReceiveTime())
-			w.evict(now, member, wire.Verdict(message.Value))
+			if verdict := wire.Verdict(message.Value); verdict == wire.VerdictRetired {
+				w.returnToCache(now, member)
+			} else {
+				w.evict(now, member, verdict)
+			}
 		}
 	case wire.MessageDecline:
 		if member := w.findMember(wire.RelayID(message.Subject)); member != nil && !member.isAttached {
@@ -350,6 +361,12 @@ func (w *Window) evict(now machine.Time, member *member, verdict wire.Verdict) {
 		w.evictions = slices.Delete(w.evictions, 0, 1)
 	}
 	w.evictions = append(w.evictions, Eviction{Time: now, Relay: member.candidate.ID.String(), Verdict: verdict.String()})
+}
+
+// returnToCache removes a member that is not at fault, and makes it the last candidate.
+func (w *Window) returnToCache(now machine.Time, member *member) {
+	w.remove(now, member, wire.VerdictRetired)
+	w.cache.candidates = append(w.cache.candidates, member.candidate)
 }
 
 func (w *Window) remove(now machine.Time, removed *member, verdict wire.Verdict) {

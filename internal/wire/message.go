@@ -30,6 +30,8 @@ const (
 	MessageCandidates
 	// MessageOffer carries relays with spare capacity in Payload, which the sender should attach at once.
 	MessageOffer
+	// MessageRetirePath asks the gateway to close the path Subject with VerdictRetired, unless it is about to judge that path.
+	MessageRetirePath
 )
 
 // Message is a session-level frame that is delivered at least once, in any order.
