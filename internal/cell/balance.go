@@ -140,12 +140,16 @@ func (c moveCandidate) getUtilization() float64 {
 	return float64(c.snapshot.Load) / float64(max(c.snapshot.Capacity, 1))
 }
 
-// sortMoveCandidates puts the least used relays first, but interleaves the NAT
-// classes: symmetric relays are the least used, and a cell cannot run on them alone.
-func sortMoveCandidates(candidates []moveCandidate) {
-	slices.SortStableFunc(candidates, func(a, b moveCandidate) int {
-		return cmp.Or(cmp.Compare(a.getUtilization(), b.getUtilization()), cmp.Compare(a.snapshot.AttachmentCount, b.snapshot.AttachmentCount))
-	})
+// sortMoveCandidates draws a random order that interleaves the NAT classes. Only a drain puts the least
+// used relays first: they are the slowest, and returning users would overload a cell that has no others.
+func (r *Registry) sortMoveCandidates(candidates []moveCandidate) {
+	if r.balancer.isDraining {
+		slices.SortStableFunc(candidates, func(a, b moveCandidate) int {
+			return cmp.Or(cmp.Compare(a.getUtilization(), b.getUtilization()), cmp.Compare(a.snapshot.AttachmentCount, b.snapshot.AttachmentCount))
+		})
+	} else {
+		r.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+	}
 	var classSizes, classIndexes [wire.ReachabilitySymmetric + 1]float64
 	for _, candidate := range candidates {
 		classSizes[candidate.relay.getReachability()]++
@@ -175,7 +179,7 @@ func (r *Registry) moveSurplus(now machine.Time, retainedCount int, limit machin
 			candidates = append(candidates, moveCandidate{relay: relay, snapshot: snapshot})
 		}
 	}
-	sortMoveCandidates(candidates)
+	r.sortMoveCandidates(candidates)
 	for _, candidate := range candidates {
 		// Bulk flows use any capacity, so the load cannot hold back the first burst.
 		isPastBurst := float64(usableCount) <= (1-drainBurstShare)*float64(r.balancer.drainRelayCount)

@@ -13,6 +13,7 @@ import (
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relay"
+	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -127,6 +128,30 @@ func TestRestartedGatewayRegainsRelaysAndUsers(t *testing.T) {
 	t.Logf("recovery after %v: %v with %d moves", elapsed, n.GetRelayCounts(), moveCount)
 	if n.RunFor(30 * time.Second); moveCount > relayCount*3/10 || countMoves(n) != moveCount {
 		t.Fatalf("%d relays moved during the recovery and %d after it", moveCount, countMoves(n)-moveCount)
+	}
+}
+
+func TestRestartedGatewayGetsItsShareOfFastRelays(t *testing.T) {
+	const slowRate, fastRate, relayCount = 200 * wire.Kbit, 2 * wire.Mbit, 160
+	n := celltest.NewNetwork(t, 1, 2, false)
+	restarted, donor := n.Gateways[0], n.Gateways[1]
+	restarted.Process.Kill()
+	for range relayCount / 2 {
+		n.StartRelay(relay.Config{Rate: slowRate}, link.Config{})
+		n.StartRelay(relay.Config{Rate: fastRate}, link.Config{})
+	}
+	startUsers(n, 4*relayCount)
+	n.RunFor(20 * time.Second)
+	listFastRelays := func(g *celltest.Gateway) []discovery.TableEntry {
+		return slices.DeleteFunc(g.BuildTable(n.Now()).Entries, func(entry discovery.TableEntry) bool { return entry.AdvertisedRate != fastRate })
+	}
+	for _, entry := range listFastRelays(donor) {
+		donor.FindByID(entry.ID).State.Attach(&relaystate.User{})
+	}
+	restarted.Restart()
+	n.RunFor(time.Minute)
+	if count := len(listFastRelays(restarted)); count < relayCount/8 {
+		t.Fatalf("the restarted cell has %d of %d fast relays, expected about half; relay counts: %v", count, relayCount/2, n.GetRelayCounts())
 	}
 }
 
