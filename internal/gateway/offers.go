@@ -13,9 +13,11 @@ import (
 )
 
 const (
-	// A session gets offers once relays have held it below offerRate for offerDelay.
-	offerDelay = 2 * time.Second
-	offerRate  = 2 * wire.Mbit
+	// A session gets offers once relays have held it for offerDelay below both maxOfferRate and the
+	// capacity of offerRelayCount average relays. In a cell of slow relays, a faster session would gain little.
+	offerDelay      = 2 * time.Second
+	maxOfferRate    = 2 * wire.Mbit
+	offerRelayCount = 4
 	// minSpareShare is the part of its capacity that a relay's weight must reach for it to be offered.
 	minSpareShare = 0.3
 	// Each table offers a relay once, and once more per ratePerOffer of its weight.
@@ -36,6 +38,8 @@ type spareRelays struct {
 	offers [wire.ReachabilitySymmetric + 1][]*discovery.Candidate
 	// sessionQuota is the number of sessions that may still get offers from this table.
 	sessionQuota int
+	// offerRate is the delivery rate from which a session gets no offers.
+	offerRate wire.Rate
 }
 
 func (r *spareRelays) setTable(table discovery.CellTable) {
@@ -45,6 +49,7 @@ func (r *spareRelays) setTable(table discovery.CellTable) {
 		r.offers[class] = slices.Delete(r.offers[class], 0, len(r.offers[class]))
 	}
 	r.sessionQuota = 1 + table.Summary.UserCount/usersPerOffer
+	r.offerRate = min(offerRelayCount*table.Summary.Capacity/wire.Rate(max(table.Summary.RelayCount, 1)), maxOfferRate)
 	for index := range table.Entries {
 		entry := &table.Entries[index]
 		if entry.Weight <= minSpareShare*float32(entry.Capacity) {
@@ -58,10 +63,10 @@ func (r *spareRelays) setTable(table discovery.CellTable) {
 
 // takeCandidates draws relays that are not among paths. It starts with the most
 // restrictive NAT class that paths show the user to reach, because the fewest others can.
-func (r *spareRelays) takeCandidates(paths []*transport.Path, getClass func(wire.RelayID) wire.Reachability, random *rand.Rand) []discovery.Candidate {
+func (r *spareRelays) takeCandidates(deliveryRate wire.Rate, paths []*transport.Path, getClass func(wire.RelayID) wire.Reachability, random *rand.Rand) []discovery.Candidate {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.sessionQuota == 0 {
+	if r.sessionQuota == 0 || deliveryRate >= r.offerRate {
 		return nil
 	}
 	class := wire.ReachabilityPublic
@@ -88,11 +93,11 @@ func (r *spareRelays) takeCandidates(paths []*transport.Path, getClass func(wire
 
 // offerRelays sends spare relays to a session whose own are too slow for its data.
 func (s *session) offerRelays(now machine.Time) {
-	if s.GetBacklogDuration(now) < offerDelay || s.GetDeliveryRate() >= offerRate || s.IsAccessLimited() || now < s.offers.GetAvailableTime(offerLimit, 1) {
+	if s.GetBacklogDuration(now) < offerDelay || s.IsAccessLimited() || now < s.offers.GetAvailableTime(offerLimit, 1) {
 		return
 	}
 	gateway := s.shard.gateway
-	if candidates := gateway.spareRelays.takeCandidates(s.GetPaths(), gateway.registry.GetReachability, s.Random); len(candidates) > 0 {
+	if candidates := gateway.spareRelays.takeCandidates(s.GetDeliveryRate(), s.GetPaths(), gateway.registry.GetReachability, s.Random); len(candidates) > 0 {
 		s.offers.Take(now, offerLimit, 1)
 		s.sendCandidates(now, wire.MessageOffer, candidates)
 	}
