@@ -74,7 +74,7 @@ type member struct {
 // fill draws candidates until the window has its target size without the provisional
 // members. Public relays are scarce, and senders behind a symmetric NAT have no others.
 func (w *Window) fill(now machine.Time) {
-	for len(w.members) < min(w.targetSize+w.countProvisionalMembers(), maxMemberCount) && (!w.isCongested(now) || len(w.members) < w.Policy.GetSize().Min) {
+	for len(w.members) < min(w.targetSize+w.countMembers(w.isProvisional), maxMemberCount) && (!w.isCongested(now) || len(w.members) < w.Policy.GetSize().Min) {
 		if !w.admitCandidate(now, false) {
 			// An idle sender tolerates a small window: idleness alone never causes a lookup.
 			if len(w.members) < w.Policy.GetSize().Min || len(w.members) < w.targetSize && w.hasSustainedDemand(now) {
@@ -87,9 +87,13 @@ func (w *Window) fill(now machine.Time) {
 
 func (w *Window) isProvisional(m *member) bool { return m.skippedCount > 0 && !w.NAT.isSymmetric }
 
-func (w *Window) countProvisionalMembers() (count int) {
+func (w *Window) countAttachedMembers() int {
+	return w.countMembers(func(m *member) bool { return m.isAttached })
+}
+
+func (w *Window) countMembers(matches func(*member) bool) (count int) {
 	for _, member := range w.members {
-		if w.isProvisional(member) {
+		if matches(member) {
 			count++
 		}
 	}
@@ -218,12 +222,17 @@ func (w *Window) expireAttaches(now machine.Time) {
 		if member.isAttached || now < member.attachAt || member.attemptCount < maxAttachAttempts {
 			continue
 		}
-		w.remove(now, member, wire.VerdictRetired)
 		if w.rescueSince != 0 {
 			// The sender's own link may be at fault.
-			w.cache.candidates = append(w.cache.candidates, member.candidate)
-		} else if member.candidate.Reachability == wire.ReachabilitySymmetric {
+			w.returnToCache(now, member)
+			continue
+		}
+		w.remove(now, member, wire.VerdictRetired)
+		if member.candidate.Reachability == wire.ReachabilitySymmetric {
 			w.NAT.recordSymmetricAttach(false)
+		} else if w.countAttachedMembers() <= w.Policy.GetSize().Min/2 && now.Sub(w.cache.answeredAt) > minLookupInterval {
+			// The last members may not outlast the timeouts of all stale candidates.
+			w.requestLookup(now, false)
 		}
 	}
 }

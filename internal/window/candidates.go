@@ -13,7 +13,9 @@ import (
 const (
 	maxMembersPerGroup = 2
 	// lookupJitter spreads the lookups of senders that lose relays at the same moment.
-	lookupJitter = 10 * time.Second
+	// A window waits at most lookupJitterPerMember for each attached member.
+	lookupJitter          = 10 * time.Second
+	lookupJitterPerMember = 2 * time.Second
 	// minLookupInterval separates the lookups of a window that still delivers.
 	minLookupInterval = 25 * time.Second
 	// depletedLookupInterval applies instead while isDepleted holds.
@@ -154,8 +156,11 @@ func (w *Window) requestLookup(now machine.Time, isUrgent bool) {
 		cache.lookupAt = min(cache.lookupAt, earliest.Add(w.drawJitter(min(now.Sub(w.rescueSince)/2, lookupJitter))))
 	case w.isDepleted(now) && cache.lookupAt > earliest.Add(2*depletedLookupInterval):
 		cache.lookupAt = max(earliest, cache.answeredAt.Add(depletedLookupInterval)).Add(w.drawJitter(depletedLookupInterval / 2))
-	case cache.lookupAt == machine.Never:
-		cache.lookupAt = max(earliest, cache.answeredAt.Add(minLookupInterval)).Add(w.drawJitter(lookupJitter))
+	default:
+		earliest = max(earliest, cache.answeredAt.Add(minLookupInterval))
+		if jitter := min(lookupJitterPerMember*time.Duration(w.countAttachedMembers()), lookupJitter); cache.lookupAt > earliest.Add(jitter) {
+			cache.lookupAt = earliest.Add(w.drawJitter(jitter))
+		}
 	}
 }
 
@@ -206,6 +211,10 @@ func (w *Window) handleLookup(now machine.Time, lookup pendingLookup, response d
 		return
 	}
 	if err == nil {
+		if cache.batchRequestedAt < w.rescueSince {
+			// The rescue may have spent its budget and its current round on candidates that had exited.
+			w.rescueAttaches, w.rescueRoundAt = machine.TokenBucket{}, 0
+		}
 		cache.batchRequestedAt = lookup.requestedAt
 	}
 	cache.isLookingUp, cache.lastError, cache.answeredAt = cache.isLookingUp && lookup.requestedAt < cache.requestedAt, err, now

@@ -2,6 +2,7 @@ package systemtest
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,8 +36,9 @@ func TestAttachTimeoutGrowsWithRoundTripTime(t *testing.T) {
 
 		counts := n.countSentDatagrams(user, func([]byte) bool { return false })
 		initialCount := user.getStatus().Counters.Window.Attaches
-		for _, relay := range n.relays[:24] {
-			if relay.relay.GetStatus(relay.process.Now()).AttachmentCount > 0 {
+		for index, relay := range user.listWindowRelays() {
+			// The first member dies in any case, or a window without one of those 24 relays would need no attach.
+			if index == 0 || slices.Contains(n.relays[:24], relay) {
 				relay.process.Kill()
 			}
 		}

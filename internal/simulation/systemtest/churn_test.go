@@ -1,0 +1,76 @@
+package systemtest
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/fleet/link"
+	"lirra.example/lirra/internal/wire"
+)
+
+// churnRelayCount exceeds the size of a batch of candidates.
+const churnRelayCount = 80
+
+func (n *network) addPublicRelays(count int) []*relayNode {
+	for range count {
+		n.addRelay(link.Config{Delay: 20 * time.Millisecond}, 2*wire.Mbit, dropEverything)
+	}
+	return n.relays[len(n.relays)-count:]
+}
+
+// runStaleCacheTest calls test with an idle flow of a user behind a symmetric NAT.
+// All relays outside the user's window have exited, and replacements have registered.
+func runStaleCacheTest(t *testing.T, test func(n *network, idle *flow, replacements []*relayNode)) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.addPublicRelays(churnRelayCount)
+		n.world.RunFor(3 * time.Second)
+		user := n.addUser(link.Config{
+			Delay: 30 * time.Millisecond, NAT: link.NATConfig{Kind: wire.ReachabilitySymmetric, Filtering: true, IdleTimeout: 20 * time.Second},
+		})
+		idle := user.openIdleFlow()
+		n.world.RunFor(2 * time.Second)
+		members := user.listWindowRelays()
+		for _, r := range n.relays {
+			if !slices.Contains(members, r) {
+				r.process.Kill()
+			}
+		}
+		replacements := n.addPublicRelays(churnRelayCount)
+		n.world.RunFor(drawBetween(n, 30*time.Second, 50*time.Second))
+		test(n, idle, replacements)
+	})
+}
+
+func (u *userNode) waitUntilWindowHasAny(timeout time.Duration, relays []*relayNode) {
+	u.network.t.Helper()
+	u.network.waitUntil(timeout, "a replacement in the window", func() bool {
+		return slices.ContainsFunc(u.listWindowRelays(), func(r *relayNode) bool { return slices.Contains(relays, r) })
+	})
+}
+
+// Attaches to dead candidates must not use up the budget for those of the next lookup.
+func TestFlowSurvivesDeathOfWindowAndCache(t *testing.T) {
+	runStaleCacheTest(t, func(n *network, idle *flow, replacements []*relayNode) {
+		for _, r := range replacements[:churnRelayCount/2] {
+			r.isHostile = true
+		}
+		replica := n.deployment.Directories[0]
+		replica.LookupCount = 0
+		idle.user.killWindowRelays()
+		n.waitUntil(maxStall, "a lookup", func() bool { return replica.LookupCount > 0 })
+		idle.user.waitUntilWindowHasAny(500*time.Millisecond, replacements)
+		idle.origin.expectDelivery(3000, maxStall)
+	})
+}
+
+// The timeouts of all cached candidates alone take longer than the limit.
+func TestWindowWithOneRelayDoesNotWaitForStaleCandidates(t *testing.T) {
+	runStaleCacheTest(t, func(_ *network, idle *flow, replacements []*relayNode) {
+		for _, r := range idle.user.listWindowRelays()[1:] {
+			r.process.Kill()
+		}
+		idle.user.waitUntilWindowHasAny(20*time.Second, replacements)
+	})
+}
