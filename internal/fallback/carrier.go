@@ -20,7 +20,6 @@ const (
 	attachTimeout = 10 * time.Second
 	// idleTimeout equals the lifetime of a silent attachment.
 	idleTimeout   = 90 * time.Second
-	retryDelay    = 500 * time.Millisecond
 	sweepInterval = 500 * time.Millisecond
 )
 
@@ -49,12 +48,12 @@ func (c *carrier) addConnection(now machine.Time, peer netip.AddrPort) *connecti
 	return added
 }
 
-func (c *carrier) removeConnections(now machine.Time, isSelected func(*connection) bool) {
+func (c *carrier) removeConnections(isSelected func(*connection) bool) {
 	c.connections = slices.DeleteFunc(c.connections, func(current *connection) bool {
 		if !isSelected(current) {
 			return false
 		}
-		current.releaseSocket(now)
+		current.releaseSocket()
 		delete(c.byPeer, current.peer)
 		return true
 	})
@@ -73,6 +72,8 @@ func (c *carrier) deliverDatagram(now machine.Time, source *connection, datagram
 			source.isAttached, source.token = true, signal.Token
 		}
 	}
+	source.request = nil
+	source.stopDial()
 	if source.isAttached {
 		source.expiryTime = now.Add(idleTimeout)
 	}
@@ -86,13 +87,13 @@ func (c *carrier) Advance(now machine.Time) machine.Time {
 	}
 	deadline := c.inner.Advance(now)
 	c.ready = slices.DeleteFunc(c.ready, func(current *connection) bool {
-		current.flushOutput(now)
+		current.flushOutput()
 		current.isReady = current.isReadable && current.socket != nil
 		return !current.isReady
 	})
 	if now >= c.sweepTime {
 		c.sweepTime = now.Add(sweepInterval)
-		c.removeConnections(now, func(current *connection) bool { return now >= current.expiryTime })
+		c.removeConnections(func(current *connection) bool { return now >= current.expiryTime })
 	}
 	switch {
 	case len(c.ready) > 0:

@@ -31,9 +31,12 @@ type connection struct {
 	probeTime     machine.Time
 	probeInterval time.Duration
 	// isAttached is set once the relay has admitted the sender. Only then does input postpone expiryTime.
-	isAttached                                    bool
-	isReadable, isWriteBlocked, isReady, hasEnded bool
-	// cancelDial is set while the connection is being established.
+	isAttached                          bool
+	isReadable, isWriteBlocked, isReady bool
+	// request is a sender's newest request, until any datagram arrives. At dialTime the sender repeats it on a new socket.
+	request  []byte
+	dialTime machine.Time
+	// cancelDial is set while a socket is being established.
 	cancelDial func()
 }
 
@@ -51,7 +54,7 @@ func (c *connection) HandleSocketEvents(_ machine.Time, events machine.SocketEve
 }
 
 func (c *connection) enqueueDatagram(datagram []byte) {
-	if !c.hasEnded && len(c.output)+lengthSize+len(datagram) <= maxOutputBytes {
+	if c.socket != nil && len(c.output)+lengthSize+len(datagram) <= maxOutputBytes {
 		c.output = appendFrame(c.output, datagram)
 		c.carrier.markReady(c)
 	}
@@ -76,33 +79,38 @@ func (c *connection) readDatagrams(now machine.Time) {
 		rest, err = parseFrames(c.input[:len(c.input)+count], func(datagram []byte) { c.carrier.deliverDatagram(now, c, datagram) })
 	}
 	if err != nil {
-		c.releaseSocket(now)
+		c.releaseSocket()
 		return
 	}
 	c.input = append(c.input[:0], rest...)
 }
 
-func (c *connection) flushOutput(now machine.Time) {
+func (c *connection) flushOutput() {
 	if c.socket == nil || c.isWriteBlocked || len(c.output) == 0 {
 		return
 	}
 	c.vector[0] = c.output
 	count, err := c.socket.Write(c.vector[:])
 	if err != nil && !errors.Is(err, machine.ErrWouldBlock) {
-		c.releaseSocket(now)
+		c.releaseSocket()
 		return
 	}
 	c.output = append(c.output[:0], c.output[count:]...)
 	c.isWriteBlocked = len(c.output) > 0
 }
 
-// releaseSocket ends the connection. Its table entry remains for retryDelay, which spaces a sender's dials.
-func (c *connection) releaseSocket(now machine.Time) {
+func (c *connection) stopDial() {
 	if c.cancelDial != nil {
 		c.cancelDial()
+		c.cancelDial = nil
 	}
+}
+
+// releaseSocket ends the connection. Its table entry remains until expiryTime, so that a sender can repeat its request.
+func (c *connection) releaseSocket() {
+	c.stopDial()
 	if c.socket != nil {
 		c.socket.Reset()
 	}
-	*c = connection{carrier: c.carrier, peer: c.peer, isReady: c.isReady, hasEnded: true, expiryTime: now.Add(retryDelay)}
+	*c = connection{carrier: c.carrier, peer: c.peer, isReady: c.isReady, expiryTime: c.expiryTime, request: c.request, dialTime: c.dialTime}
 }

@@ -63,8 +63,54 @@ func TestSilentConnectionIsReplaced(t *testing.T) {
 	f := newConnectedFixture(t)
 	f.relayWrappers[relayAddresses[0]].connections[0].socket.SetHandler(stalledReader{})
 	f.sender.datagrams = nil
-	if f.sendAttaches(0, responseTimeout+time.Second); len(f.sender.datagrams) == 0 {
+	if f.sendAttaches(0, dialInterval+2*sendInterval); len(f.sender.datagrams) == 0 {
 		t.Fatalf("no answer after %d dials", f.dialCount)
+	}
+}
+
+func TestLateAnswerKeepsItsConnection(t *testing.T) {
+	f := newFixture(t)
+	f.isUDPBlocked, f.tcpLatency = true, 1200*time.Millisecond
+	f.sendAttaches(0, 10*time.Second)
+	socket := f.senderWrapper.connections[0].socket
+	for range 5 {
+		f.RunFor(5 * time.Second)
+		f.sendAttaches(0, sendInterval)
+	}
+	if current := f.senderWrapper.connections[0]; current.socket != socket || !current.isAttached {
+		t.Fatal("the connection was replaced, although each answer preceded the dial's")
+	}
+}
+
+func TestRequestIsRepeatedWhenTheLinkReturns(t *testing.T) {
+	f := newFixture(t)
+	f.isUDPBlocked, f.isTCPBlocked = true, true
+	f.sendAttaches(0, 2*time.Second)
+	f.RunFor(4 * time.Second)
+	f.isTCPBlocked = false
+	if f.RunFor(dialInterval + 4*latency); len(f.sender.datagrams) != 1 {
+		t.Fatalf("%d answers without a new request, expected 1", len(f.sender.datagrams))
+	}
+}
+
+func TestDialsEndAfterTheLastRequest(t *testing.T) {
+	f := newFixture(t)
+	f.isUDPBlocked, f.isTCPBlocked = true, true
+	f.sendAttaches(0, 2*time.Second)
+	f.RunFor(attachTimeout + sweepInterval)
+	f.dialCount = 0
+	if f.RunFor(time.Minute); f.dialCount != 0 {
+		t.Fatalf("%d dials after attachTimeout, expected 0", f.dialCount)
+	}
+}
+
+func TestFirstUDPAnswerEndsTheProbeBackoffOfAllRelays(t *testing.T) {
+	f := newConnectedFixture(t)
+	f.sendAttaches(0, 2*maxProbeInterval)
+	f.isUDPBlocked = false
+	f.sendAttaches(1, sendInterval)
+	if f.sendAttaches(0, 2*sendInterval); f.relays[0].isLastSourceTCP() {
+		t.Fatal("relay 0 still uses TCP after relay 1 has answered over UDP")
 	}
 }
 
@@ -76,10 +122,10 @@ func (stalledReader) HandleSocketEvents(machine.Time, machine.SocketEvents) {}
 func TestSenderRedialsAtLimitedRate(t *testing.T) {
 	f := newConnectedFixture(t)
 	wrapper := f.relayWrappers[relayAddresses[0]]
-	wrapper.Post(func(now machine.Time) { wrapper.removeConnections(now, func(*connection) bool { return true }) })
+	wrapper.Post(func(machine.Time) { wrapper.removeConnections(func(*connection) bool { return true }) })
 	const outageDuration = 10 * time.Second
 	f.isTCPBlocked, f.sender.datagrams = true, nil
-	if f.sendAttaches(0, outageDuration); f.dialCount > int(outageDuration/retryDelay) || len(f.sender.datagrams) > 0 {
+	if f.sendAttaches(0, outageDuration); f.dialCount > int(outageDuration/dialInterval)+1 || len(f.sender.datagrams) > 0 {
 		t.Fatalf("%d dials and %d answers during the outage", f.dialCount, len(f.sender.datagrams))
 	}
 	f.isTCPBlocked = false

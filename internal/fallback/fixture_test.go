@@ -54,11 +54,12 @@ type fixture struct {
 	relayWrappers              map[netip.AddrPort]*RelayWrapper
 	relays                     []*recordingMachine
 	isUDPBlocked, isTCPBlocked bool
+	tcpLatency                 time.Duration
 	dialCount                  int
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{World: simulation.NewWorld(), relayWrappers: map[netip.AddrPort]*RelayWrapper{}}
+	f := &fixture{World: simulation.NewWorld(), relayWrappers: map[netip.AddrPort]*RelayWrapper{}, tcpLatency: latency}
 	f.Latency, f.process = latency, f.NewProcess(0)
 	f.Filter = func(_, _ netip.AddrPort, _ []byte) bool { return !f.isUDPBlocked }
 	bindEndpoint := func(address netip.AddrPort) *simulation.Endpoint {
@@ -90,7 +91,7 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) connectSocket(source, relay netip.AddrPort) *simulation.Socket {
-	local, remote := simulation.NewSocketPair(f.process, f.process, simulation.SocketConfig{Latency: latency, SendBufferBytes: 5000})
+	local, remote := simulation.NewSocketPair(f.process, f.process, simulation.SocketConfig{Latency: f.tcpLatency, SendBufferBytes: 5000})
 	f.relayWrappers[relay].Post(func(now machine.Time) { f.relayWrappers[relay].AcceptConnection(now, remote, source) })
 	return local
 }
@@ -98,7 +99,7 @@ func (f *fixture) connectSocket(source, relay netip.AddrPort) *simulation.Socket
 func (f *fixture) DialTCP(address netip.AddrPort, _ netip.Addr, _ time.Duration, done func(machine.Time, machine.Socket, error)) func() {
 	f.dialCount++
 	isCanceled := false
-	f.process.Schedule(2*latency, func(now machine.Time) {
+	f.process.Schedule(2*f.tcpLatency, func(now machine.Time) {
 		switch {
 		case isCanceled:
 		case f.isTCPBlocked:

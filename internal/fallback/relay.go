@@ -31,7 +31,7 @@ func getHostPrefix(peer netip.AddrPort) netip.Prefix {
 // AcceptConnection takes a connection to the relay's TCP port, or resets it at a connection limit.
 func (w *RelayWrapper) AcceptConnection(now machine.Time, socket machine.Socket, remote netip.AddrPort) {
 	peer := netip.AddrPortFrom(netip.AddrFrom16(remote.Addr().As16()).WithZone(peerZone), remote.Port())
-	w.removeConnections(now, func(current *connection) bool { return current.hasEnded || current.peer == peer })
+	w.removeConnections(func(current *connection) bool { return current.socket == nil || current.peer == peer })
 	hostPrefix, hostCount := getHostPrefix(peer), 0
 	for _, current := range w.connections {
 		if getHostPrefix(current.peer) == hostPrefix {

@@ -1,6 +1,7 @@
 package fallback
 
 import (
+	"bytes"
 	"log/slog"
 	"net/netip"
 	"time"
@@ -16,9 +17,8 @@ const (
 	maxCountedInterval       = 500 * time.Millisecond
 	dialTimeout              = 3 * time.Second
 	maxSenderConnectionCount = 128
-	// responseTimeout ends a connection that stays silent after a request. After an
-	// outage, TCP's next retransmission can be as far away as the outage was long.
-	responseTimeout  = dialTimeout
+	// dialInterval is the time after which an answer is overdue, and the least time between two dials of one relay.
+	dialInterval     = time.Second
 	minProbeInterval = time.Second
 	maxProbeInterval = 16 * time.Second
 )
@@ -54,10 +54,13 @@ func (w *SenderWrapper) HandleDatagram(now machine.Time, source netip.AddrPort, 
 	if w.now = now; isCarried(datagram) {
 		if w.isReported {
 			w.logger.Info("a relay answers over UDP again; returning to UDP")
+			for _, current := range w.connections {
+				current.probeTime, current.probeInterval = now, 0
+			}
 		}
 		w.unansweredDuration, w.lastSendTime, w.isReported = 0, now, false
 		if existing := w.byPeer[source]; existing != nil && (!existing.isAttached || hasToken(datagram, existing.token)) {
-			w.removeConnections(now, func(current *connection) bool { return current == existing })
+			w.removeConnections(func(current *connection) bool { return current == existing })
 		}
 	}
 	w.inner.HandleDatagram(now, source, datagram)
@@ -71,7 +74,7 @@ func (w *SenderWrapper) Advance(now machine.Time) machine.Time {
 		w.unansweredDuration += min(now.Sub(w.lastSendTime), maxCountedInterval)
 		w.lastSendTime, w.hasSent = now, false
 	}
-	return deadline
+	return min(deadline, w.dialOverdueRelays())
 }
 
 // probeUDP requests a receipt over UDP, with exponential backoff. The relay challenges the
@@ -90,17 +93,14 @@ func (w *SenderWrapper) Send(destination netip.AddrPort, datagram []byte) {
 		// A relay answers only signals itself. Forwarded datagrams also go unanswered when the gateway fails.
 		datagramType := wire.Type(datagram[0])
 		w.hasSent = w.hasSent || !datagramType.IsForwarded()
-		current := w.byPeer[destination]
-		if current == nil && w.unansweredDuration > activationDelay && len(w.connections) < maxSenderConnectionCount {
-			current = w.dialRelay(destination)
+		if datagramType.IsRequest() {
+			w.recordRequest(destination, datagram)
 		}
+		current := w.byPeer[destination]
 		if current != nil && (current.isAttached || !datagramType.IsForwarded()) {
 			current.enqueueDatagram(datagram)
 		}
 		if current != nil && current.isAttached {
-			if datagramType.IsRequest() {
-				current.expiryTime = min(current.expiryTime, w.now.Add(responseTimeout))
-			}
 			w.probeUDP(current)
 			return
 		}
@@ -108,18 +108,58 @@ func (w *SenderWrapper) Send(destination netip.AddrPort, datagram []byte) {
 	w.Host.Send(destination, datagram)
 }
 
-func (w *SenderWrapper) dialRelay(address netip.AddrPort) *connection {
-	dialed := w.addConnection(w.now, address)
-	dialed.cancelDial = w.dialer.DialTCP(address, netip.Addr{}, dialTimeout, func(now machine.Time, socket machine.Socket, err error) {
-		if dialed.cancelDial = nil; err != nil {
-			dialed.releaseSocket(now)
+// recordRequest keeps request for dialOverdueRelays if the relay is, or must now be, reached over TCP.
+func (w *SenderWrapper) recordRequest(relay netip.AddrPort, request []byte) {
+	current := w.byPeer[relay]
+	switch {
+	case current != nil && current.socket != nil:
+		if current.request == nil {
+			current.dialTime = w.now.Add(dialInterval)
+		}
+	case w.unansweredDuration <= activationDelay || current == nil && len(w.connections) == maxSenderConnectionCount:
+		return
+	case current == nil:
+		current = w.addConnection(w.now, relay)
+	}
+	current.request, current.expiryTime = bytes.Clone(request), w.now.Add(attachTimeout)
+}
+
+// dialOverdueRelays dials each relay with an overdue answer, and returns the time of the next dial.
+func (w *SenderWrapper) dialOverdueRelays() machine.Time {
+	deadline := machine.Never
+	for _, current := range w.connections {
+		switch {
+		case current.request == nil || current.cancelDial != nil:
+		case w.now < current.dialTime:
+			deadline = min(deadline, current.dialTime)
+		default:
+			w.dialRelay(current)
+		}
+	}
+	return deadline
+}
+
+// dialRelay replaces the socket only if the dial overtakes the answer. The old socket then has a
+// stale address, or waits for a retransmission that can be as far away as the last outage was long.
+func (w *SenderWrapper) dialRelay(current *connection) {
+	if current.isAttached {
+		// The sender may have moved to a network that passes only UDP.
+		current.probeTime = w.now
+		w.probeUDP(current)
+	}
+	current.dialTime = w.now.Add(dialInterval)
+	current.cancelDial = w.dialer.DialTCP(current.peer, netip.Addr{}, dialTimeout, func(now machine.Time, socket machine.Socket, err error) {
+		current.cancelDial = nil
+		if w.Wake(); err != nil {
 			return
 		}
 		if !w.isReported {
 			w.isReported = true
 			w.logger.Warn("no relay answers over UDP; using TCP")
 		}
-		dialed.attachSocket(socket)
+		current.releaseSocket()
+		current.attachSocket(socket)
+		current.enqueueDatagram(current.request)
+		current.dialTime = now.Add(dialInterval)
 	})
-	return dialed
 }
