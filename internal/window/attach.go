@@ -40,6 +40,9 @@ var challengeLimit = machine.RateLimit{PerSecond: 1, Burst: 3}
 
 var rescueAttachLimit = machine.RateLimit{PerSecond: 0.5, Burst: 16}
 
+// renewalRoundLimit bounds the renewals that a hostile relay can cause with false addresses.
+var renewalRoundLimit = machine.RateLimit{PerSecond: 0.25, Burst: 1}
+
 var restoredPathLimit = machine.RateLimit{PerSecond: 1, Burst: 3}
 
 // member is a relay in the window, from the first Attach on.
@@ -370,8 +373,8 @@ func (w *Window) handleAttached(now machine.Time, member *member, signal wire.Si
 			w.NAT.recordSymmetricAttach(true)
 		}
 	case member.attachment == signal.Attachment:
-		if member.path != nil && w.rescueSince != 0 && signal.ObservedAddress != previousAddress {
-			w.session.ProbePath(now, member.path)
+		if member.path != nil && signal.ObservedAddress != previousAddress {
+			w.handleMovedAttachment(now, member)
 		}
 		return
 	case w.rescueSince == 0:
@@ -383,6 +386,22 @@ func (w *Window) handleAttached(now machine.Time, member *member, signal wire.Si
 	}
 	member.isAttached, member.attachment = true, signal.Attachment
 	w.addPath(now, member)
+}
+
+// handleMovedAttachment renews the other members, because their relays probably have the old
+// address too. A rescue ends with the first delivering path, and they would then be evicted.
+func (w *Window) handleMovedAttachment(now machine.Time, moved *member) {
+	if w.rescueSince != 0 {
+		w.session.ProbePath(now, moved.path)
+	}
+	if !w.renewalRounds.Take(now, renewalRoundLimit, 1) {
+		return
+	}
+	for _, member := range w.members {
+		if member.isAttached && member.observedAddress != moved.observedAddress {
+			w.sendAttach(member)
+		}
+	}
 }
 
 // startRestoringPaths adds a session's first paths and keeps the NAT mappings of the members that must wait.

@@ -79,9 +79,9 @@ type Window struct {
 	// rescueSince is when the window last lost, or first lacked, a delivering relay. It is zero while it has one.
 	rescueSince machine.Time
 	// rescueRoundAt is the last time at which a rescue renewed or started attachments.
-	rescueRoundAt                 machine.Time
-	rescueAttaches, restoredPaths machine.TokenBucket
-	receiptRequests               machine.TokenBucket
+	rescueRoundAt                  machine.Time
+	rescueAttaches, restoredPaths  machine.TokenBucket
+	receiptRequests, renewalRounds machine.TokenBucket
 	// hadFewMembers is set if the last review of a delivering window found at most maxRunOutCount members.
 	hadFewMembers               bool
 	isSuspended, hasLostSession bool

@@ -141,6 +141,20 @@ func TestAddressChangeRestoresEveryAttachment(t *testing.T) {
 	}
 }
 
+// The changes exhaust the budget of receipt requests, each of which moves only one attachment.
+func TestRepeatedAddressChangesEvictNoRelay(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		for range 5 {
+			user.changeAddress(0)
+			for range 50 {
+				user.openFlow(planDownload(20_000))
+				n.world.RunFor(drawBetween(n, 0, 320*time.Millisecond))
+			}
+		}
+		user.expectNoEviction()
+	})
+}
+
 // The relays answer at the old address during the pause, which must not excuse them from a renewal.
 func TestAddressChangeDuringGatewayPauseBreaksNoFlow(t *testing.T) {
 	t.Parallel()
