@@ -22,14 +22,20 @@ import (
 	"lirra.example/lirra/internal/localnet"
 )
 
+const httpFlagUsage = "open half of the flows with HTTP CONNECT instead of SOCKS5"
+
 func newRunCommand() *cobra.Command {
 	command := &cobra.Command{Use: "run", Short: "Run the whole audit in network namespaces, as root", Args: cobra.NoArgs}
 	outputDirectory := addRequiredFlag(command, "output-dir", "new directory for records and logs")
-	phases := command.Flags().StringSlice("phases", lab.PhaseNames, "phases to run")
-	lossPerMille := command.Flags().Uint("loss-per-mille", 0, "packets in 1,000 that the router drops at random, except the origin's; a path crosses it twice")
+	var config lab.Config
+	command.Flags().StringSliceVar(&config.Phases, "phases", lab.PhaseNames, "phases to run")
+	command.Flags().UintVar(&config.LossPerMille, "loss-per-mille", 0, "packets in 1,000 that the router drops at random, except the origin's; a path crosses it twice")
+	command.Flags().BoolVar(&config.HasNAT, "nat", false, "put two senders and a third of the relays behind cone and symmetric NATs")
+	command.Flags().BoolVar(&config.BlocksUDP, "block-udp", false, "drop the senders' UDP during all phases")
+	command.Flags().BoolVar(&config.UsesHTTP, "http", false, httpFlagUsage)
 	command.RunE = func(*cobra.Command, []string) error {
-		if *lossPerMille >= 1000 {
-			return fmt.Errorf("--loss-per-mille is %d, expected less than 1000", *lossPerMille)
+		if config.LossPerMille >= 1000 {
+			return fmt.Errorf("--loss-per-mille is %d, expected less than 1000", config.LossPerMille)
 		}
 		if err := os.Mkdir(*outputDirectory, 0o700); err != nil {
 			return err
@@ -39,7 +45,7 @@ func newRunCommand() *cobra.Command {
 			return err
 		}
 		defer faultLog.Close()
-		config := lab.Config{OutputDirectory: *outputDirectory, Phases: *phases, LossPerMille: *lossPerMille, FaultLog: io.MultiWriter(faultLog, os.Stderr)}
+		config.OutputDirectory, config.FaultLog = *outputDirectory, io.MultiWriter(faultLog, os.Stderr)
 		if config.Audit, err = os.Executable(); err != nil {
 			return err
 		}
@@ -96,12 +102,13 @@ func newOriginCommand() *cobra.Command {
 }
 
 func newClientCommand() *cobra.Command {
-	command := &cobra.Command{Use: "client", Short: "Send and record flows through a SOCKS5 proxy", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "client", Short: "Send and record flows through a sender's proxy", Args: cobra.NoArgs}
 	outputDirectory := addRequiredFlag(command, "output-dir", "directory for the record")
 	name := addRequiredFlag(command, "name", "HOST of this client's sender in the fault log")
 	proxyAddress, originAddress := addRequiredFlag(command, "proxy", "HOST:PORT of the sender"), addRequiredFlag(command, "origin", "HOST:PORT of the origin")
 	rate := command.Flags().Uint("rate", 6, "new flows per second, about 100 kB each")
 	duration := command.Flags().Duration("duration", time.Hour, "time after which no flow starts, as after SIGTERM")
+	usesHTTP := command.Flags().Bool("http", false, httpFlagUsage)
 	plansJSON := command.Flags().String("plans", "", `flows to run at once instead of random ones, such as [{"DownloadBytes":1000}]`)
 	command.RunE = func(*cobra.Command, []string) error {
 		if *rate == 0 || *name == "" {
@@ -121,7 +128,7 @@ func newClientCommand() *cobra.Command {
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *duration)
 		defer cancel()
-		client := audit.Client{Name: *name, Proxy: proxy, Origin: origin, FlowsPerSecond: float64(*rate), Recorder: recorder}
+		client := audit.Client{Name: *name, Proxy: proxy, Origin: origin, FlowsPerSecond: float64(*rate), Recorder: recorder, UsesHTTP: *usesHTTP}
 		if plans != nil {
 			client.RunPlans(plans)
 		} else {

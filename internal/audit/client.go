@@ -1,12 +1,14 @@
 package audit
 
 import (
+	"bufio"
 	"context"
 	"encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"net/netip"
 	"sync"
 	"time"
@@ -15,13 +17,15 @@ import (
 // flowTimeout exceeds maxPlanDelay plus a stall, and the longest random plan plus idleOutageLimit.
 const flowTimeout = 90 * time.Second
 
-// Client generates open-loop load through a SOCKS5 proxy.
+// Client generates open-loop load through a proxy.
 type Client struct {
 	// Name is the host by which a fault refers to the client's sender.
 	Name           string
 	Proxy, Origin  netip.AddrPort
 	FlowsPerSecond float64
 	Recorder       *Recorder
+	// UsesHTTP opens the flows with an odd ID by HTTP CONNECT instead of SOCKS5.
+	UsesHTTP bool
 }
 
 func drawPlan() Plan {
@@ -80,7 +84,11 @@ func (c Client) runFlow(plan Plan) {
 		_ = conn.SetLinger(0)
 		defer func() { _ = conn.SetLinger(-1) }()
 		_ = conn.SetDeadline(time.Now().Add(flowTimeout))
-		record.Reply, err = requestConnect(conn, c.Origin)
+		if c.UsesHTTP && plan.ID%2 == 1 {
+			record.Reply, err = requestHTTPConnect(conn, c.Origin)
+		} else {
+			record.Reply, err = requestSOCKSConnect(conn, c.Origin)
+		}
 	}
 	if err != nil {
 		record.Outcome, record.Error, record.EndTime = OutcomeRefused, err.Error(), GetTime()
@@ -94,8 +102,25 @@ func (c Client) runFlow(plan Plan) {
 	record.exchangeContent(conn)
 }
 
-// requestConnect performs a SOCKS5 CONNECT without authentication and returns the reply code.
-func requestConnect(conn net.Conn, origin netip.AddrPort) (byte, error) {
+// requestHTTPConnect returns replyOverloaded for each status that the user guide pairs with that SOCKS5 code.
+func requestHTTPConnect(conn net.Conn, origin netip.AddrPort) (byte, error) {
+	if _, err := fmt.Fprintf(conn, "CONNECT %v HTTP/1.1\r\nHost: %[1]v\r\n\r\n", origin); err != nil {
+		return 0, err
+	}
+	// The origin sends nothing before it has the plan, so the reader buffers no byte of the flow.
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil) //nolint:bodyclose // The body is the flow.
+	if err != nil || response.StatusCode == http.StatusOK {
+		return 0, err
+	}
+	err = fmt.Errorf("HTTP status %d", response.StatusCode)
+	if response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusTooManyRequests {
+		return replyOverloaded, err
+	}
+	return 0, err
+}
+
+// requestSOCKSConnect performs a SOCKS5 CONNECT without authentication and returns the reply code.
+func requestSOCKSConnect(conn net.Conn, origin netip.AddrPort) (byte, error) {
 	const version, connect, typeIPv4, typeIPv6 = 5, 1, 1, 4
 	request := []byte{version, connect, 0, typeIPv4}
 	if origin.Addr().Is6() {

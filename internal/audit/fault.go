@@ -36,6 +36,7 @@ const (
 	ActionOverload      Action = "overload"
 	ActionDrain         Action = "drain"
 	ActionChangeAddress Action = "change-address"
+	ActionFlushNAT      Action = "flush-nat"
 	ActionRandomLoss    Action = "random-loss"
 	ActionBlockUDP      Action = "block-udp"
 )
@@ -48,7 +49,7 @@ var (
 	actions    = []Action{
 		ActionKill, ActionRestartEmpty, ActionRestartOld, ActionPause, ActionPartition,
 		ActionDropInbound, ActionDropOutbound, ActionBlackhole, ActionRevoke, ActionOverload,
-		ActionDrain, ActionChangeAddress, ActionRandomLoss, ActionBlockUDP,
+		ActionDrain, ActionChangeAddress, ActionFlushNAT, ActionRandomLoss, ActionBlockUDP,
 	}
 )
 
@@ -108,7 +109,7 @@ func (f Fault) isUserLinkOutage() bool {
 // isOutage reports whether the documents allow the fault to break or refuse flows.
 func (f Fault) isOutage() bool {
 	switch {
-	case f.Action == ActionOverload, f.Action == ActionChangeAddress, f.Action == ActionRandomLoss, f.Role == RoleDirectory,
+	case f.Action == ActionOverload, f.Action == ActionChangeAddress, f.Action == ActionFlushNAT, f.Action == ActionRandomLoss, f.Role == RoleDirectory,
 		f.Action == ActionBlockUDP && f.Role == RoleSender,
 		f.Action == ActionPause && f.End-f.Start <= harmlessPause,
 		f.Action == ActionDrain && f.End-f.Start < drainTimeout && f.Role != RoleSender && f.Host != AllHosts:

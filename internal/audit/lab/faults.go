@@ -14,8 +14,13 @@ import (
 	"lirra.example/lirra/internal/audit"
 )
 
-// planFault applies action to nodes of one role for duration. A restart ends when the nodes are ready.
 func (l *lab) planFault(action audit.Action, duration time.Duration, nodes ...*node) step {
+	return l.planFaultDuring(action, planDelay(duration), nodes...)
+}
+
+// planFaultDuring applies action to nodes of one role while inner runs. A restart ends when the nodes are ready.
+// A drain, an address change and a NAT flush have no duration, and ignore inner.
+func (l *lab) planFaultDuring(action audit.Action, inner step, nodes ...*node) step {
 	return func(ctx context.Context) (err error) {
 		fault := audit.Fault{Start: audit.GetTime(), Role: nodes[0].role, Host: nodes[0].ip.String(), Action: action}
 		if len(nodes) == len(l.hosts[fault.Role]) {
@@ -25,17 +30,19 @@ func (l *lab) planFault(action audit.Action, duration time.Duration, nodes ...*n
 		}
 		switch action {
 		case audit.ActionPause:
-			err = errors.Join(signalNodes(nodes, syscall.SIGSTOP), sleepFor(ctx, duration), signalNodes(nodes, syscall.SIGCONT))
+			err = errors.Join(signalNodes(nodes, syscall.SIGSTOP), inner(ctx), signalNodes(nodes, syscall.SIGCONT))
 		case audit.ActionKill, audit.ActionRestartEmpty, audit.ActionRestartOld:
-			err = restartNodes(ctx, action, duration, nodes)
+			err = restartNodes(ctx, action, inner, nodes)
 		case audit.ActionDrain:
 			err = drainNodes(ctx, nodes)
 		case audit.ActionChangeAddress:
 			err = applyToNodes(nodes, (*node).changeAddress)
+		case audit.ActionFlushNAT:
+			err = applyToNodes(nodes, (*node).flushNAT)
 		case audit.ActionOverload:
-			err = overloadSenders(ctx, duration, nodes)
+			err = overloadSenders(ctx, inner, nodes)
 		default:
-			err = l.filterPackets(ctx, &fault, duration, nodes)
+			err = l.filterPackets(ctx, &fault, inner, nodes)
 		}
 		return errors.Join(err, l.logFault(fault))
 	}
@@ -45,14 +52,14 @@ func signalNodes(nodes []*node, signal syscall.Signal) error {
 	return applyToNodes(nodes, func(n *node) error { return n.process.Process.Signal(signal) })
 }
 
-func restartNodes(ctx context.Context, action audit.Action, duration time.Duration, nodes []*node) error {
+func restartNodes(ctx context.Context, action audit.Action, inner step, nodes []*node) error {
 	err := applyToNodes(nodes, func(n *node) error {
 		if err := stopProcess(n.process, syscall.SIGKILL); n.process.ProcessState.Exited() {
 			return errors.Join(fmt.Errorf("%s exited before SIGKILL", n.getName()), err)
 		}
 		return n.replaceState(action)
 	})
-	if err = errors.Join(err, sleepFor(ctx, duration)); err != nil {
+	if err = errors.Join(err, inner(ctx)); err != nil {
 		return err
 	}
 	return startLirraNodes(ctx, nodes)
@@ -80,15 +87,14 @@ func planFlows(sender *node, count int, plan audit.Plan) step {
 }
 
 // overloadSenders offers several times the relays' capacity, and waits for the accepted flows.
-func overloadSenders(ctx context.Context, duration time.Duration, nodes []*node) error {
-	var steps []step
-	for _, n := range nodes {
-		steps = append(steps, func(ctx context.Context) error {
-			client, err := n.startClient("--rate", fmt.Sprint(25*flowsPerSecond))
-			return errors.Join(err, sleepFor(ctx, duration), stopProcess(client, syscall.SIGTERM))
-		})
-	}
-	return combineParallel(steps...)(ctx)
+func overloadSenders(ctx context.Context, inner step, nodes []*node) error {
+	var stopSteps []step
+	err := applyToNodes(nodes, func(n *node) error {
+		client, err := n.startClient("--rate", fmt.Sprint(25*flowsPerSecond))
+		stopSteps = append(stopSteps, func(context.Context) error { return stopProcess(client, syscall.SIGTERM) })
+		return err
+	})
+	return errors.Join(err, inner(ctx), combineParallel(stopSteps...)(ctx))
 }
 
 // planActiveGatewayFault selects, when it runs, the gateway of the most recent flow.

@@ -15,10 +15,11 @@ import (
 // minDataLength separates data packets from heartbeats, receipts and acknowledgments.
 const minDataLength = 600
 
+// joinAddresses includes each node's alternate address, so that a filter outlasts changeAddress.
 func joinAddresses(nodes []*node) string {
 	var addresses []string
 	for _, n := range nodes {
-		addresses = append(addresses, n.ip.String())
+		addresses = append(addresses, n.ip.String(), n.ip.Next().String())
 	}
 	return strings.Join(addresses, ",")
 }
@@ -52,9 +53,9 @@ func (l *lab) runWithRandomLoss(ctx context.Context, schedule step) error {
 }
 
 // filterPackets drops at the router, so that no node gets a send error.
-func (l *lab) filterPackets(ctx context.Context, fault *audit.Fault, duration time.Duration, nodes []*node) error {
+func (l *lab) filterPackets(ctx context.Context, fault *audit.Fault, inner step, nodes []*node) error {
 	inbound, outbound := "ip daddr {"+joinAddresses(nodes)+"}", "ip saddr {"+joinAddresses(nodes)+"}"
-	table, rules := nodes[0].getName()+"-"+string(fault.Action), map[audit.Action]string{
+	table, rules := fmt.Sprint(nodes[0].getName(), "-", len(nodes), "-", fault.Action), map[audit.Action]string{
 		audit.ActionDropInbound:  inbound + " drop",
 		audit.ActionDropOutbound: outbound + " drop",
 		audit.ActionPartition:    inbound + " drop; " + outbound + " drop",
@@ -67,9 +68,9 @@ func (l *lab) filterPackets(ctx context.Context, fault *audit.Fault, duration ti
 		return err
 	}
 	if fault.Action == audit.ActionBlackhole {
-		err = l.measureBlackhole(ctx, table, fault, duration)
+		err = l.measureBlackhole(ctx, table, fault, inner)
 	} else {
-		err = sleepFor(ctx, duration)
+		err = inner(ctx)
 	}
 	_, deleteError := l.runNft("delete table ip %s", table)
 	return errors.Join(err, deleteError)
@@ -104,20 +105,19 @@ func (l *lab) buildUserCounterRules(relays []*node) string {
 	return strings.Join(rules, "; ")
 }
 
-// measureBlackhole waits for duration. The first counter of table has all data packets, and the others are those of buildUserCounterRules.
-func (l *lab) measureBlackhole(ctx context.Context, table string, fault *audit.Fault, duration time.Duration) error {
+// measureBlackhole runs inner, which must outlast EvictionLimit.
+// The first counter of table has all data packets, and the others are those of buildUserCounterRules.
+func (l *lab) measureBlackhole(ctx context.Context, table string, fault *audit.Fault, inner step) error {
 	const headerSize = 28
-	limit := time.Duration(audit.EvictionLimit) * time.Second
-	var samples [][]counter
-	for _, delay := range []time.Duration{limit, duration - limit} {
-		sleepError := sleepFor(ctx, delay)
-		counters, err := l.readCounters(table)
-		if err = errors.Join(sleepError, err); err != nil {
-			return err
-		}
-		samples = append(samples, counters)
+	var early []counter
+	runError := combineParallel(inner, combineSerial(time.Duration(audit.EvictionLimit)*time.Second, func(context.Context) (err error) {
+		early, err = l.readCounters(table)
+		return err
+	}))(ctx)
+	total, err := l.readCounters(table)
+	if err = errors.Join(runError, err); err != nil {
+		return err
 	}
-	early, total := samples[0], samples[1]
 	fault.EarlyBytes, fault.LateBytes = early[0].byteCount, total[0].byteCount-early[0].byteCount
 	for index := 1; index < len(total); index++ {
 		payloadBytes := total[index].byteCount - early[index].byteCount - headerSize*(total[index].packetCount-early[index].packetCount)

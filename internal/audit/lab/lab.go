@@ -37,6 +37,12 @@ type Config struct {
 	Phases []string
 	// LossPerMille is the router's random loss during all phases.
 	LossPerMille uint
+	// HasNAT puts two senders and a third of the relays behind NATs.
+	HasNAT bool
+	// BlocksUDP makes all senders depend on the TCP fallback during all phases.
+	BlocksUDP bool
+	// UsesHTTP makes the clients open half of their flows with HTTP CONNECT.
+	UsesHTTP bool
 	// FaultLog gets one line per fault, when it ends.
 	FaultLog io.Writer
 }
@@ -53,7 +59,7 @@ type lab struct {
 	logMutex   sync.Mutex
 }
 
-// Run starts a network in namespaces and records its traffic during the selected phases. It needs root, ip, nft and curl.
+// Run starts a network in namespaces and records its traffic during the selected phases. It needs root, ip, nft, curl and, with HasNAT, conntrack.
 func Run(ctx context.Context, config Config) error {
 	for _, name := range config.Phases {
 		if phases[name] == nil {
@@ -68,9 +74,13 @@ func Run(ctx context.Context, config Config) error {
 	if err := l.createNetwork(); err != nil {
 		return err
 	}
+	schedule := l.runPhases
+	if l.BlocksUDP {
+		schedule = l.planFaultDuring(audit.ActionBlockUDP, schedule, l.listNodes(audit.RoleSender)...)
+	}
 	err := l.startNodes(ctx)
 	if err == nil {
-		err = l.runWithRandomLoss(ctx, l.runPhases)
+		err = l.runWithRandomLoss(ctx, schedule)
 	}
 	return errors.Join(err, l.stopTraffic())
 }
@@ -101,14 +111,14 @@ func (l *lab) createNetwork() error {
 			return err
 		}
 	}
-	_, err := runCommand("ip", "netns", "exec", l.router, "sh", "-c", "echo 1 >/proc/sys/net/ipv4/ip_forward")
-	return err
+	return enableForwarding(l.router)
 }
 
 func (l *lab) removeNetwork() {
 	for _, n := range l.nodes {
 		_ = stopProcess(n.process, syscall.SIGKILL)
 		_, _ = runCommand("ip", "netns", "delete", n.getNamespace())
+		_, _ = runCommand("ip", "netns", "delete", n.getPublicNamespace())
 	}
 	_, _ = runCommand("ip", "netns", "delete", l.router)
 }

@@ -51,27 +51,6 @@ func runCommand(arguments ...string) (string, error) {
 	return string(output), nil
 }
 
-// createNamespace links a new namespace to the router.
-func (n *node) createNamespace() error {
-	_, err := runCommand("sh", "-ec", `ip netns add $2
-		ip -n $1 link add $3 up type veth peer name wan netns $2
-		ip -n $1 address add $4/24 dev $3
-		printf 'link set lo up\nlink set wan up\naddress add %s/24 dev wan\nroute add default via %s\n' $5 $4 | ip -n $2 -batch -`,
-		"sh", n.lab.router, n.getNamespace(), n.getName(), n.ip.Prev().String(), n.ip.String())
-	return err
-}
-
-// changeAddress switches between ip and the next address. Packets to the previous one are lost.
-func (n *node) changeAddress() error {
-	address := n.ip
-	if n.hasAlternateAddress = !n.hasAlternateAddress; n.hasAlternateAddress {
-		address = address.Next()
-	}
-	_, err := runCommand("sh", "-ec", `printf 'address flush dev wan\naddress add %s/24 dev wan\nroute add default via %s\n' $2 $3 | ip -n $1 -batch -`,
-		"sh", n.getNamespace(), address.String(), n.ip.Prev().String())
-	return err
-}
-
 func (n *node) spawnProcess(executable string, arguments ...string) (*exec.Cmd, error) {
 	logFile, err := os.OpenFile(filepath.Join(n.lab.OutputDirectory, n.getName()+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -98,6 +77,10 @@ func stopProcess(process *exec.Cmd, signal syscall.Signal) error {
 
 func (n *node) startLirra() error {
 	arguments, err := n.lab.provisioner.PrepareNode(n.role, n.index, n.getStateDirectory())
+	if n.role == audit.RoleRelay {
+		// As with the default --listen, the relay then works behind a NAT and after changeAddress.
+		arguments = append(arguments, "--listen", fmt.Sprint(":", getPort(n.role, n.index, 0)))
+	}
 	if err == nil {
 		n.process, err = n.spawnProcess(n.lab.Lirra, append(arguments, n.extraArguments...)...)
 	}
@@ -107,7 +90,7 @@ func (n *node) startLirra() error {
 func (n *node) startClient(workloadArguments ...string) (*exec.Cmd, error) {
 	hosts := n.lab.hosts
 	return n.spawnProcess(n.lab.Audit, append([]string{
-		"client", "--name", n.ip.String(), "--output-dir", n.lab.OutputDirectory,
+		"client", "--name", n.ip.String(), "--output-dir", n.lab.OutputDirectory, fmt.Sprint("--http=", n.lab.UsesHTTP),
 		"--proxy", hosts.GetAddress(n.role, n.index).String(), "--origin", hosts.GetAddress(audit.RoleOrigin, 0).String(),
 	}, workloadArguments...)...)
 }

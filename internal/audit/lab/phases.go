@@ -5,6 +5,7 @@ package lab
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,26 +26,31 @@ const (
 var PhaseNames = []string{
 	"directory", "relay", "gateway", "sender", "rollback", "overload",
 	"restart", "drain", "address", "slow-reader", "recovery", "outage", "no-gateway", "eviction", "window", "fallback", "fallback-outage",
+	"fallback-address", "roaming", "rebinding", "drain-no-directory",
 }
 
 var phases = map[string]func(*lab) step{
-	"directory":       (*lab).planDirectoryPhase,
-	"relay":           (*lab).planRelayPhase,
-	"gateway":         (*lab).planGatewayPhase,
-	"sender":          (*lab).planSenderPhase,
-	"rollback":        (*lab).planRollbackPhase,
-	"overload":        (*lab).planOverloadPhase,
-	"restart":         (*lab).planRestartPhase,
-	"drain":           (*lab).planDrainPhase,
-	"address":         (*lab).planAddressPhase,
-	"slow-reader":     (*lab).planSlowReaderPhase,
-	"outage":          (*lab).planOutagePhase,
-	"window":          (*lab).planWindowPhase,
-	"recovery":        (*lab).planRecoveryPhase,
-	"no-gateway":      (*lab).planNoGatewayPhase,
-	"eviction":        (*lab).planEvictionPhase,
-	"fallback":        (*lab).planFallbackPhase,
-	"fallback-outage": (*lab).planFallbackOutagePhase,
+	"directory":          (*lab).planDirectoryPhase,
+	"relay":              (*lab).planRelayPhase,
+	"gateway":            (*lab).planGatewayPhase,
+	"sender":             (*lab).planSenderPhase,
+	"rollback":           (*lab).planRollbackPhase,
+	"overload":           (*lab).planOverloadPhase,
+	"restart":            (*lab).planRestartPhase,
+	"drain":              (*lab).planDrainPhase,
+	"address":            (*lab).planAddressPhase,
+	"slow-reader":        (*lab).planSlowReaderPhase,
+	"outage":             (*lab).planOutagePhase,
+	"window":             (*lab).planWindowPhase,
+	"recovery":           (*lab).planRecoveryPhase,
+	"no-gateway":         (*lab).planNoGatewayPhase,
+	"eviction":           (*lab).planEvictionPhase,
+	"fallback":           (*lab).planFallbackPhase,
+	"fallback-outage":    (*lab).planFallbackOutagePhase,
+	"fallback-address":   (*lab).planFallbackAddressPhase,
+	"roaming":            (*lab).planRoamingPhase,
+	"rebinding":          (*lab).planRebindingPhase,
+	"drain-no-directory": (*lab).planDrainNoDirectoryPhase,
 }
 
 // step is a part of the schedule.
@@ -229,4 +235,48 @@ func (l *lab) planFallbackOutagePhase() step {
 	const shortOutage = 7 * time.Second
 	outages := combineSerial(2*shortFault, l.planLinkOutages(shortOutage), l.planLinkOutages(2*shortOutage))
 	return combineSerial(shortFault, combineParallel(l.planUserFaults(audit.ActionBlockUDP, 45*time.Second), outages), l.planLinkOutages(shortOutage), planDelay(shortFault))
+}
+
+// planFallbackAddressPhase changes the users' addresses while they depend on TCP, and again just after
+// UDP has returned. UDP then fails for about the time that activates TCP, repeatedly, during a transfer.
+func (l *lab) planFallbackAddressPhase() step {
+	change := l.planUserFaults(audit.ActionChangeAddress, 0)
+	var blocks []step
+	for _, duration := range []time.Duration{5 * time.Second, 2 * time.Second, 3 * time.Second} {
+		blocks = append(blocks, l.planUserFaults(audit.ActionBlockUDP, duration))
+	}
+	transfer := planFlows(l.listNodes(audit.RoleSender)[0], 1, audit.Plan{UploadBytes: 12 << 20, DownloadBytes: 12 << 20})
+	return combineSerial(recoveryDelay,
+		combineParallel(l.planUserFaults(audit.ActionBlockUDP, longFault), l.planWithIdleFlows(time.Second, change), combineSerial(longFault+recoveryDelay, change)),
+		planDelay(shortFault), combineParallel(transfer, combineSerial(recoveryDelay, blocks...)))
+}
+
+// planRoamingPhase changes the users' addresses during a pause of their senders, an outage of their links, one of the directories, and a failover.
+func (l *lab) planRoamingPhase() step {
+	change := combineSerial(recoveryDelay, l.planUserFaults(audit.ActionChangeAddress, 0))
+	return combineSerial(shortFault,
+		combineParallel(l.planUserFaults(audit.ActionPause, harmlessPause), change),
+		l.planWithIdleFlows(longFault+shortFault, combineParallel(l.planUserFaults(audit.ActionPartition, longFault), change)),
+		combineParallel(l.planFault(audit.ActionPartition, longFault, l.listNodes(audit.RoleDirectory)...), change),
+		combineParallel(l.planActiveGatewayFault(audit.ActionKill, longFault), change))
+}
+
+// planRebindingPhase flushes the NATs of the users and then of the relays, each 1 s before the responses. Then two thirds of the relays change their addresses in turn.
+func (l *lab) planRebindingPhase() step {
+	const groupSize = relayCount / 3
+	relays := l.listNodes(audit.RoleRelay)
+	var steps []step
+	if l.HasNAT {
+		steps = append(steps, l.planWithIdleFlows(time.Second, l.planUserFaults(audit.ActionFlushNAT, 0)), l.planWithIdleFlows(time.Second, l.planFault(audit.ActionFlushNAT, 0, relays...)))
+	}
+	for group := range slices.Chunk(relays[:2*groupSize], groupSize) {
+		steps = append(steps, l.planFault(audit.ActionChangeAddress, 0, group...))
+	}
+	return combineSerial(shortFault, steps...)
+}
+
+func (l *lab) planDrainNoDirectoryPhase() step {
+	return combineSerial(shortFault, combineParallel(
+		l.planFault(audit.ActionPartition, 2*longFault, l.listNodes(audit.RoleDirectory)...),
+		l.planWithIdleFlows(longFault, l.planActiveGatewayFault(audit.ActionDrain, 0))))
 }
