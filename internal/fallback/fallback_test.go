@@ -29,6 +29,20 @@ func TestIdlenessAfterUnansweredDatagramCausesNoDial(t *testing.T) {
 	}
 }
 
+// A window's rescue sends its requests at this interval.
+func TestSparseRequestsActivateTCPInTime(t *testing.T) {
+	const interval = 700 * time.Millisecond
+	f := newFixture(t)
+	f.isUDPBlocked = true
+	for range activationDelay/interval + 2 {
+		f.RunFor(interval - sendInterval)
+		f.sendAttaches(0, sendInterval)
+	}
+	if !f.relays[0].isLastSourceTCP() {
+		t.Fatal("the first request after activationDelay did not arrive over TCP")
+	}
+}
+
 func TestAllRelaysUseUDPOnceItWorks(t *testing.T) {
 	f := newConnectedFixture(t)
 	f.sendAttaches(0, 2*idleTimeout)

@@ -13,8 +13,8 @@ import (
 const (
 	// activationDelay is how long a sender transmits without a UDP answer from any relay before it tries TCP.
 	activationDelay = 1500 * time.Millisecond
-	// maxCountedInterval caps what the time between two transmissions adds to that delay, so idleness does not activate TCP.
-	maxCountedInterval       = 500 * time.Millisecond
+	// maxCountedInterval caps what the time between two requests adds to that delay, so that it takes at least three.
+	maxCountedInterval       = activationDelay / 2
 	dialTimeout              = 3 * time.Second
 	maxSenderConnectionCount = 128
 	// dialInterval is the time after which an answer is overdue, and the least time between two dials of one relay.
@@ -39,7 +39,6 @@ type SenderWrapper struct {
 
 	now, lastSendTime  machine.Time
 	unansweredDuration time.Duration
-	hasSent            bool
 	// isReported is set from the first established connection until the next UDP answer.
 	isReported bool
 }
@@ -70,10 +69,6 @@ func (w *SenderWrapper) HandleDatagram(now machine.Time, source netip.AddrPort, 
 func (w *SenderWrapper) Advance(now machine.Time) machine.Time {
 	w.now = now
 	deadline := w.carrier.Advance(now)
-	if w.hasSent {
-		w.unansweredDuration += min(now.Sub(w.lastSendTime), maxCountedInterval)
-		w.lastSendTime, w.hasSent = now, false
-	}
 	return min(deadline, w.dialOverdueRelays())
 }
 
@@ -90,9 +85,8 @@ func (w *SenderWrapper) probeUDP(current *connection) {
 // Send implements machine.Host.
 func (w *SenderWrapper) Send(destination netip.AddrPort, datagram []byte) {
 	if isCarried(datagram) {
-		// A relay answers only signals itself. Forwarded datagrams also go unanswered when the gateway fails.
+		// A relay answers only requests itself. Forwarded datagrams also go unanswered when the gateway fails.
 		datagramType := wire.Type(datagram[0])
-		w.hasSent = w.hasSent || !datagramType.IsForwarded()
 		if datagramType.IsRequest() {
 			w.recordRequest(destination, datagram)
 		}
@@ -110,6 +104,8 @@ func (w *SenderWrapper) Send(destination netip.AddrPort, datagram []byte) {
 
 // recordRequest keeps request for dialOverdueRelays if the relay is, or must now be, reached over TCP.
 func (w *SenderWrapper) recordRequest(relay netip.AddrPort, request []byte) {
+	w.unansweredDuration += min(w.now.Sub(w.lastSendTime), maxCountedInterval)
+	w.lastSendTime = w.now
 	current := w.byPeer[relay]
 	switch {
 	case current != nil && current.socket != nil:
