@@ -240,25 +240,29 @@ func (l *lab) planFallbackOutagePhase() step {
 // planFallbackAddressPhase changes the users' addresses while they depend on TCP, and again just after
 // UDP has returned. UDP then fails for about the time that activates TCP, repeatedly, during a transfer.
 func (l *lab) planFallbackAddressPhase() step {
-	change := l.planUserFaults(audit.ActionChangeAddress, 0)
+	change := l.planWithIdleFlows(time.Second, l.planUserFaults(audit.ActionChangeAddress, 0))
 	var blocks []step
 	for _, duration := range []time.Duration{5 * time.Second, 2 * time.Second, 3 * time.Second} {
 		blocks = append(blocks, l.planUserFaults(audit.ActionBlockUDP, duration))
 	}
 	transfer := planFlows(l.listNodes(audit.RoleSender)[0], 1, audit.Plan{UploadBytes: 12 << 20, DownloadBytes: 12 << 20})
 	return combineSerial(recoveryDelay,
-		combineParallel(l.planUserFaults(audit.ActionBlockUDP, longFault), l.planWithIdleFlows(time.Second, change), combineSerial(longFault+recoveryDelay, change)),
+		combineParallel(l.planUserFaults(audit.ActionBlockUDP, longFault+shortFault), change),
+		l.planWithIdleFlows(longFault, combineSerial(0, l.planUserFaults(audit.ActionBlockUDP, 2*shortFault), l.planUserFaults(audit.ActionChangeAddress, 0))),
 		planDelay(shortFault), combineParallel(transfer, combineSerial(recoveryDelay, blocks...)))
 }
 
 // planRoamingPhase changes the users' addresses during a pause of their senders, an outage of their links, one of the directories, and a failover.
 func (l *lab) planRoamingPhase() step {
+	// An address change has no duration, so the random load alone might not meet it.
+	senders, plan := l.listNodes(audit.RoleSender), audit.Plan{UploadBytes: 20_000, DownloadBytes: 20_000, IsPaced: true}
+	streams := combineParallel(planFlows(senders[0], 1, plan), planFlows(senders[1], 1, plan))
 	change := combineSerial(recoveryDelay, l.planUserFaults(audit.ActionChangeAddress, 0))
 	return combineSerial(shortFault,
 		combineParallel(l.planUserFaults(audit.ActionPause, harmlessPause), change),
 		l.planWithIdleFlows(longFault+shortFault, combineParallel(l.planUserFaults(audit.ActionPartition, longFault), change)),
-		combineParallel(l.planFault(audit.ActionPartition, longFault, l.listNodes(audit.RoleDirectory)...), change),
-		combineParallel(l.planActiveGatewayFault(audit.ActionKill, longFault), change))
+		combineParallel(l.planFault(audit.ActionPartition, longFault, l.listNodes(audit.RoleDirectory)...), change, streams),
+		combineParallel(streams, combineSerial(time.Second, combineParallel(l.planActiveGatewayFault(audit.ActionKill, longFault), change))))
 }
 
 // planRebindingPhase flushes the NATs of the users and then of the relays, each 1 s before the responses. Then two thirds of the relays change their addresses in turn.
@@ -278,5 +282,5 @@ func (l *lab) planRebindingPhase() step {
 func (l *lab) planDrainNoDirectoryPhase() step {
 	return combineSerial(shortFault, combineParallel(
 		l.planFault(audit.ActionPartition, 2*longFault, l.listNodes(audit.RoleDirectory)...),
-		l.planWithIdleFlows(longFault, l.planActiveGatewayFault(audit.ActionDrain, 0))))
+		l.planWithIdleFlows(longFault, l.planActiveGatewayFault(audit.ActionDrain, 0))), planDelay(0))
 }
