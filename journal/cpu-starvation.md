@@ -139,3 +139,9 @@ The input lag needs 32 sessions, which two credentials provide. They can fill an
 Now one acknowledgment with a low delay prevents the decrease of its tick. Three seeds of the cold start above are identical with and without this rule.
 The same false lag still stretched every session's timeouts. The lag is now also limited to the age of the last low delay plus 60 ms, because a wait grows no faster than time passes.
 That changed the cold start's mean of 379 to 408, which is noise.
+
+## A sender's pause looked like a queue
+
+After a pause of 5 s, the acknowledgments in a sender's socket gave a common round trip of 5 s. If its address had changed too, no fresh sample could correct that:
+the outage began 3 s late, and the audit saw flows break. A sender now takes no such sample from a packet that it sent before a timer ran 1 s late.
+`TestAddressChangeDuringPauseIsNoticedAtOnce` failed 39 of 40 seeds, and now none of 200.

@@ -16,6 +16,8 @@ const (
 	maxBaseRTT = 700 * time.Millisecond
 	// Above maxAdmissionRTT a new flow would break after one loss.
 	maxAdmissionRTT = stallTimeout / 3
+	// maxSenderLag is the lateness of a timer up to which a sender counts as busy and not as paused.
+	maxSenderLag = time.Second
 	// maxCongestedAckDelay replaces maxAckDelay behind a long shared queue.
 	maxCongestedAckDelay = 400 * time.Millisecond
 )
@@ -48,6 +50,14 @@ func (c *commonRTT) addSample(now machine.Time, path wire.PathID, sentAt machine
 // isExcessive reports two successive round trips above maxAdmissionRTT. A pause of either end causes only one.
 func (c *commonRTT) isExcessive() bool {
 	return c.excessiveSince != 0 && c.sentAt >= c.excessiveSince && c.previous > maxAdmissionRTT
+}
+
+// detectPause notices that a sender's process did not run. Acknowledgments have then waited in its socket, and
+// their round trips would look like a shared queue. A gateway's lateness is such a queue.
+func (s *Session) detectPause(now machine.Time) {
+	if !s.isGateway() && s.pathTimerAt < now.Add(-maxSenderLag) {
+		s.resumedAt = now
+	}
 }
 
 // SetInitialRTT gives a new session an estimate of its paths' round-trip time.

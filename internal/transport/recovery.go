@@ -255,7 +255,9 @@ func (s *Session) sampleDelay(now machine.Time, path *Path, sent transmission, b
 		path.forwardDelay += min(change, maxDelayStep) / 3
 	}
 	rtt := now.Sub(sent.sendTime) - time.Duration(block.Delay)*wire.TickDuration - explained
-	s.commonRTT.addSample(now, path.ID, sent.sendTime, rtt)
+	if s.detectPause(now); sent.sendTime >= s.resumedAt {
+		s.commonRTT.addSample(now, path.ID, sent.sendTime, rtt)
+	}
 	path.rtt.Update(min(max(rtt, wire.TickDuration), path.rtt.Smoothed+maxDelayStep))
 	if !s.isGateway() {
 		return queueDelay - sent.queueDelay

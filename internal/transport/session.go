@@ -71,6 +71,8 @@ type Session struct {
 	attestedBeforeSilence machine.Time
 	// excludedUntil is the end of the last interval that excludeFromStall has counted.
 	excludedUntil machine.Time
+	// resumedAt is the end of a sender's last pause.
+	resumedAt machine.Time
 	// flows is sorted by ID.
 	flows       []*Flow
 	seenFlowIDs stream.RangeSet
@@ -143,6 +145,7 @@ func (s *Session) isGateway() bool { return s.Acceptor != nil }
 // Advance runs expired timers, moves data between sockets and buffers,
 // transmits, and returns the next deadline.
 func (s *Session) Advance(now machine.Time) machine.Time {
+	s.detectPause(now)
 	if now >= s.stallAt {
 		s.breakStalledFlows(now)
 	}

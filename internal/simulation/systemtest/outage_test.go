@@ -177,3 +177,19 @@ func TestNewFlowWorksSoonAfterRepeatedOutagesWithManyFlows(t *testing.T) {
 		})
 	}
 }
+
+// A laptop that resumes on another network first reads the acknowledgments that waited in its socket.
+func TestAddressChangeDuringPauseIsNoticedAtOnce(t *testing.T) {
+	cluster{relayCount: 9}.runTest(t, func(n *network, user *userNode) {
+		upload := user.openFlow(planUpload(1_000_000))
+		n.world.RunFor(drawBetween(n, 100*time.Millisecond, 300*time.Millisecond))
+		const pause = 5 * time.Second
+		user.pauseSender(pause)
+		n.world.RunFor(pause / 2)
+		user.partitionLink(pause/2 + 10*time.Millisecond)
+		n.world.RunFor(pause/2 + 10*time.Millisecond)
+		user.changeAddress(0)
+		user.openFlow(planDownload(1000)).expectSuccess(3 * time.Second)
+		upload.expectSuccess(maxStall)
+	})
+}
