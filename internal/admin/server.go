@@ -80,7 +80,8 @@ func buildHandler(content Content) http.Handler {
 	registry.MustRegister(content.Collectors...)
 
 	mux := http.NewServeMux()
-	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	// A gzip writer allocates 0.8 MiB, which is 4% of a relay's memory.
+	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
 	mux.HandleFunc("GET "+StatusPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(content.GetStatus()) // It fails only if the client has disconnected.

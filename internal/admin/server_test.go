@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"net/http/httptest"
 	"net/netip"
 	"strings"
 	"testing"
@@ -41,6 +42,15 @@ func TestEndpoints(t *testing.T) {
 	}
 	if _, err := SendRequest(t.Context(), http.MethodGet, address, ReadinessPath); err == nil || !strings.Contains(err.Error(), "503 Service Unavailable: draining") {
 		t.Errorf("%s gave %v, expected status 503 with the cause", ReadinessPath, err)
+	}
+}
+
+func TestMetricsAreNotCompressed(t *testing.T) {
+	request, response := httptest.NewRequest(http.MethodGet, MetricsPath, nil), httptest.NewRecorder()
+	request.Header.Set("Accept-Encoding", "gzip")
+	buildHandler(Content{}).ServeHTTP(response, request)
+	if encoding := response.Header().Get("Content-Encoding"); encoding != "" {
+		t.Errorf("Content-Encoding is %q, expected none", encoding)
 	}
 }
 
