@@ -156,6 +156,10 @@ func (s *gatewayService) startTasks(ctx context.Context, tasks *errgroup.Group) 
 		s.loops[0].Post(func(machine.Time) { s.gateway.SetManifest(manifest) })
 	})
 	tasks.Go(func() error {
+		maintainHugePages(ctx)
+		return nil
+	})
+	tasks.Go(func() error {
 		s.buildPublisher().Run(ctx)
 		return nil
 	})
