@@ -83,14 +83,6 @@ func (s *shard) PrefetchState(now machine.Time, datagrams [][]byte) {
 	transport.PrefetchForPackets(now, arrivals)
 }
 
-func (s *shard) prefetchWoken(now machine.Time, sessions []*session) {
-	batch := make([]*transport.Session, 0, prefetchBatchSize)
-	for _, session := range sessions[:min(len(sessions), prefetchBatchSize)] {
-		batch = append(batch, session.Session)
-	}
-	transport.PrefetchForAdvance(now, batch)
-}
-
 // HandleDatagram implements machine.Machine.
 func (s *shard) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
 	route, err := wire.ParseRoute(datagram)
@@ -144,9 +136,6 @@ func (s *shard) Advance(now machine.Time) machine.Time {
 	}
 	s.now = now
 	for index := 0; index < len(s.woken); index++ {
-		if index%prefetchBatchSize == 0 {
-			s.prefetchWoken(now, s.woken[index:])
-		}
 		s.woken[index].advance(now)
 	}
 	clear(s.woken)

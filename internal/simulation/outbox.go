@@ -6,15 +6,6 @@ import (
 	"lirra.example/lirra/internal/prefetch"
 )
 
-// prefetchDepthCount is the number of calls of Prefetcher.Prefetch per datagram.
-const prefetchDepthCount = 3
-
-// Prefetcher is a machine whose state a Group loads into the cache before it delivers a batch of datagrams.
-type Prefetcher interface {
-	// Prefetch loads what a datagram from source needs. It should read only memory that a lower depth has loaded.
-	Prefetch(depth int, source netip.AddrPort)
-}
-
 // messageLists links the messages of one sequence into a list per destination world.
 // A message's number is its index in the sequence plus one, and 0 ends a list.
 type messageLists struct {
@@ -54,10 +45,9 @@ func (o *outbox) reset() {
 }
 
 type inboundDatagram struct {
-	batch      *datagramBatch
-	header     *datagramHeader
-	endpoint   *Endpoint
-	prefetcher Prefetcher
+	batch    *datagramBatch
+	header   *datagramHeader
+	endpoint *Endpoint
 }
 
 type groupMember struct {
@@ -143,15 +133,7 @@ func (w *World) deliverDatagrams(inbound []inboundDatagram) {
 	}
 	for index := range inbound {
 		if datagram := &inbound[index]; datagram.endpoint != nil {
-			datagram.prefetcher, _ = datagram.endpoint.handler.(Prefetcher)
 			prefetch.LoadElements(datagram.batch.getPayload(datagram.header))
-		}
-	}
-	for depth := range prefetchDepthCount {
-		for _, datagram := range inbound {
-			if datagram.prefetcher != nil {
-				datagram.prefetcher.Prefetch(depth, datagram.header.source)
-			}
 		}
 	}
 	for _, datagram := range inbound {

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/prefetch"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -46,10 +45,6 @@ func (b *SendBuffer) CopyTo(destination []byte, offset wire.Offset) {
 			len(destination), offset, b.table.start, b.end))
 	}
 	b.table.read(destination, offset)
-	// The following bytes are likely to be next, and can load while the caller encrypts these.
-	if next := offset + wire.Offset(len(destination)); len(destination) > 0 && next < b.end {
-		prefetch.LoadElements(b.table.getSlice(next, min(next+wire.MaxSegmentSize, b.end)))
-	}
 }
 
 // Release discards the bytes below upTo, which is clamped to the buffer.

@@ -144,7 +144,6 @@ func (s *Session) checkHealth(now machine.Time) {
 	}
 	s.pathTimerAt, s.pathsCheckedAt = machine.Never, now
 	congestedTimeout := 2 * s.GetCongestedRTT(now)
-	s.prefetchPaths()
 	// The owner may remove a failed path, so iterate from the end.
 	for index := len(s.paths) - 1; index >= 0; index = min(index, len(s.paths)) - 1 {
 		path := s.paths[index]

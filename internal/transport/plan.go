@@ -69,7 +69,7 @@ func (s *Session) verifyUsable(now machine.Time, path *Path) bool {
 
 // rankPaths returns up to count paths for a small packet, fastest first.
 func (s *Session) rankPaths(now machine.Time, count int) []pathOption {
-	s.prefetchRelays()
+	s.prefetchPaths()
 	ranked := s.Resources.ranking[:0]
 	for _, path := range s.paths {
 		isUsable := s.verifyUsable(now, path)
@@ -98,7 +98,7 @@ func (s *Session) rankPaths(now machine.Time, count int) []pathOption {
 // planPaths returns the paths that should send now, each with its quota, and
 // when a blocked path that is worth waiting for becomes ready.
 func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, machine.Time) {
-	s.prefetchRelays()
+	s.prefetchPaths()
 	s.isWindowBlocked = false
 	options, retryAt := s.Resources.options[:0], machine.Never
 	// A session that finds all its relays crowded for this long uses them anyway.
@@ -126,7 +126,6 @@ func (s *Session) planPaths(now machine.Time, request demand) ([]pathOption, mac
 		if option.quota > 0 && option.room == 0 {
 			retryAt = min(retryAt, option.readyAt)
 		} else if option.quota = min(option.quota, option.room, maxBurstPackets); option.quota > 0 {
-			option.path.prefetchForPacket(now)
 			ready = append(ready, option)
 		}
 	}

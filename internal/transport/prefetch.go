@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"time"
 	"unsafe"
 
 	"lirra.example/lirra/internal/machine"
@@ -50,27 +49,6 @@ func PrefetchForPackets(now machine.Time, arrivals []Arrival) {
 	}
 }
 
-// PrefetchForAdvance loads the state that Advance reads first.
-func PrefetchForAdvance(now machine.Time, sessions []*Session) {
-	for _, s := range sessions {
-		prefetch.LoadValue(s)
-	}
-	for _, s := range sessions {
-		prefetch.LoadElements(s.paths)
-		prefetch.LoadElements(s.sendCiphers)
-		prefetch.LoadValue(s.serviceQueue.GetHead())
-		if now >= s.transmitAt {
-			prefetch.LoadValue(s.shortQueue.GetHead())
-			prefetch.LoadValue(s.bulkQueue.GetHead())
-		}
-	}
-	for _, s := range sessions {
-		if now >= min(s.transmitAt, s.controlAt, s.ackAt) {
-			s.sendCiphers.prefetchNewest()
-		}
-	}
-}
-
 func (s *Session) getNewestFlows() []*Flow {
 	return s.flows[max(len(s.flows)-maxPrefetchedFlowCount, 0):]
 }
@@ -81,46 +59,13 @@ func (c cipherCache) prefetchNewest() {
 	}
 }
 
-// prefetchPaths loads the scheduling fields of every path.
+// prefetchPaths loads the scheduling fields of every path and of its pooled relay state.
 func (s *Session) prefetchPaths() {
 	for _, path := range s.paths {
 		prefetch.LoadField(path, 0)
 		prefetch.LoadField(path, unsafe.Offsetof(path.inFlightBytes))
 	}
-}
-
-// prefetchRelays is prefetchPaths that also loads the scheduling fields of the pooled state.
-func (s *Session) prefetchRelays() {
-	s.prefetchPaths()
 	for _, path := range s.paths {
 		prefetch.LoadField(path.shared.Relay, 0)
-	}
-}
-
-// prefetchForPacket loads what sending a packet on the path uses.
-func (p *Path) prefetchForPacket(now machine.Time) {
-	prefetch.LoadValue(p)
-	p.shared.PrefetchForCharge(now)
-}
-
-// prefetchOutstanding loads what an acknowledgment reads.
-func (s *Session) prefetchOutstanding(now machine.Time) {
-	if s.lastConfirmAt.Sub(s.lastDataAt) > time.Second {
-		return
-	}
-	for _, path := range s.paths {
-		prefetch.LoadField(path, unsafe.Offsetof(path.outstanding))
-	}
-	for _, path := range s.paths {
-		if !path.outstanding.IsEmpty() {
-			prefetch.LoadValue(path)
-			prefetch.LoadValue(path.getOldest())
-		}
-	}
-	for _, path := range s.paths {
-		if !path.outstanding.IsEmpty() {
-			prefetch.LoadValue(path.getOldest().next)
-			prefetch.LoadField(path.shared.Relay, 0)
-		}
 	}
 }

@@ -102,7 +102,6 @@ func (s *Session) handleAck(now machine.Time, reader *wire.Reader) {
 	ackTime := wire.Ticks(reader.ReadUint(4))
 	var block wire.AckBlock
 	var rtt time.Duration
-	s.prefetchOutstanding(now)
 	s.recordInputLag(now, ackTime)
 	countAndFlag := reader.ReadUint(1)
 	for range countAndFlag &^ wire.AckHasNotices {

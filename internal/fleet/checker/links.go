@@ -6,7 +6,6 @@ import (
 
 	"lirra.example/lirra/internal/fleet/scenario"
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/prefetch"
 )
 
 // maxPlottedRelayCount bounds Output.RelayLoads.
@@ -71,32 +70,11 @@ func (r *Recorder) addDatagram(quantity Quantity, relay *relayRecord, user int, 
 
 // RecordRelayInput records a datagram sent to a relay slot. Wire bytes include the IP and UDP headers.
 func (r *Recorder) RecordRelayInput(now machine.Time, relay, user, wireBytes int) {
-	prefetch.LoadValue(r.relays[relay])
-	if user >= 0 {
-		prefetch.LoadValue(&r.linkScopeIndexes[user])
+	record, seconds := r.getRelay(relay), r.getSeconds(now)
+	r.addDatagram(RelayInputBytes, record, user, seconds, wireBytes)
+	if record.group != nil {
+		r.addDatagram(HostileInputBytes, record, user, seconds, wireBytes)
 	}
-	if r.relayInputs = append(r.relayInputs, relayInput{r.getSeconds(now), relay, user, wireBytes}); len(r.relayInputs) == relayInputBatchSize {
-		r.flushRelayInputs()
-	}
-}
-
-// relayInputBatchSize is the number of inputs that wait for their prefetches.
-const relayInputBatchSize = 32
-
-type relayInput struct {
-	seconds                float64
-	relay, user, wireBytes int
-}
-
-func (r *Recorder) flushRelayInputs() {
-	for _, input := range r.relayInputs {
-		record := r.getRelay(input.relay)
-		r.addDatagram(RelayInputBytes, record, input.user, input.seconds, input.wireBytes)
-		if record.group != nil {
-			r.addDatagram(HostileInputBytes, record, input.user, input.seconds, input.wireBytes)
-		}
-	}
-	r.relayInputs = r.relayInputs[:0]
 }
 
 // RecordRelayUplink records a datagram that leaves a relay's uplink.
@@ -145,7 +123,6 @@ func (r *Recorder) RecordDirectoryBytes(now machine.Time, user, byteCount int) {
 }
 
 func (r *Recorder) finishLinks() {
-	r.flushRelayInputs()
 	stride := (len(r.relays) + maxPlottedRelayCount - 1) / maxPlottedRelayCount
 	for index := 0; index < len(r.relays); index += stride {
 		if relay := r.relays[index]; relay != nil && relay.measuredCapacityBytes > 0 {

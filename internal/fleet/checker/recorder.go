@@ -62,7 +62,6 @@ type Recorder struct {
 	// linkScopeIndexes holds each user's index in linkScopeSets, or 0 before the first use. Users share sets, which keeps both in the cache.
 	linkScopeIndexes []int32
 	linkScopeSets    [][]scopeID
-	relayInputs      []relayInput
 	relays           []*relayRecord
 	dropIntervals    map[Pair]*dropInterval
 	incidentCounts   map[string]int

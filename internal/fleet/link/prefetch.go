@@ -1,8 +1,6 @@
 package link
 
 import (
-	"net/netip"
-
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/prefetch"
 )
@@ -59,20 +57,5 @@ func (h *Host) prefetchIndirect(limit machine.Time) {
 				}
 			}
 		}
-	}
-}
-
-// Prefetch implements simulation.Prefetcher.
-func (m *mapping) Prefetch(depth int, source netip.AddrPort) {
-	switch {
-	case depth == 0:
-		prefetch.LoadValue(m)
-	case depth == 1:
-		prefetch.LoadValue(m.host)
-	case source.Addr().Is4():
-		h := m.host
-		h.nat.permissions.Prefetch(makePeerKey(source))
-		prefetch.LoadElements(h.handlerMemory[0])
-		prefetchPacket(h.downlink.queue.GetTail())
 	}
 }
