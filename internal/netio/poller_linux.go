@@ -45,7 +45,7 @@ type poller struct {
 
 func (p *poller) open(loop *Loop) error {
 	p.sendQueue = newSendQueue(&loop.counters)
-	p.receiveBatch = newReceiveBatch()
+	p.receiveBatch = newReceiveBatch(loop.config)
 	p.backloggedListeners = map[*tcpListener]bool{}
 	if err := p.waiter.open(loop); err != nil {
 		p.waiter.close()

@@ -16,6 +16,8 @@ import (
 
 const (
 	receiveBatchSize = 16
+	// smallReceiveBatchSize applies to a loop that does not coalesce. It saves a relay 0.8 MiB of slots (journal/event-loop.md).
+	smallReceiveBatchSize = 4
 	// receiveSlotSize holds the largest GRO message. It is not a multiple of the
 	// page size, so that the slots' first cache lines fall into different cache sets.
 	receiveSlotSize = 1<<16 + 19*64
@@ -46,12 +48,16 @@ type receiveBatch struct {
 	controls [receiveBatchSize]segmentControl
 	sources  [receiveBatchSize]socketAddress
 	messages [receiveBatchSize][]byte
-	slots    *[receiveBatchSize][receiveSlotSize]byte
+	slots    [][receiveSlotSize]byte
 }
 
-func newReceiveBatch() *receiveBatch {
-	batch := &receiveBatch{slots: new([receiveBatchSize][receiveSlotSize]byte)}
-	for index := range batch.headers {
+func newReceiveBatch(config LoopConfig) *receiveBatch {
+	slotCount := smallReceiveBatchSize
+	if config.CoalesceInterval > 0 {
+		slotCount = receiveBatchSize
+	}
+	batch := &receiveBatch{slots: make([][receiveSlotSize]byte, slotCount)}
+	for index := range batch.slots {
 		batch.vectors[index] = makeVector(batch.slots[index][:])
 		header := &batch.headers[index]
 		header.Name, header.Iov, header.Iovlen = &batch.sources[index][0], &batch.vectors[index], 1
@@ -153,7 +159,7 @@ func (s *udpSocket) receiveDatagrams(limit int) {
 	batch := loop.poller.receiveBatch
 	for deadline := loop.now.Add(maxReceiveDuration); limit > 0 && loop.now < deadline && s.endpoint.socket == s; {
 		messageCount, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s.fd),
-			uintptr(unsafe.Pointer(&batch.headers)), receiveBatchSize, unix.MSG_DONTWAIT, 0, 0)
+			uintptr(unsafe.Pointer(&batch.headers)), uintptr(len(batch.slots)), unix.MSG_DONTWAIT, 0, 0)
 		if errno != 0 {
 			return
 		}
@@ -168,7 +174,7 @@ func (s *udpSocket) receiveDatagrams(limit int) {
 		for index := range messages {
 			limit -= s.deliverMessage(batch, index)
 		}
-		if messageCount < receiveBatchSize {
+		if len(messages) < len(batch.slots) {
 			return
 		}
 		loop.readClock()
