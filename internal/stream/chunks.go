@@ -14,7 +14,9 @@ type chunkTable struct {
 	// ring has a power-of-two length, and is nil while chunkCount is zero.
 	ring       []*chunk
 	start      wire.Offset
-	chunkCount int
+	chunkCount int32
+	// isClosed is set once a ReceiveBuffer accepts no more bytes.
+	isClosed bool
 }
 
 func (t *chunkTable) getSlot(number wire.Offset) **chunk {

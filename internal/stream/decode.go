@@ -22,7 +22,7 @@ const (
 // caller bounds block.End as it bounds the offsets of Insert.
 func (b *ReceiveBuffer) InsertRepair(pool *Pool, block Range, index int, symbol []byte) {
 	if !isValidBlock(block) || index < 0 || index >= MaxRepairSymbols || len(symbol) != SymbolSize ||
-		b.cleared || block.Start < b.table.start || b.Contains(block) {
+		b.table.isClosed || block.Start < b.table.start || b.Contains(block) {
 		return
 	}
 	link, blockCount := &b.pending, 0

@@ -77,6 +77,9 @@ type RepairSymbols struct {
 // Len returns the number of symbols.
 func (s *RepairSymbols) Len() int { return s.count }
 
+// GetBlock returns the range that the symbols protect.
+func (s *RepairSymbols) GetBlock() Range { return s.block }
+
 // GetSymbol returns the SymbolSize bytes of the symbol at index, valid until Release.
 func (s *RepairSymbols) GetSymbol(index int) []byte { return s.symbols[index][:SymbolSize] }
 

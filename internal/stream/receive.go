@@ -17,7 +17,6 @@ type ReceiveBuffer struct {
 	outOfOrder RangeSet
 	// pending is a linked list of the incomplete blocks that have repair symbols.
 	pending *RepairSymbols
-	cleared bool
 }
 
 // GetContiguousEnd returns the offset of the first byte that has not arrived.
@@ -31,7 +30,7 @@ func (b *ReceiveBuffer) GetDrainedOffset() wire.Offset { return b.drainedOffset 
 
 // GetHeldBytes returns the size of the buffer's chunks and repair symbols.
 func (b *ReceiveBuffer) GetHeldBytes() int {
-	size := b.table.chunkCount * ChunkSize
+	size := int(b.table.chunkCount) * ChunkSize
 	for set := b.pending; set != nil; set = set.next {
 		size += set.count * SymbolSize
 	}
@@ -59,7 +58,7 @@ func (b *ReceiveBuffer) Insert(pool *Pool, offset wire.Offset, data []byte) bool
 func (b *ReceiveBuffer) store(pool *Pool, offset wire.Offset, data []byte) bool {
 	r := Range{max(offset, b.contiguousEnd), offset + wire.Offset(len(data))}
 	switch {
-	case r.Start >= r.End || b.cleared:
+	case r.Start >= r.End || b.table.isClosed:
 		return true
 	case r.Start == b.contiguousEnd:
 		b.advanceContiguousEnd(r)
@@ -85,7 +84,7 @@ func (b *ReceiveBuffer) advanceContiguousEnd(r Range) {
 // Drain passes the contiguous undrained bytes, up to 1,024 chunks, to one vectored
 // socket.Write and returns its result. It does not write if there are none.
 func (b *ReceiveBuffer) Drain(pool *Pool, socket machine.Socket) (int, error) {
-	if b.drainedOffset == b.contiguousEnd || b.cleared {
+	if b.drainedOffset == b.contiguousEnd || b.table.isClosed {
 		return 0, nil
 	}
 	vector := pool.vector
@@ -116,5 +115,5 @@ func (b *ReceiveBuffer) Release(pool *Pool, upTo wire.Offset) {
 func (b *ReceiveBuffer) Clear(pool *Pool) {
 	b.table.release(pool, b.highestEnd, b.highestEnd)
 	b.discardBlocks(pool, ^wire.Offset(0))
-	b.outOfOrder, b.cleared = RangeSet{}, true
+	b.outOfOrder, b.table.isClosed = RangeSet{}, true
 }

@@ -52,10 +52,10 @@ type receiveSide struct {
 	waitingSince machine.Time
 	creditAt     machine.Time
 	pollAt       machine.Time
-	pollDelay    time.Duration
 	window       int32
 	// heldBytes is this flow's part of the session's receiveBufferBytes.
-	heldBytes int32
+	heldBytes             int32
+	pollDelayMilliseconds uint16
 
 	isPaused, isWritable, hasFinalOffset bool
 	isFinWritten, isFinishDelivered      bool
@@ -278,7 +278,7 @@ func (f *Flow) checkDelivery(now machine.Time) bool {
 
 func (f *Flow) schedulePoll(now machine.Time, delay time.Duration) {
 	if receive := &f.receive; !f.isQueued[pollQueueKind] || now.Add(delay) < receive.pollAt {
-		receive.pollAt, receive.pollDelay = now.Add(delay), delay
+		receive.pollAt, receive.pollDelayMilliseconds = now.Add(delay), uint16(delay.Milliseconds())
 	}
 	f.session.pollQueue.push(f)
 	f.session.pollAt = min(f.session.pollAt, f.receive.pollAt)
@@ -295,7 +295,7 @@ func (s *Session) pollDelivery(now machine.Time) {
 		case !s.isGateway() && !flow.receive.isFinWritten:
 			flow.requestService()
 		case !flow.checkDelivery(now):
-			flow.schedulePoll(now, min(2*flow.receive.pollDelay, maxPollDelay))
+			flow.schedulePoll(now, min(2*time.Duration(flow.receive.pollDelayMilliseconds)*time.Millisecond, maxPollDelay))
 		}
 	}
 }

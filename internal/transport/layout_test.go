@@ -13,7 +13,7 @@ func TestStateFitsItsSizeClass(t *testing.T) {
 		size, sizeClass uintptr
 	}{
 		{"Path and pathBudget", unsafe.Sizeof(Path{}) + unsafe.Sizeof(pathBudget{}), 640},
-		{"Flow", unsafe.Sizeof(Flow{}), 640},
+		{"Flow", unsafe.Sizeof(Flow{}), 576},
 		{"Session", unsafe.Sizeof(Session{}), 1152},
 	} {
 		if limit := test.sizeClass - allocationHeaderSize; test.size > limit {

@@ -90,9 +90,10 @@ func (f *Flow) countRepairSymbols(now machine.Time, segmentCount int) (count int
 
 // pendingRepair holds repair symbols that wait for a path.
 type pendingRepair struct {
-	symbols   *stream.RepairSymbols
-	block     stream.Range
-	nextIndex int
+	symbols *stream.RepairSymbols
+	// blockEnd is the end of the last block, with or without symbols. It is at most repairLimit.
+	blockEnd  uint32
+	nextIndex uint8
 }
 
 // isRepairable reports whether the flow is sending its first message, and that
@@ -104,14 +105,14 @@ func (f *Flow) isRepairable() bool {
 // prepareRepair encodes the data sent since the last block, once it fills a block or ends the message.
 func (f *Flow) prepareRepair(now machine.Time) {
 	send, session := &f.send, f.session
-	block := stream.Range{Start: max(send.repair.block.End, send.buffer.GetStart()), End: send.nextOffset}
+	block := stream.Range{Start: max(wire.Offset(send.repair.blockEnd), send.buffer.GetStart()), End: send.nextOffset}
 	if !f.isRepairable() || send.nextOffset < send.buffer.GetEnd() && block.Len() <= maxRepairBlock-wire.MaxSegmentSize {
 		return
 	}
 	if block.Len() > maxRepairBlock {
 		block.Start = block.End - maxRepairBlock
 	}
-	send.repair = pendingRepair{block: block}
+	send.repair = pendingRepair{blockEnd: uint32(block.End)}
 	count := f.countRepairSymbols(now, countSegments(block.Len()))
 	if count > 0 && session.takeRedundancy(now, count*stream.SymbolSize) {
 		send.repair.symbols = send.buffer.EncodeRepair(session.Resources.pool, block, count)
@@ -120,12 +121,13 @@ func (f *Flow) prepareRepair(now machine.Time) {
 
 func (s *Session) sendRepairSymbol(now machine.Time, path *Path, flow *Flow) {
 	repair := &flow.send.repair
+	block := repair.symbols.GetBlock()
 	frame := wire.Repair{
-		Flow: flow.id, Start: repair.block.Start, End: repair.block.End, IsTail: repair.block.End == flow.send.buffer.GetEnd(),
-		Index: uint8(repair.nextIndex), Symbol: repair.symbols.GetSymbol(repair.nextIndex),
+		Flow: flow.id, Start: block.Start, End: block.End, IsTail: block.End == flow.send.buffer.GetEnd(),
+		Index: repair.nextIndex, Symbol: repair.symbols.GetSymbol(int(repair.nextIndex)),
 	}
 	s.sendTracked(now, path, frame.Append(s.beginPacket(path)))
-	if repair.nextIndex++; repair.nextIndex == repair.symbols.Len() {
+	if repair.nextIndex++; int(repair.nextIndex) == repair.symbols.Len() {
 		repair.release(s.Resources.pool)
 	}
 }

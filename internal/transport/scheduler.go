@@ -130,7 +130,7 @@ func (f *Flow) getDemand(now machine.Time) demand {
 		result.packetCount += f.countRepairSymbols(now, result.packetCount)
 	}
 	if send.repair.symbols != nil {
-		result.packetCount += send.repair.symbols.Len() - send.repair.nextIndex
+		result.packetCount += send.repair.symbols.Len() - int(send.repair.nextIndex)
 	}
 	result.allowance = bulkAllowance
 	if !result.isOpenEnded {
