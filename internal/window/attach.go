@@ -124,9 +124,9 @@ func (w *Window) rescue(now machine.Time) {
 	if duration == 0 && len(w.members) > 0 {
 		w.NAT.Invalidate()
 	}
-	answeringCount := w.renewAttachments(now)
+	isGatewaySuspect := w.renewAttachments(now) >= rescueBatchSize && !w.hasLostAllMembers()
 	batchSize := rescueBatchSize
-	if answeringCount >= rescueBatchSize || w.isRescueUnanswered(now) {
+	if isGatewaySuspect || w.isRescueUnanswered(now) {
 		batchSize = 1
 	}
 	for ; batchSize > 0 && now >= w.rescueAttaches.GetAvailableTime(rescueAttachLimit, 1); batchSize-- {
@@ -138,7 +138,7 @@ func (w *Window) rescue(now machine.Time) {
 		}
 	}
 	lookupDelay := w.getRescueLookupDelay(now)
-	if answeringCount >= rescueBatchSize {
+	if isGatewaySuspect {
 		lookupDelay = max(lookupDelay, gatewayFaultLookupDelay)
 		if w.cache.isSample && w.cache.suspendedUntil == 0 {
 			w.cache.lookupAt, w.cache.suspendedUntil = machine.Never, now.Add(gatewayFaultBackoff+w.drawJitter(gatewayFaultBackoff))
@@ -148,6 +148,13 @@ func (w *Window) rescue(now machine.Time) {
 	if now >= w.cache.suspendedUntil && (len(w.members) == 0 || duration >= lookupDelay && !isSampleFresh) {
 		w.requestLookup(now, true)
 	}
+}
+
+// hasLostAllMembers reports whether no member from before the session's outage has answered during it.
+// Their exit then explains the outage, and newer members that only answer may be blackholes.
+func (w *Window) hasLostAllMembers() bool {
+	return w.session != nil && w.cache.firstAnsweredAt < w.rescueSince &&
+		!slices.ContainsFunc(w.members, func(m *member) bool { return m.joinedAt < w.rescueSince && m.receiptAt > w.rescueSince })
 }
 
 // isRescueUnanswered reports whether the first round drew no datagram, not even from a directory.

@@ -230,6 +230,7 @@ func (w *Window) handleLookup(now machine.Time, lookup pendingLookup, response d
 		return
 	}
 	cache.isSample = isSample
+	w.removeMovedMembers(now, response.Candidates)
 	cache.candidates = slices.DeleteFunc(response.Candidates, func(candidate discovery.Candidate) bool { return w.findMember(candidate.ID) != nil })
 	if w.rescueSince != 0 {
 		w.rescueAt = now
@@ -239,4 +240,13 @@ func (w *Window) handleLookup(now machine.Time, lookup pendingLookup, response d
 		}
 	}
 	cache.busyReviewCount = 0
+}
+
+// removeMovedMembers removes the failing members that listed has at a new address, so that they can be attached there.
+func (w *Window) removeMovedMembers(now machine.Time, listed []discovery.Candidate) {
+	for _, candidate := range listed {
+		if member := w.findMember(candidate.ID); member != nil && !member.isHealthy() && member.candidate.Address != candidate.Address {
+			w.remove(now, member, wire.VerdictRetired)
+		}
+	}
 }

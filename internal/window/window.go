@@ -216,9 +216,9 @@ func (w *Window) review(now machine.Time) {
 	}
 }
 
-func (m *member) isRetirable(now machine.Time) bool {
-	return m.path != nil && m.path.IsHealthy() && now >= m.retiringUntil
-}
+func (m *member) isHealthy() bool { return m.path != nil && m.path.IsHealthy() }
+
+func (m *member) isRetirable(now machine.Time) bool { return m.isHealthy() && now >= m.retiringUntil }
 
 func (w *Window) adaptToDemand(now machine.Time, size Size) {
 	wasBusy := now.Sub(w.lastBusyAt) <= reviewInterval

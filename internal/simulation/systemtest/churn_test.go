@@ -20,8 +20,8 @@ func (n *network) addPublicRelays(count int) []*relayNode {
 }
 
 // runStaleCacheTest calls test with an idle flow of a user behind a symmetric NAT.
-// All relays outside the user's window have exited, and replacements have registered.
-func runStaleCacheTest(t *testing.T, test func(n *network, idle *flow, replacements []*relayNode)) {
+// Outside its window, all relays but blackholeCount blackholes have exited, and replacements have registered.
+func runStaleCacheTest(t *testing.T, blackholeCount int, test func(n *network, idle *flow, replacements []*relayNode)) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, networkConfig{seed: seed})
 		n.addPublicRelays(churnRelayCount)
@@ -32,8 +32,8 @@ func runStaleCacheTest(t *testing.T, test func(n *network, idle *flow, replaceme
 		idle := user.openIdleFlow()
 		n.world.RunFor(2 * time.Second)
 		members := user.listWindowRelays()
-		for _, r := range n.relays {
-			if !slices.Contains(members, r) {
+		for index, r := range slices.DeleteFunc(slices.Clone(n.relays), func(r *relayNode) bool { return slices.Contains(members, r) }) {
+			if r.isHostile = index < blackholeCount; !r.isHostile {
 				r.process.Kill()
 			}
 		}
@@ -52,7 +52,7 @@ func (u *userNode) waitUntilWindowHasAny(timeout time.Duration, relays []*relayN
 
 // Attaches to dead candidates must not use up the budget for those of the next lookup.
 func TestFlowSurvivesDeathOfWindowAndCache(t *testing.T) {
-	runStaleCacheTest(t, func(n *network, idle *flow, replacements []*relayNode) {
+	runStaleCacheTest(t, 0, func(n *network, idle *flow, replacements []*relayNode) {
 		for _, r := range replacements[:churnRelayCount/2] {
 			r.isHostile = true
 		}
@@ -65,12 +65,33 @@ func TestFlowSurvivesDeathOfWindowAndCache(t *testing.T) {
 	})
 }
 
+// Blackholes answer and do not deliver, as all relays do when the gateway has failed.
+func TestBlackholesInAStaleCacheDoNotSuspendLookups(t *testing.T) {
+	runStaleCacheTest(t, churnRelayCount/2, func(_ *network, idle *flow, _ []*relayNode) {
+		idle.user.killWindowRelays()
+		idle.origin.expectDelivery(3000, maxStall)
+	})
+}
+
 // The timeouts of all cached candidates alone take longer than the limit.
 func TestWindowWithOneRelayDoesNotWaitForStaleCandidates(t *testing.T) {
-	runStaleCacheTest(t, func(_ *network, idle *flow, replacements []*relayNode) {
+	runStaleCacheTest(t, 0, func(_ *network, idle *flow, replacements []*relayNode) {
 		for _, r := range idle.user.listWindowRelays()[1:] {
 			r.process.Kill()
 		}
 		idle.user.waitUntilWindowHasAny(20*time.Second, replacements)
+	})
+}
+
+func TestFlowSurvivesAddressChangeOfEveryRelay(t *testing.T) {
+	cluster{relayCount: 9}.runTest(t, func(n *network, user *userNode) {
+		idle := user.openIdleFlow()
+		n.world.RunFor(time.Second)
+		for _, r := range n.relays {
+			r.link.Address = n.allocateAddress(roleRelay)
+			r.host.ChangeAddress(r.process.Now(), r.link.Address, 0)
+		}
+		idle.client.expectDelivery(3000, maxStall)
+		idle.origin.expectDelivery(3000, maxStall)
 	})
 }
