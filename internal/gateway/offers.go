@@ -17,7 +17,7 @@ const (
 	// capacity of offerRelayCount average relays. In a cell of slow relays, a faster session would gain little.
 	offerDelay      = 2 * time.Second
 	maxOfferRate    = 2 * wire.Mbit
-	offerRelayCount = 4
+	offerRelayCount = 3
 	// minSpareShare is the part of its capacity that a relay's weight must reach for it to be offered.
 	minSpareShare = 0.3
 	// Each table offers a relay once, and once more per ratePerOffer of its weight.

@@ -55,7 +55,7 @@ func TestOneTableServesABoundedShareOfUsers(t *testing.T) {
 }
 
 func TestOfferRateFollowsTheMeanCapacityOfRelays(t *testing.T) {
-	for capacity, offerRate := range map[wire.Rate]wire.Rate{200 * wire.Kbit: 800 * wire.Kbit, 10 * wire.Mbit: 2 * wire.Mbit} {
+	for capacity, offerRate := range map[wire.Rate]wire.Rate{200 * wire.Kbit: 600 * wire.Kbit, 10 * wire.Mbit: 2 * wire.Mbit} {
 		candidate := discovery.Candidate{Reachability: wire.ReachabilityPublic, Capacity: capacity}
 		var spare spareRelays
 		spare.setTable(discovery.CellTable{

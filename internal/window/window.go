@@ -322,8 +322,6 @@ func (w *Window) acceptOffer(now machine.Time, encoded []byte) {
 			w.cache.candidates = slices.Insert(w.cache.candidates, 0, candidate)
 			w.admitCandidate(now, false)
 			w.targetSize = min(w.targetSize+1, size.Max)
-			// An offer has the new relays that a refresh would look for.
-			w.cache.busyReviewCount = 0
 		}
 	}
 }
