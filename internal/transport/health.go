@@ -77,7 +77,7 @@ func (d *doubt) add(packet *sentPacket) {
 func (s *Session) resolveDoubt(now machine.Time, path *Path, confirmed *sentPacket) {
 	switch d := &path.doubt; {
 	case d.size == 0 || confirmed.number < d.number:
-	case confirmed.size >= d.size:
+	case confirmed.size >= d.size && !path.losses.isOverdue(now):
 		if now.Sub(d.since) >= unprovenNoticeAge {
 			// The peer avoids the path until an acknowledgment lacks the notice.
 			s.ackAt, path.budget.smallPaidAt = min(s.ackAt, now.Add(gapAckDelay)), 0

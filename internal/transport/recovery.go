@@ -217,8 +217,8 @@ func (s *Session) confirmTracked(now machine.Time, path *Path, block *wire.AckBl
 }
 
 func (s *Session) confirmPacket(now machine.Time, path *Path, packet *sentPacket, mayHideDiscard bool) {
-	s.resolveDoubt(now, path, packet)
 	s.resolveLosses(path, packet)
+	s.resolveDoubt(now, path, packet)
 	if path.isPooled() && packet.size > smallPacketSize {
 		path.shared.ReportConfirmation()
 	}

@@ -18,16 +18,27 @@ type recentLosses struct {
 	newestSentAt machine.Time
 	// size is that of the largest lost packet, or zero if there is none.
 	size int32
+	// isProbed is set once the probe for the current value of since has been sent.
+	isProbed bool
+}
+
+func (l *recentLosses) isOverdue(now machine.Time) bool {
+	return l.size > 0 && now.Sub(l.since) >= maxUnprovenAge
+}
+
+// getLossKeepaliveTime returns when a keepalive must leave to be confirmed before the probe for the path's recentLosses.
+func (p *Path) getLossKeepaliveTime() machine.Time {
+	return p.losses.since.Add(maxReorderDelay - p.rtt.Smoothed - maxAckDelay)
 }
 
 // recordLoss accounts for packet, which may stand for several packets that were sent up to newestSentAt.
 func (s *Session) recordLoss(path *Path, packet *sentPacket, newestSentAt machine.Time) {
 	losses := &path.losses
 	if losses.size == 0 {
-		losses.since = packet.sendTime
+		*losses = recentLosses{since: packet.sendTime}
 	}
 	losses.size, losses.newestSentAt = max(losses.size, packet.size), max(losses.newestSentAt, newestSentAt)
-	s.lossRecheckAt = min(s.lossRecheckAt, losses.since.Add(maxReorderDelay))
+	s.lossRecheckAt = min(s.lossRecheckAt, path.getLossKeepaliveTime())
 }
 
 func (s *Session) resolveLosses(path *Path, confirmed *sentPacket) {
@@ -36,8 +47,8 @@ func (s *Session) resolveLosses(path *Path, confirmed *sentPacket) {
 	case confirmed.sendTime.Sub(losses.newestSentAt) >= maxReorderDelay:
 		losses.size = 0
 	default:
-		losses.since = max(losses.since, confirmed.sendTime)
-		s.lossRecheckAt = min(s.lossRecheckAt, losses.since.Add(maxReorderDelay))
+		losses.since, losses.isProbed = max(losses.since, confirmed.sendTime), false
+		s.lossRecheckAt = min(s.lossRecheckAt, path.getLossKeepaliveTime())
 	}
 }
 
@@ -45,22 +56,41 @@ func (s *Session) resolveLosses(path *Path, confirmed *sentPacket) {
 func (s *Session) recheckLosses(now machine.Time) {
 	s.lossRecheckAt = machine.Never
 	for _, path := range s.paths {
-		losses := &path.losses
-		switch probeAt, deadline := losses.since.Add(maxReorderDelay), losses.since.Add(maxUnprovenAge); {
+		switch losses := &path.losses; {
 		case losses.size == 0 || path.preference.IsTrusted():
 			losses.size = 0
-		case now < probeAt:
-			s.lossRecheckAt = min(s.lossRecheckAt, probeAt)
-		case now < deadline:
-			s.lossRecheckAt = min(s.lossRecheckAt, deadline)
-			if path.state == pathHealthy && path.doubt.lastProbeAt < probeAt && s.isClearedByPeer(now, path) {
-				s.sendProbe(now, path, s.buildProbe(now, path, losses.size))
-			}
-		default:
+		case losses.isOverdue(now):
 			path.doubt.add(&sentPacket{transmission: transmission{sendTime: losses.since}, size: losses.size})
 			if path.state == pathHealthy {
 				s.suspectPath(now, path)
 			}
+		default:
+			s.lossRecheckAt = min(s.lossRecheckAt, losses.since.Add(maxUnprovenAge), s.probeLosses(now, path))
 		}
 	}
+}
+
+// probeLosses sends the probe that resolves path's recentLosses once it is due. It returns when to call it again.
+func (s *Session) probeLosses(now machine.Time, path *Path) machine.Time {
+	probeAt, keepaliveAt := path.losses.since.Add(maxReorderDelay), path.getLossKeepaliveTime()
+	// A keepalive precedes a large probe, because one that is lost in an outage postpones the probe that follows the outage.
+	if path.losses.size > smallPacketSize && keepaliveAt.Sub(s.lastConfirmAt) > maxAckDelay {
+		if now < keepaliveAt {
+			return keepaliveAt
+		}
+		if s.outageAt == machine.Never && s.outageSince == 0 {
+			s.keepaliveAt = now
+		}
+		if now >= probeAt {
+			return now.Add(minKeepaliveInterval)
+		}
+	}
+	if now < probeAt {
+		return probeAt
+	}
+	if path.state == pathHealthy && !path.losses.isProbed && s.isClearedByPeer(now, path) {
+		path.losses.isProbed = true
+		s.sendProbe(now, path, s.buildProbe(now, path, path.losses.size))
+	}
+	return machine.Never
 }

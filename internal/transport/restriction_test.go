@@ -57,6 +57,34 @@ func TestOvertakenLossIsRecheckedBeforeThePathIsRestricted(t *testing.T) {
 	pair.expectLargePackets(t, 2*time.Millisecond, 1)
 }
 
+func TestLossIsNotRecheckedInAnUndetectedOutage(t *testing.T) {
+	pair := newIdlePair(t)
+	pair.dropLargePacket()
+	pair.deliverLargePacket()
+	pair.expectLargePackets(t, maxReorderDelay-2*recentConfirmation, 0)
+	sender := pair.sender.session
+	for sender.keepaliveAt = machine.Never; sender.outageSince == 0; sender.Advance(pair.now) {
+		pair.now = pair.now.Add(time.Millisecond)
+	}
+	if sizes := pair.sender.sentSizes; slices.Max(sizes) > smallPacketSize {
+		t.Errorf("the sender sent packets of %v bytes, expected at most %d", sizes, smallPacketSize)
+	}
+}
+
+func TestLateConfirmationWithAnOverdueLossKeepsTheSmallProof(t *testing.T) {
+	pair := newIdlePair(t)
+	pair.dropLargePacket()
+	sender, path := pair.sender.session, pair.sender.session.paths[0]
+	sender.sendProbe(pair.now, path, sender.buildProbe(pair.now, path, congestion.PacketSize))
+	sender.sendSmallProbe(pair.now, path)
+	sender.suspectPath(pair.now, path)
+	pair.deliver(&pair.sender, &pair.gateway, nil)
+	pair.now = pair.now.Add(maxUnprovenAge)
+	if pair.deliver(&pair.gateway, &pair.sender, nil); path.IsHealthy() || !path.doubt.isSmallConfirmed {
+		t.Errorf("IsHealthy = %t and isSmallConfirmed = %t, expected false and true", path.IsHealthy(), path.doubt.isSmallConfirmed)
+	}
+}
+
 func TestLossOnABusyPathNeedsNoProbe(t *testing.T) {
 	pair := newIdlePair(t)
 	pair.dropLargePacket()
