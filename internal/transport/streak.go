@@ -11,19 +11,23 @@ const (
 
 // lossStreak finds a relay that passes probes and drops data. Such a path gets too
 // few packets for its loss fraction to rise in time, and never fails its probe rounds.
-type lossStreak struct{ score, recoveryCount int8 }
+type lossStreak struct {
+	score, recoveryCount int8
+	// hasNewLoss is set if data was lost since the last recovery. A path also becomes suspect without that.
+	hasNewLoss bool
+}
 
 func (l *lossStreak) recordOutcome(isConfirmed bool) {
 	if !isConfirmed {
-		l.score = min(l.score+lossWeight, maxStreakScore)
+		l.score, l.hasNewLoss = min(l.score+lossWeight, maxStreakScore), true
 	} else if l.score--; l.score <= 0 {
 		*l = lossStreak{}
 	}
 }
 
 func (l *lossStreak) recordRecovery() {
-	if l.score > 0 {
-		l.recoveryCount = min(l.recoveryCount+1, maxStreakRecoveries)
+	if l.hasNewLoss {
+		l.recoveryCount, l.hasNewLoss = min(l.recoveryCount+1, maxStreakRecoveries), false
 	}
 }
 

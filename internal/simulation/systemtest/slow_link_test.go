@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -86,5 +87,21 @@ func TestNewFlowWorksSoonAfterAnOutageThatBeganWithDelay(t *testing.T) {
 		user.changeAddress(outage)
 		n.world.RunFor(outage)
 		user.openFlow(planDownload(3000)).expectSuccess(3 * time.Second)
+	})
+}
+
+// At this round trip, each recheck of a loss makes its path suspect for a moment.
+func TestSparseLossOnSlowLinkEvictsNoRelay(t *testing.T) {
+	cluster{}.runSlowLinkTest(t, 1200*time.Millisecond, func(n *network, idle *flow, _ func()) {
+		filter := n.world.Filter
+		n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+			return !n.drawChance(0.015) && filter(source, destination, datagram)
+		}
+		for range 10 {
+			idle.client.expectDelivery(10_000, 3*maxStall)
+			idle.origin.expectDelivery(50_000, 3*maxStall)
+			n.world.RunFor(drawBetween(n, 3*time.Second, 9*time.Second))
+		}
+		idle.user.expectNoEviction()
 	})
 }
