@@ -156,3 +156,82 @@ None was kept. We first suspected that users behind a symmetric NAT starve, beca
 
 A gateway kept its last list of spare cells, and sent users to cells that they could not look up. The list now expires after 2 s.
 With one congested gateway of four and the directory down for 40 s, that alone lowers the peak from 0.033 to 0.022 requests. Failed requests stay at 0.68%, because nobody can move.
+
+## Slack for a failover to an empty cell
+
+The audit's `gateway` phase kills a gateway 2 s after the other has returned without relays. Relays left after 8 s of silence, and listing, lookup, attach, handshake and probation had to fit in the rest.
+
+Options rejected without a run:
+
+- Refill a restarted cell at once. The summaries need up to 1.5 s, and the second fault can come sooner.
+- Leave after 6 s. A pause of 5.5 s would then move half of a cell's relays, and a relay keeps its attachments through a pause of 7 s today.
+- Serve two gateways from 3 s on. Every 5 s pause would put a whole cell's relays under two pacers, with flows on both sides and no safe time to end either.
+
+Chosen: a standby registration after 6 s, which a 5 s pause reaches only after a lost reply. The first verified sender completes the move, so all attachments belong to one gateway.
+
+`lirra-audit run --phases gateway --loss-per-mille 15`, 12 runs at a time on four cores. Rows are cumulative, and were not run alternately. The second and third had debug logging; the last two include other work.
+
+| Change | Runs | Longest failover of a run (s) | Above 10 s | Runs with refusals |
+|---|---|---|---|---|
+| None (`1cffdb8`) | 24 | 8.45 to 10.62 | 9 | 1 |
+| Standby after 6 s | 12 | 6.39 to 7.69 | 0 | 1 |
+| Polls until the window is full | 24 | 6.62 to 8.56 | 0 | 0 |
+| No 300 ms wait before a standby's Register (`af47f98`) | 36 | 6.11 to 9.07 | 0 | 3 |
+| The same at `b09856b` | 36 | 6.22 to 8.00 | 0 | 0 |
+
+Only the first change is outside the noise there. In virtual time, 4,000 failovers of `TestRepeatedFailoverToAnEmptyCellUnderLoss` took at most 7.0 s at `b09856b`, and 4,000 others at most 7.5 s at `af47f98`.
+What remains in the slow runs is probation: 1.2 to about 2.5 s between a session and its first usable path.
+
+### Refusals after a failover
+
+There were two causes. A sender that found the first two relays of a refilling cell kept only those for 25 s, because polls ended with the first delivery. `TestWindowFillsAfterFailoverToACellWithFewRelays` has that case.
+
+We took the refusals for fixed after 24 clean runs, wrongly: 5 of the next 60 had some. The four cores had no idle time, paths had round trips of 100 to 400 ms on links without delay,
+and the gateway lowered most relays' rates from 494 kB/s, some to 12 kB/s. It discounts delay that most relays share only from 64 relays on.
+With that limit at 8, none of 36 runs had a refusal, and a client had at most 27 open flows 12 s after a fault, against 64. That is not adopted: in a small cell one download can really delay most relays, and the owners' delay was not measured.
+With 70% idle time, none of 28 runs had a refusal.
+
+### The failover of 27 s
+
+That was two missed failovers in a row. The session existed at 8.8 s and had no usable path until its gateway failed at 15.1 s. The relays moved back from 22.1 s, and the next session delivered at 27.0 s.
+The sender did not use TCP. Its log has no path states, so the cause of the 6 s without a path is inferred, from traces of the same phase at `1cffdb8`:
+
+- Every relay was reused, and so on probation. One lost large probe blocks a path for 13.5 s.
+- A relay whose doubt dates from an earlier failover waits for its allowance, which each handshake to the dead gateway postpones. Such paths waited 2 to 5 s.
+- From 12 s after the fault, that wait applies to every relay of the old window, until 19.5 s.
+- Polls ended at six members, and a rescue then adds only one relay per round, every 1.5 to 3 s.
+
+500 seeds in virtual time at `d174093` had no failover above 11.5 s, so it is not reproduced. Relays now arrive 2 s earlier, and polls, each of which starts a rescue round, continue while nothing delivers.
+
+### Cost in a large fleet
+
+Virtual time, `peak.toml` at scale 1 with ten gateways, one of which fails at 35 s. Seeds 1 and 2, before and after all changes of this and the next section:
+
+| Fault | Peak requests, before | After | Broken flows, before | After |
+|---|---|---|---|---|
+| Kill | 0.027, 0.025 | 0.028, 0.025 | 1,315, 1,347 | 1,315, 1,347 |
+| Pause of 5 s (seed 1) | 0.027 | 0.028 | 0 | 0 |
+| Pause of 6.3 s | 0.027, 0.025 | 0.028, 0.025 | 3, 1 | **13, 17** |
+
+The longer pause probably loses the standby relays that senders attach. The peak is about 0.26 per user of the failed cell, so the 0.041 measured on machines follows from killing one of six gateways.
+
+## Failover on a slow link
+
+Seeds 6000001 and 6000196 of `TestSlowLinkReachesAnotherGatewayWithinTenSeconds` failed. In the first, the outage began almost 4 s after the death. A sender now skips `failoverDelay` and the test of its own link above a round trip of 0.5 s.
+
+The test also hid three round trips, because its lookups are not delayed. The documented limit of 1.2 s was really about 0.75 s. Longest failover of 30 seeds, in seconds:
+
+| Round trip (s) | Instant lookup, before | After | Lookup of three round trips, before | After |
+|---|---|---|---|---|
+| 0.6 | 6.7 | 5.3 | 8.5 | 7.1 |
+| 0.8 | 8.0 | 6.3 | 10.4 | 8.7 |
+| 1.0 | 8.1 | 7.1 | 11.1 | 10.1 |
+| 1.2 | 9.4 | 7.9 | 13.0 | 11.5 |
+| 1.4 | 19.1 | 8.7 | 23.3 | 12.9 |
+| 1.7 | 23.4 | 23.4 | 28.5 | 28.5 |
+
+The new test first used 1.5 s and failed seed 7100594 of 1,000. A confirmation just after the death resets the outage timer, so the worst case is 1 s plus six round trips, which is no less than 10 s. It uses 1.4 s.
+
+A paused gateway also raises the round trip. In `gateway-starved.toml` (scale 0.3, three gateways, three seeds) this rule alone raises the mean requests from 0.054 to 0.062. The peak (0.46 to 0.53) and the failed requests (48 to 53%) stay within the range of the seeds.
+
+Not built: cached candidates for the next cell would save three round trips, but every sender of a congested cell would fetch them at once. Taking the handshake's answer as proof of its path would save one.
