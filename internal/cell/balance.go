@@ -24,6 +24,8 @@ const (
 	// moveShare is the fraction of a cell's relays that may move per second.
 	moveShare         = 0.03
 	minMovesPerSecond = 2
+	// heavyLoadRatio times the mean load separates the few relays that carry much of a cell's traffic.
+	heavyLoadRatio = 4
 	// drainBurstShare is the fraction that moves as soon as a drain starts,
 	// because new flows go to the other cells from then on.
 	drainBurstShare = 0.25
@@ -140,15 +142,19 @@ func (c moveCandidate) getUtilization() float64 {
 	return float64(c.snapshot.Load) / float64(max(c.snapshot.Capacity, 1))
 }
 
-// sortMoveCandidates draws a random order that interleaves the NAT classes. Only a drain puts the least
-// used relays first: they are the slowest, and returning users would overload a cell that has no others.
-func (r *Registry) sortMoveCandidates(candidates []moveCandidate) {
+// sortMoveCandidates interleaves the NAT classes. Only a drain puts the least used relays first: they are
+// the slowest, and returning users would overload a cell that has no others. Otherwise the order is
+// random, except that relays with a load above heavyLoad come last, because the open flows stay in this cell.
+func (r *Registry) sortMoveCandidates(candidates []moveCandidate, heavyLoad wire.Rate) {
 	if r.balancer.isDraining {
 		slices.SortStableFunc(candidates, func(a, b moveCandidate) int {
 			return cmp.Or(cmp.Compare(a.getUtilization(), b.getUtilization()), cmp.Compare(a.snapshot.AttachmentCount, b.snapshot.AttachmentCount))
 		})
 	} else {
 		r.random.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
+		slices.SortStableFunc(candidates, func(a, b moveCandidate) int {
+			return cmp.Compare(max(a.snapshot.Load, heavyLoad), max(b.snapshot.Load, heavyLoad))
+		})
 	}
 	var classSizes, classIndexes [wire.ReachabilitySymmetric + 1]float64
 	for _, candidate := range candidates {
@@ -179,7 +185,7 @@ func (r *Registry) moveSurplus(now machine.Time, retainedCount int, limit machin
 			candidates = append(candidates, moveCandidate{relay: relay, snapshot: snapshot})
 		}
 	}
-	r.sortMoveCandidates(candidates)
+	r.sortMoveCandidates(candidates, heavyLoadRatio*load/wire.Rate(max(usableCount, 1)))
 	for _, candidate := range candidates {
 		// Bulk flows use any capacity, so the load cannot hold back the first burst.
 		isPastBurst := float64(usableCount) <= (1-drainBurstShare)*float64(r.balancer.drainRelayCount)

@@ -242,3 +242,24 @@ func TestUsersReturnToSlowRelaysOnlyWhileTheirLoadIsLow(t *testing.T) {
 		}
 	}
 }
+
+func TestUsersReturnInProportionToTheRelaysOfTheirCell(t *testing.T) {
+	countReturns := func(relayCount int) (count int) {
+		n := celltest.NewNetwork(t, 1, 2, false)
+		n.IsDirectoryDown = true
+		n.Gateways[0].SetCells(n.Now(), []discovery.CellSummary{
+			{Gateway: 1, RelayCount: 1000 - relayCount, UserCount: 4000, Capacity: wire.Rate(1000-relayCount) * wire.Mbit},
+			{Gateway: 2, RelayCount: relayCount, Capacity: wire.Rate(relayCount) * wire.Mbit},
+		})
+		n.RunFor(time.Second)
+		for user := range wire.UserID(4000) {
+			if n.Gateways[0].PickUserRedirect(n.Now(), user) == 2 {
+				count++
+			}
+		}
+		return count
+	}
+	if halfCount, fullCount := countReturns(250), countReturns(500); halfCount == 0 || 10*halfCount > 6*fullCount {
+		t.Fatalf("%d users returned to a cell with half its relays and %d to a full one, expected half as many", halfCount, fullCount)
+	}
+}

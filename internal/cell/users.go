@@ -52,7 +52,8 @@ func (r *Registry) updateUserRouter(now machine.Time) {
 		spareUserCount := userOvercommit*supplyShare*float64(f.userCount+userCountPrior) - float64(c.summary.UserCount)
 		// The first relays of a refilling cell are too few for a window.
 		if spareUserCount >= 1 && c.hasShare(starvedRatio) && !c.summary.Saturated {
-			maxPerSecond := maxReturnShare * float64(f.userCount/f.activeCount+userCountPrior)
+			// Every user starts with the cell's public relays, of which a refilling cell has few.
+			maxPerSecond := maxReturnShare * (min(c.relayShare, 1/float64(f.activeCount))*float64(f.userCount) + userCountPrior)
 			perSecond := min(spareUserCount/userReturnDuration.Seconds(), maxPerSecond) / float64(max(f.activeCount-1, 1))
 			quota.limit = machine.RateLimit{PerSecond: perSecond, Burst: max(1, perSecond)}
 		}
