@@ -145,3 +145,31 @@ That changed the cold start's mean of 379 to 408, which is noise.
 After a pause of 5 s, the acknowledgments in a sender's socket gave a common round trip of 5 s. If its address had changed too, no fresh sample could correct that:
 the outage began 3 s late, and the audit saw flows break. A sender now takes no such sample from a packet that it sent before a timer ran 1 s late.
 `TestAddressChangeDuringPauseIsNoticedAtOnce` failed 39 of 40 seeds, and now none of 200.
+
+## The throttle oscillated
+
+`TestDownloadsDoNotFillSharedQueue` failed 32 of 300 new seeds. In a trace, the rate rose by 20% per tick to 1.6 times the bottleneck's before the lag showed it. The first decrease left it too high,
+and the second, a second later, cut it to a third. The lag is the delayed integral of the excess rate, so a rate that follows only the lag has no damping.
+Cells show the longest queueing delay in ms and the mean share of the queue's rate, of 16 seeds (the last two rows: 40):
+
+| Controller | Pooled state | None |
+|---|---|---|
+| Before | 235; 47% | 570; 57% |
+| Increases that start at 4% | 263; 44% | 483; 54% |
+| The lag extrapolated by two ticks | 172; 55% | 274; 64% |
+| Proportional-integral, with gains of 0.6 for the lag's growth and 0.2 for the lag | 179; 50% | 347; 55% |
+| 0.5 and 0.05 | 130; 57% | 104; 70% |
+| The same, with a gain that rises while there is no queue | 164; 55% | 226; 69% |
+| **That with 0.4 and 0.03** | 177; 54% | 133; 69% |
+
+The rising gain ends the throttle within 6 s of the bottleneck in a fluid model. With a feedback delay of three ticks, that model oscillates at 0.5 and 0.05, and at 0.4 and 0.04.
+The chosen version passes the 300 seeds. In the cold start above at a rate of 35, seeds 1 to 3, with the [recheck of every loss](promise-bounds.md#an-overtaken-first-drop) in the last row:
+
+| Controller | Mbit/s from second 30 to 60 | Broken flows |
+|---|---|---|
+| Before | 48, 49, 33 | 32, 67, 542 |
+| Extrapolated lag | 41, 47, 45 | 438, 130, 83 |
+| 0.5 and 0.05 | 57, 56, 50 | 4, 7, 101 |
+| Chosen | 51, 52, 54 | 23, 24, 17 |
+
+The probe p99 of `gateway-lagging` at scale 0.3, seeds 11 to 13, went from 0.914, 0.787 and 1.000 s to 0.905, 0.835 and 0.905 s.

@@ -169,7 +169,8 @@ Seed 3003640 of `TestRandomFaults` reports an amplification at `5a99718` and at 
 A rescue has just discarded the other observations, so the sender introduces itself with that address, and a relay sends it a challenge of 17 bytes.
 
 That is the documented effect of an introduction, which any user can request, and smaller than the introduction. A sender cannot wait for a second observation, because a rescue may have only one.
-The check does not tell this case from an answer to a forged source. Neither the check nor the product was changed.
+The check does not tell this case from an answer to a forged source. The check was not changed. Signals with an observed address now end in a checksum, because no later step verifies that field.
+The seed's trace had changed by then. At `eb2d4ae` it passes if that one response is rejected. UDP's own checksum would catch most such errors on a real network.
 
 ## An address change early in a gateway pause
 
@@ -181,3 +182,44 @@ We first assumed that the directory's earlier response had been lost. That gap w
 | Before | 80 | Fails |
 | A directory's first response is compared with the address that the relays reported | 40 | Fails |
 | Also: a new address always voids the relays' answers. It had counted as a return of the link, which is ignored in the first 1.4 s of a rescue | 0 | Passes |
+
+## An overtaken first drop
+
+Seeds 20829 and 34415 of `TestDegradedGatewayWithLowSizeThresholds` at `eb2d4ae` have one cause. Jitter reordered a burst, and the relay dropped only the packet that arrived last.
+A later packet of the burst was confirmed, which resolved the doubt, and data followed 12 and 44 s later. Only repeated large losses were rechecked.
+The seeds passed afterwards by chance. Random jitter with sparse messages failed 1 of 1,000 seeds, so `TestOvertakenFirstDropStaysWithinTheEvictionBound` delays the first drop itself:
+
+| Losses that are rechecked | Failures in 1,000 seeds |
+|---|---|
+| Repeated large ones, 5 s after their detection | 491 |
+| Every large one, by its send time | 18 |
+| **Every one, acknowledgments included** | 0 |
+
+In 20829 the gateway also sent echoes after a pause before its overdue timers had run. Notices no longer wait for those timers; the last two rows include that.
+
+We had rejected a probe after every large loss for its 0.007 wire bytes per byte. Data that is sent 5 s after the loss now replaces the probe. At scale 0.3, with the throttle's
+[new controller](cpu-starvation.md#the-throttle-oscillated) and the changes below:
+
+| Measurement, from seed 11 | Before | After |
+|---|---|---|
+| `latency`: probe p99, s | 0.887, 0.811, 0.896 | 0.869, 0.819, 0.878 |
+| `latency`: wire bytes per byte | 1.153, 1.155, 1.155 | 1.154, 1.156, 1.156 |
+| `overload`: Mbit/s | 270, 264, 276 | 267, 264, 277 |
+| `idle-or-dead`: idle bytes/s | 138, 139, 134, 134, 143 | 139, 145, 139, 137, 148 |
+
+### Two regressions from that change
+
+`0685aac` passed 20,000 seeds of each of five random tests, and still had two regressions, because the tests of recovery times use lossless links.
+Runs of `TestNewFlowWorksSoonAfterLocalOutage` over 3 s, of 2,000, with 1.5% loss on every link:
+
+| Version | Outage during a transfer | 1 to 8 s after the start of a short one |
+|---|---|---|
+| Before | 1 | 6 |
+| `0685aac` | 10 | 54 |
+| A late confirmation does not resolve a doubt while a loss is overdue, which had discarded the proof of small packets | 1 | 52 |
+| Also: a keepalive precedes a large recheck. One that was lost in an undetected outage postponed the next probe by 11.5 s | 0 | 0 |
+| The same at `8225f1c` | 1 | 2 |
+
+An independent test found honest relays evicted at a round trip of 1.2 s with 3% loss, in 10 of 40 runs. A recheck has 1 s for its confirmation, so it makes such a path suspect for a moment.
+We suspected the restricted path's few probes. Traces showed the loss streak instead: it counted three such recoveries after one lost data packet.
+It now counts a recovery only after a new loss of data: 1 of 200 runs at 1.2 s, 1 at 2 s, and 2 at 0.8 s. An earlier recheck on slow paths was rejected, because it would tolerate less reordering.
