@@ -125,6 +125,7 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 		"outage above 60 s":       {"", func(r *testRun) { r.addFault(102, 163, RoleSender, "user", ActionPartition).breakIdleFlow(170) }},
 		"response during outage":  {"", func(r *testRun) { r.addFault(102, 162, RoleSender, "user", ActionPartition).breakIdleFlow(125) }},
 		"unconfirmed upload":      {"", func(r *testRun) { r.addFault(100.5, 160, RoleSender, "user", ActionPartition).breakIdleFlow(170) }},
+		"NAT flush breaks":        {RuleSurvival, func(r *testRun) { r.addFault(101, 101, RoleRelay, AllHosts, ActionFlushNAT).breakFlow() }},
 		"address change breaks":   {RuleSurvival, func(r *testRun) { r.addFault(101, 101, RoleSender, "user", ActionChangeAddress).breakFlow() }},
 
 		"drain breaks":  {RuleSurvival, func(r *testRun) { r.addFault(101, 131, RoleGateway, testGateway, ActionDrain).breakFlow() }},

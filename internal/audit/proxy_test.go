@@ -1,10 +1,14 @@
 package audit
 
 import (
+	"bufio"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
+	"net/http"
+	"net/netip"
 	"sync"
 	"testing"
 	"time"
@@ -55,6 +59,21 @@ func serveMockProxy(proxy, origin *net.TCPListener, forward forwarder) error {
 	_, readError := io.ReadFull(client, make([]byte, 13))
 	forward(client, upstream)
 	return errors.Join(writeError, readError)
+}
+
+func TestHTTPStatusIsClassified(t *testing.T) {
+	for status, expectedReply := range map[int]byte{200: 0, 403: 0, 429: replyOverloaded, 502: 0, 503: replyOverloaded} {
+		client, proxy := net.Pipe()
+		go func() {
+			defer proxy.Close()
+			if request, err := http.ReadRequest(bufio.NewReader(proxy)); err == nil && request.Host == "192.0.2.1:80" {
+				fmt.Fprintf(proxy, "HTTP/1.1 %d\r\n\r\n", status)
+			}
+		}()
+		if reply, err := requestHTTPConnect(client, netip.MustParseAddrPort("192.0.2.1:80")); reply != expectedReply || (err == nil) != (status == 200) {
+			t.Errorf("status %d: reply = %d and err = %v, expected reply %d", status, reply, err, expectedReply)
+		}
+	}
 }
 
 func TestFaultyProxyIsDetected(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package audit checks Lirra's promises from outside. Its client and origin
-// record what they send and receive through a SOCKS5 proxy, and its checker
+// record what they send and receive through a sender's proxy, and its checker
 // compares the records. It imports no other Lirra package.
 package audit
 
@@ -60,7 +60,7 @@ type Record struct {
 	ReadBytes, WrittenBytes int64
 	Gaps                    []Gap `json:",omitempty"`
 	Outcome                 Outcome
-	// Reply is the SOCKS5 code of a refusal, or zero if the proxy sent none.
+	// Reply is the SOCKS5 code of a refusal, the result of requestHTTPConnect, or zero if the proxy sent none.
 	Reply byte   `json:",omitempty"`
 	Error string `json:",omitempty"`
 }
