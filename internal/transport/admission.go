@@ -40,6 +40,9 @@ func (s *Session) AdmitFlow(now machine.Time) bool {
 // at their usual intervals would sustain it. The burst covers all rounds of a full window.
 var probeRoundLimit = machine.RateLimit{PerSecond: 1.5, Burst: 16 * probeRoundCount}
 
+// RefillProbeRounds follows a change of the sender's address, because that and not overload made its paths fail.
+func (s *Session) RefillProbeRounds() { s.probeRounds = machine.TokenBucket{} }
+
 // admitProbeRound reports whether path may be probed now, and otherwise postpones the round, and with it the verdict.
 // The first round of a new path is exempt, as is the search for the return of a sender's own link.
 func (s *Session) admitProbeRound(now machine.Time, path *Path) bool {

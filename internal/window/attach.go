@@ -399,6 +399,7 @@ func (w *Window) handleAttached(now machine.Time, member *member, signal wire.Si
 // address too. A rescue ends with the first delivering path, and they would then be evicted.
 func (w *Window) handleMovedAttachment(now machine.Time, moved *member) {
 	if w.rescueSince != 0 {
+		w.session.RefillProbeRounds()
 		w.session.ProbePath(now, moved.path)
 	}
 	if !w.renewalRounds.Take(now, renewalRoundLimit, 1) {

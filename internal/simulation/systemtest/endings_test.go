@@ -155,6 +155,19 @@ func TestRepeatedAddressChangesEvictNoRelay(t *testing.T) {
 	})
 }
 
+// The probes that went to the old addresses must not postpone those to the new one.
+func TestPathsRecoverSoonAfterFrequentAddressChanges(t *testing.T) {
+	cluster{relayCount: 9}.runTest(t, func(n *network, user *userNode) {
+		upload := user.openFlow(planUpload(1 << 30))
+		for range 16 {
+			n.world.RunFor(drawBetween(n, 4*time.Second, 5*time.Second))
+			user.changeAddress(time.Second)
+		}
+		// The relays can carry about 160 MB in that time.
+		n.require(upload.origin.readBytes > 160_000_000/3, "%d bytes were delivered, expected over a third of the capacity", upload.origin.readBytes)
+	})
+}
+
 // The relays answer at the old address during the pause, which must not excuse them from a renewal.
 func TestAddressChangeDuringGatewayPauseBreaksNoFlow(t *testing.T) {
 	t.Parallel()
