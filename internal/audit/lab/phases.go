@@ -26,7 +26,7 @@ const (
 var PhaseNames = []string{
 	"directory", "relay", "gateway", "sender", "rollback", "overload",
 	"restart", "drain", "address", "slow-reader", "recovery", "outage", "no-gateway", "eviction", "window", "fallback", "fallback-outage",
-	"fallback-address", "roaming", "rebinding", "drain-no-directory",
+	"fallback-address", "roaming", "rebinding", "drain-no-directory", "flapping",
 }
 
 var phases = map[string]func(*lab) step{
@@ -48,6 +48,7 @@ var phases = map[string]func(*lab) step{
 	"fallback":           (*lab).planFallbackPhase,
 	"fallback-outage":    (*lab).planFallbackOutagePhase,
 	"fallback-address":   (*lab).planFallbackAddressPhase,
+	"flapping":           (*lab).planFlappingPhase,
 	"roaming":            (*lab).planRoamingPhase,
 	"rebinding":          (*lab).planRebindingPhase,
 	"drain-no-directory": (*lab).planDrainNoDirectoryPhase,
@@ -237,19 +238,22 @@ func (l *lab) planFallbackOutagePhase() step {
 	return combineSerial(shortFault, combineParallel(l.planUserFaults(audit.ActionBlockUDP, 45*time.Second), outages), l.planLinkOutages(shortOutage), planDelay(shortFault))
 }
 
-// planFallbackAddressPhase changes the users' addresses while they depend on TCP, and again just after
-// UDP has returned. UDP then fails for about the time that activates TCP, repeatedly, during a transfer.
+// planFallbackAddressPhase changes the users' addresses while they depend on TCP, and again as UDP returns.
 func (l *lab) planFallbackAddressPhase() step {
-	change := l.planWithIdleFlows(time.Second, l.planUserFaults(audit.ActionChangeAddress, 0))
+	change := l.planUserFaults(audit.ActionChangeAddress, 0)
+	return combineSerial(recoveryDelay,
+		combineParallel(l.planUserFaults(audit.ActionBlockUDP, longFault+shortFault), l.planWithIdleFlows(time.Second, change)),
+		l.planWithIdleFlows(longFault, combineSerial(0, l.planUserFaults(audit.ActionBlockUDP, 2*shortFault), change)), planDelay(0))
+}
+
+// planFlappingPhase blocks UDP for about the time that activates TCP, repeatedly, during a transfer.
+func (l *lab) planFlappingPhase() step {
 	var blocks []step
 	for _, duration := range []time.Duration{5 * time.Second, 2 * time.Second, 3 * time.Second} {
 		blocks = append(blocks, l.planUserFaults(audit.ActionBlockUDP, duration))
 	}
-	transfer := planFlows(l.listNodes(audit.RoleSender)[0], 1, audit.Plan{UploadBytes: 12 << 20, DownloadBytes: 12 << 20})
-	return combineSerial(recoveryDelay,
-		combineParallel(l.planUserFaults(audit.ActionBlockUDP, longFault+shortFault), change),
-		l.planWithIdleFlows(longFault, combineSerial(0, l.planUserFaults(audit.ActionBlockUDP, 2*shortFault), l.planUserFaults(audit.ActionChangeAddress, 0))),
-		planDelay(shortFault), combineParallel(transfer, combineSerial(recoveryDelay, blocks...)))
+	transfer := planFlows(l.listNodes(audit.RoleSender)[0], 1, audit.Plan{UploadBytes: 6 << 20, DownloadBytes: 6 << 20})
+	return combineSerial(recoveryDelay, combineParallel(transfer, combineSerial(recoveryDelay, blocks...)), planDelay(0))
 }
 
 // planRoamingPhase changes the users' addresses during a pause of their senders, an outage of their links, one of the directories, and a failover.
