@@ -172,3 +172,55 @@ but most of them finished only 6 to 7 s later. Seven opens were refused just bef
 
 That fits the session's rationing of new flows, with most paths still waiting for a large probe. The records have no path states, so both are guesses. Not fixed.
 We also suspected the backoff of probes behind a shared queue. But ten simulated outages of 7 s, with dropped or buffered inbound packets, left the sender's paths healthy a second later.
+
+## NAT, TCP and combined faults
+
+A model that did not write the system added `--nat`, `--http`, `--block-udp` and five phases. No rule or earlier phase changed, except that relays listen on all
+addresses and a filter also covers a node's second address. It also wrote the fixes marked *, which therefore had no independent review.
+Up to ten audits shared five cores of a busy machine.
+
+| Combination, at `af47f98` unless noted | Observation | Result |
+|---|---|---|
+| A 5 s pause of the sender and a new address | Flows broke. Buffered acknowledgments looked like a round trip of 5 s | Fixed in `0f24d2f`; three runs then passed |
+| A new address, or a 25 s outage, while on TCP | Stalls of 4 to 5.5 s; opens 3.3 s after the link's return | [Fixed](tcp-fallback.md#a-stale-connection)* |
+| Repeated changes of address or protocol | Honest relays were evicted as blackholes. We infer that this emptied the window of a sender whose idle flows then broke in a 12 s outage | Fixed*, below |
+| UDP fails three times in 14 s, with loss, at `45f85aa` | Refusals and broken flows | Fixed*, below |
+| Every relay gets a new address | The window kept the old addresses, and flows broke | Fixed in `8e0fea0` |
+| A gateway dies during a directory outage | No failover until a directory returns | Now a documented limit |
+| A symmetric NAT, two public relays and a link outage | Idle flows broke (`HasRunOut`) | The same |
+| A gateway restarts during a 16 s link outage, at `c238e09` | New flows about 4 s after the link's return; over 3 s on 15 of 40 simulated seeds | The same: the wait keeps promise 4 |
+| An outage 70 ms into a download | A stall of 12.5 s. The sender took the flow for idle, probably because the gateway had drained the origin's socket | The documented pending push. The rule still reports it |
+
+Single runs had no violation in: a drain during a directory outage; the drain timeout; flushed NATs; a gateway that loses only UDP; the gateway and sender
+phases with one directory down; and, without NAT, a gateway's pause, drain or death during overload.
+
+### Recovery after a change of address
+
+| Change | Seeds with an eviction after five changes, 8 s apart |
+|---|---|
+| None | 39 of 40 |
+| Renew stale attachments when a rescue ends | 24 of 40. A new member can deliver at once, and then no rescue starts |
+| When one attachment moves, renew the unhealthy ones | 12 of 40. An idle path still looks healthy |
+| Renew all others (kept) | 3 of 200. In those the first move comes just before the verdict |
+| Also refill the budget of receipt requests | 6 of 300, so it was removed |
+
+The refusals in `flapping` came from the session's rationing. Exempting 4 s after an outage did not help: one of four runs still refused 18 opens and broke 2 flows.
+The cause was the budget of probe rounds, which let paths return at one per second. A move during an outage now refills it. In virtual time, an upload
+across 16 changes delivers 58 to 86 MB instead of 40 to 49 (30 seeds). Three simultaneous runs per version, of six `flapping` phases with loss, with a variant that also refilled at a link's return:
+
+| | Refusals | Broken flows | Opens above 3 s |
+|---|---|---|---|
+| Before | 12, 30, 3 | 0, 0, 6 | 0, 0, 9 |
+| After | 0 | 0 | 0, 2, 0 |
+
+### Reports that the promises do not support
+
+- `recovery` applies its 3 s to opens that wait for the *next* UDP failure's fallback. With loss that took up to 3.44 s.
+- With `--nat`, overload gave 63 and 6 reports of `stall` in two runs. All were withheld EOFs of uploads that progressed. That is why no phase adds a fault to overload.
+- With `--nat`, one full run refused 11 opens 4 s after a 25 s outage. The sender had three usable relays of 4 Mbit/s, which another user shared, and 9 s of waiting flows. We take that for real overload.
+
+### Errors in the audit itself
+
+- Relays that listened on a fixed address never returned from an address change.
+- With half of the relays behind NATs, a cell had two public ones. After that run failed, the share became a third, and the failure a documented limit.
+- A phase that ended by restarting a client stopped it before it could handle SIGTERM.

@@ -44,3 +44,17 @@ The new audit phase `fallback-outage`, three simultaneous runs per version, with
 | Of `stall` (idle flows, up to 26 s) | 13, 12, 4 | 0 |
 | Of `availability` | 0, 33, 0 | 0 |
 | Median small download, 2 to 5 s after an outage without UDP | 1.5 to 9 s | 0.03 to 0.13 s |
+
+## A stale connection
+
+With the 3 s timeout, an address change on TCP stalled flows for 4 to 5.5 s: the timeout, a retry delay, and then the wait for the sender's next request.
+A shorter timeout would close working connections behind a long queue.
+
+| Change | Effect |
+|---|---|
+| After 1 s without an answer, a new dial races the old connection. It crosses the same queue, so it wins only against a dead or backed-off connection | Stalls of 1.7 to 2.9 s in six address changes; 5.3 s once in another run, before the window renewed all attachments |
+| A failed dial is repeated with the last request, for 10 s | No violation of `recovery` in two runs of that phase without UDP; 31 and 13 in two longer runs before |
+| The first UDP answer ends every connection's probe backoff | An address change 2 s after UDP returned had evicted 6 of one sender's 9 relays; none in the next two runs |
+| A request counts up to 0.75 s toward the activation, before it is sent | A rescue's requests, 0.7 s apart, activate TCP after 1.4 s instead of 2.8 s (computed) |
+
+The first three were measured together.
