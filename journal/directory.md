@@ -113,6 +113,24 @@ exceed the CPU time, the listen backlog of 4,096 holds more than 3 s of work, an
 A semaphore around whole handshakes was rejected, because stalled clients would hold its slots. A refusal still costs about 50 µs, so a higher load would need a shorter
 listen backlog, which was not built. At 750/s, where the old replica did not collapse here, it served 88/s and the new one 136/s; the refusal fraction seems to overshoot.
 
+## A user's first lookup
+
+In the run on 1,000 machines, senders refused 982 requests, most of them at the start. We profiled `-cores 1 -relays 2000 -cases new-uncached -scale 0.1`, where a lookup costs 516 to 521 µs:
+system calls 24%, the user's certificate 21%, P-256 20%, the TLS signature 9%, allocation 6% and sampling 3%. The first four are a floor of 380 µs with the standard library, so we changed nothing.
+
+- `GOGC=800` gave 518 µs, although this heap is small.
+- A precomputed table for the root key could save about 14% by estimate. It needs our own Ed25519 verification, and was not built.
+
+That scenario asks each of two replicas for about 83 lookups/s, or 4% of a core. In one run each, both replicas shared one core with busy loops:
+
+| Busy loops | Refused requests at `9f05a29`, the commit of that run | At `b09856b` |
+|---|---|---|
+| 7, 15 | 0 | 0 |
+| 23 | 8,110 | 1,114 |
+| 31 | 6,671 | 1,894 |
+
+Refusals thus need a replica with less than about a seventeenth of a core. `9f05a29` predates the cheaper connections and the bounded queue of the sections above.
+
 ## Cell summaries
 
 Every push returned every summary in JSON. With 1,200 gateways and almost no lookups, loopback carried 5,774 to 5,782 Mbit/s and the replica used 1.75 to 1.89 cores.

@@ -42,6 +42,17 @@ The load process runs the same variant, so the GSO and GRO rows include the effe
 - Receive batches of 16 instead of 32 were expected to save up to 1 MiB of a relay's RSS. No change was measurable: about 13 of its 21 MiB are pages of the executable.
 - Reading 8,192 instead of 256 datagrams per iteration was expected to help a CPU-starved gateway after a 2 s pause. Flows broke with both values.
 
+## Receive batches
+
+With GRO, a busy relay fills all of its 64 KiB receive slots. Three alternating runs of `lirra-cost relay` on a busy machine:
+
+| Messages per call | RSS (MiB) | Gbit/s per core |
+|---|---|---|
+| 16 | 19.9, 20.0, 20.1 | 15.1, 12.5, 12.7 |
+| 4 | 19.1, 19.1, 19.3 | 14.2, 12.2, 13.0 |
+
+Relays and senders use 4. A loop that coalesces keeps 16, because it finds more messages per poll and a gateway prefetches per batch. The cost without GRO was not measured.
+
 ## Failures that tests found
 
 - A parked loop could miss its wake-up. Arming a nested epoll set did not always signal an event that had arrived just before. The loop now polls again after arming.

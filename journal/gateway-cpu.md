@@ -28,11 +28,11 @@ each, 35 s), and again with the builds exchanged. A value is the geometric mean 
 |---|---|---|
 | Per batch, load what every packet needs (session, path, cipher, relay), with a smaller `Path` and the next row | 0.945, 0.949 | Adopted |
 | Packet records in slabs of 16, and a load of the flow IDs | 0.983. `confirmTracked` halved in the profile | Adopted |
-| Prefetch instructions instead of loads, also for the next segment and the chosen paths | 0.970, 0.979 | In `3a24ee9`. The instructions need assembly, and the brief requires Go, so all these places now use loads |
+| Prefetch instructions instead of loads, also for the next segment and the chosen paths | 0.970, 0.979 | In `3a24ee9`. The instructions need assembly, and the brief requires Go, so they became loads, and [most were then removed](#prefetches-as-plain-loads) |
 | Polling every 3 ms instead of 1 ms | 0.88 without the exchange, where identical builds gave 0.97 | 2 ms adopted: a bulk sender wakes 2.7 ms before its relay runs empty |
 | Load all paths, relays and outstanding packets of each session | 0.98, 0.97 without the exchange, both overloaded | No gain: the time moved into the loads |
 | Profile-guided optimization | 0.98 without the exchange, and five times the allocations | No gain |
-| `MADV_HUGEPAGE` and `MADV_COLLAPSE` on the heap | 0.953 | Not adopted: it guesses the runtime's addresses. The host's `transparent_hugepage=always` should do the same, but was not measured |
+| `MADV_HUGEPAGE` and `MADV_COLLAPSE` on the heap | 0.953 | Not adopted in this form; see [Huge pages](#huge-pages) |
 | All adopted changes, including those under "Memory" | 0.885, 0.891, 0.900 | |
 
 Whole runs with seeds 41 to 43, alternating between `5a99718` and `3a24ee9`:
@@ -46,7 +46,7 @@ Whole runs with seeds 41 to 43, alternating between `5a99718` and `3a24ee9`:
 System calls are now about half of the time, so 1.7 Gbit/s per core would need fewer and longer bursts.
 
 The interval had been lowered to 1 ms because it limited one fast upload to one socket buffer per poll. A write of 128 KiB now cancels the next pause. At 3 ms that
-raised a SOCKS5 upload from 1.4 and 1.4 to 3.2 and 2.7 Gbit/s. The longer interval still slows closed loops without network delay: `lirra-cost relay` carries
+raised a SOCKS5 upload from 1.4 and 1.4 to 3.2 and 2.7 Gbit/s. A fixed interval still [slowed closed loops](#a-polling-interval-that-follows-the-load) without network delay: `lirra-cost relay` carried
 3.5 to 4.5 Gbit/s instead of 4.2 to 6.0. Cancelling the pause after a send of 128 datagrams in long bursts did not speed up one download (three alternating runs).
 
 ## Memory
@@ -77,3 +77,102 @@ A relay's 20.3 to 20.5 MiB include 12 MiB of the executable and 1.4 MiB of the C
 In three alternating rounds of `lirra-cost flow --duration 4s`, `3c08aec` downloaded more slowly than `5a99718` in 10 of 12 pairs, down to 1.5 Gbit/s.
 Two of its three runs had also waited far longer for the host's CPUs. Three more rounds on an uncontended host gave overlapping ranges: 3.1 to 3.2 against
 3.1 to 3.4 Gbit/s for SOCKS5 on a new session, and 4.8 to 5.3 against 4.7 to 5.6 on a warm one. `docs/performance.md` reports all six rounds.
+
+## A polling interval that follows the load
+
+The fixed 2 ms cost `lirra-cost relay` a fifth of its goodput. That gateway moves over 600 datagrams per interval, and a loop at peak load about 110. Three alternating runs on six cores of a busy machine:
+
+| Rule | Gbit/s | Decision |
+|---|---|---|
+| 2 ms | 5.0, 5.1, 5.5 | |
+| 1 ms | 4.9, 5.6, 6.3 | |
+| No pause | 3.0, 5.8, 5.9 | |
+| No pause after an iteration of 256 datagrams | 3.8, 4.2, 4.8 | Worse |
+| At most the time of 256 datagrams, measured over 10 ms | 4.5, 5.5, 6.8 | |
+| The same with 512, the capacity of the send queue | 5.6, 5.9, 6.0 | Adopted |
+
+On an idle machine, five alternating runs with `--warm-up 4s` gave 3.60 (3.24 to 3.89) Gbit/s at `71b910e`, 4.63 (4.11 to 4.76) there with 1 ms, and 4.42 (4.19 to 4.60) at `b09856b`.
+The rate is still rising after 4 s: with `--warm-up 8s` the commits give 4.54 (4.49 to 4.80) and 5.91 (5.51 to 6.43). At peak load the rule changes the CPU time by +0.04%, with a standard error of 0.12%.
+
+We hoped that it would replace the exception for a write of 128 KiB. Without that exception a warm upload fell from 3.5-4.3 to 2.0-2.5 Gbit/s, so it stays.
+
+## Prefetches as plain loads
+
+Separate runs cannot resolve 1%. A patched build drew a random bit for each change every 25 ms, and logged the process's CPU time, datagrams, messages, TCP calls and connects.
+A linear regression within groups of ten such slots, without residuals beyond three deviations, gives each change's effect while every other is on half of the time.
+The table covers 12 runs of `peak.toml` (scale 1, two loops, 50 s each, 22,620 slots), half of them with huge pages. The standard error is 0.12%.
+
+| Change | CPU time | Decision |
+|---|---|---|
+| Paths and relays in `planPaths` | -2.39% | Kept |
+| The same in `rankPaths` | -0.94% | Kept |
+| Sessions, paths and ciphers of a received batch | -0.50% | Kept. On a busy machine, -1.5% |
+| Outstanding packets in `handleAck` | -0.20% | Removed |
+| Sessions before `Advance` | -0.17% | Removed |
+| The next segment in `SendBuffer.CopyTo` | -0.04% | Removed |
+| The chosen paths in `planPaths` | +0.13% | Removed |
+| Paths in `checkHealth` | +0.18% | Removed |
+| New: the oldest packets in `checkHealth` | +0.13% | No gain |
+| New: `runtime.LockOSThread`, because the two loops moved between seven threads | +0.77% | Worse |
+| New: `IP_PMTUDISC_DO`, which generates no IP identifiers | -0.96% | Not adopted: the kernel would stop fragmenting for a relay with a small path MTU |
+| New: polling every 4 ms | -3.84% | Not adopted: it exceeds a bulk sender's 2.7 ms |
+
+`efdc528` has the five removed ones. Switched together on a busy machine, they had saved 0.59% (standard error 0.17%; four of the five runs exceeded the limit on link lag).
+In six pairs of whole runs on an idle machine, goodput per core without them was 0.988 to 1.012 of that with them. A load cannot retire before its data arrives, so it helps only beside other misses.
+
+The same method on `lirra-fleet simulate` (`peak.toml`, scale 8, 11 threads, six runs, standard error 0.12%). Its threads spin, so the measure is the time per datagram. Larger scales were not measured.
+
+| Prefetch | Time | Decision |
+|---|---|---|
+| `prefetchIndirect` | -2.40% | Kept |
+| `prefetchDue` | -1.56% | Kept |
+| Endpoints and payloads of inbound datagrams | -1.36% | Kept |
+| `prefetchMessages` | -1.00% | Kept |
+| The hosts of a calendar bucket | -0.32% | Kept |
+| The checker's batches of relay inputs | -0.08% | Removed |
+| NAT mappings and hosts of inbound datagrams, in three passes | +0.38% | Removed |
+
+The directory's sampler was [measured with plain loads](directory.md#each-change-alone) before, and not again.
+
+## Huge pages
+
+Fleets of `peak.toml` ran side by side on an idle machine with `transparent_hugepage=madvise`, on six seeds, and exchanged their cores between runs.
+
+| Option | Goodput per core, relative | Operator RSS | Decision |
+|---|---|---|---|
+| Allocate 512 MiB at the start, apply `MADV_HUGEPAGE` and free it, as the simulator does | 1.057 to 1.079 | +3 to +7 MiB | Rejected: khugepaged may refill what the runtime releases, and the runtime clears the whole allocation if it overlaps used pages |
+| Every 3 s, `MADV_COLLAPSE` on each 2 MiB range with at most 1/16 absent | 1.044 to 1.068 | -1 to +4 MiB | Adopted. 89 to 93% of the anonymous memory is in huge pages |
+| The same with at most 1/4 absent | 1.055 to 1.077 | -1 to +4 MiB | Under 1% more, for four times the bound on added memory |
+
+With the adopted option and without the removed prefetches, goodput per core rose from 0.94 (0.86 to 0.96) to 1.00 (0.91 to 1.01) Gbit/s between seconds 30 and 90, and probe p99 changed by -1 to +2%.
+Memory still falls after a surge: to 0.81 × in `overload.toml`. In a run on a busy machine, a release of 33 MiB left only 58% in huge pages.
+
+- The first version collapsed every range in every pass. Each call drains the LRU lists of all cores even if nothing changes, which took 0.5% of the CPU time.
+- One collapse took 1.6 to 32 ms on a busy virtual machine, and may block the loops' page faults meanwhile. Collapses therefore take at most a tenth of the time.
+- Hosts with `transparent_hugepage=always` or `never` are left alone, and were not measured.
+
+## The roofline at peak load
+
+In a `perf` profile of `1cffdb8`, the kernel takes 46% of the gateway's time and AES-GCM 6%. UDP sends are 23%, TCP writes 6%, receives 4%, TCP reads 3%, and connects and closes 5%.
+A third of the kernel's time is the loopback device's delivery to the receivers, which a NIC driver would replace.
+
+From 0.94 Gbit/s per core, those 52% alone give 1.8. The target of 1.7 would thus leave 3 of the other 48 points for the whole protocol. Apart from the prefetches, no function there exceeds 1.5% by itself.
+The regression above attributes 40% of the time to the number of sent messages and 12% to the number of datagrams. The target therefore needs fewer and longer bursts, which is a change of the scheduler.
+
+## Memory of idle users and of a relay
+
+Five alternating runs on an idle machine, ten for `idle`:
+
+| Measure | `71b910e` | `b09856b` | Target |
+|---|---|---|---|
+| Relay RSS (MiB) | 20.3 (20.2 to 20.4) | 18.8 (18.8 to 18.9) | 20 |
+| The same with `CGO_ENABLED=0` | 19.0 (18.9 to 19.1) | 17.3 (17.2 to 17.5) | 20 |
+| KiB per idle user | 16.2 (15.9 to 16.4) | 15.9 (15.6 to 16.1) | 16; missed in three of ten |
+
+Of the relay's gain, 0.8 MiB comes from [smaller receive batches](event-loop.md#receive-batches). The rest is the gzip writer that each request for `/metrics` allocated; the page is now uncompressed.
+
+An idle user's live heap was 12.1 KiB: ten paths 6.2, four flows 2.5, two ciphers 1.5, the session 1.1. The collector's 15%, the remainders of spans, and 4 MiB of buffers and handshakes
+from the users' arrival make up the rest. An object of the 640-byte class takes 683 bytes of its span, so moving `Flow` to the 576-byte class saves 0.4 KiB by calculation. The measured ranges overlap.
+The same move for `Path` would save 1.1 KiB, but needs 64 bytes less.
+
+With three contended cores, `idle` gave 20.7 KiB at `1cffdb8`, with 44 MiB of chunks in the heap: a one-byte response holds a chunk of 16 KiB until it is confirmed. Smaller first chunks were not built.
