@@ -111,4 +111,4 @@ All three sampled users are behind a symmetric NAT and share a gateway. Its mach
 | The new timers for shared queues | `load-75.toml` without its fiber relays for 60 s, scale 0.64, two cells, four seeds, virtual time | No flow broke at `5a99718` or `3c08aec`. Failed requests were 6 to 14% and 10 to 15% |
 | Windows that run out | The same faults and population in virtual time, with a log of small windows | Idle windows fall to two or three relays for several seconds. Their cached candidates are minutes old, attaches to dead ones count as members, and the lookup then has 10 s of jitter |
 
-The second is a weakness, but we did not show that it broke these flows. We left the jitter alone, because peak lookups after a mass loss are already 0.028 of the permitted 0.033 per user and second.
+The second is a weakness, but we did not show that it broke these flows. [relay-window.md](relay-window.md#stale-candidates) has the later fixes.

@@ -110,10 +110,74 @@ so those relays kept the old address until the gateway evicted them as blackhole
 The end of a rescue now repeats the introduction to every attached relay that last reported another address. None of the 200 seeds fails.
 `TestAddressChangeRestoresEveryAttachment` varies the time of the change and waits for all verdicts: 40 of 200 runs failed before, and none now.
 
-Three other directed tests fail on new seeds without a broken promise, and are unchanged:
+## A redraw before the gateway's verdict
 
-| Test | Finding |
+`TestBlackholeIsFlaggedWithinThreeSeconds/to_user` failed on 7 of 150 seeds. A relay that drops only the gateway's packets looks healthy to the sender and delivers least, so a redraw retired it without quarantine.
+
+| Option | Outcome |
 |---|---|
-| `TestBlackholeIsFlaggedWithinThreeSeconds/to_user`, 8 of 150 seeds | In the traced seed, 3000002, a redraw retires the blackhole as the worst member after 2.0 s, before the gateway's verdict. It is not flagged, but would return only on probation |
-| `TestAttachTimeoutGrowsWithRoundTripTime`, seed 3001503 | The sender makes no attach, so the test has nothing to measure |
-| `TestPauseOfBusiestRelay/upload`, seed 3008003 | A gap of 335 ms against the test's 300 ms. Not examined |
+| Skip members that have recently fallen silent | Not built: it misses relays that drop only large packets, and delays the redraw of unused ones |
+| The gateway answers the retirement of a suspect path with a verdict | Not built: it would flag honest relays before their probes |
+| The sender requests the retirement, and the gateway closes the path only if it is healthy | Chosen. None of the 150 seeds fails, for one more round trip |
+
+Two other tests had failed on one seed each. `TestAttachTimeoutGrowsWithRoundTripTime` had no attach to measure, and can kill no member at all; it now kills at least one.
+The gap of 335 ms in `TestPauseOfBusiestRelay/upload` did not recur at `1cffdb8` on 600 seeds from 3008000, and remains unexplained.
+
+## Stale candidates
+
+Flows of users behind a symmetric NAT broke on machines as the fastest relays returned ([launch-size.md](launch-size.md)). Simulations of that fault at scales 0.33 and 0.5 broke none, so we replaced
+all relays outside an idle user's window and then killed its members (`churn_test.go`). That showed three defects. We do not know which of them, if any, the machines met.
+
+| Defect | Change | Before | After |
+|---|---|---|---|
+| A rescue spent its 16 attaches on dead candidates, and then tried one fresh candidate per 2 s | The first batch of a rescue renews the budget | With 50% blackholes, the flow broke on 12 of 150 seeds | 0 |
+| Four blackholes in the cache answer and do not deliver. That counted as a gateway fault, which suspends lookups for 12 to 24 s | Only if a member from before the outage answers too | The flow broke on 29 of 40 seeds | 0 |
+| A window with one relay waited for every cached candidate to time out, and then up to 10 s | With three members, one timeout causes the lookup. Its jitter is 2 s per member | First fresh relay after 24 to 34 s | 8 to 14 s |
+
+A fresh batch looked like proof that the gateway lives, but a directory serves a table for 3 minutes. That rule was dropped before any run.
+
+A test with real sockets found a fourth: a lookup ignored a member that it listed at a new address. When all nine relays of a cell moved, the flow broke on 4 of 4 seeds, and now on none of 20.
+
+## Lookups with slow relays
+
+These runs use `launch-quarter-rate.toml` at scale 0.5, with the fiber relays killed from second 150 to 210. Over half of the steady lookups were offers, because few sessions reach 2 Mbit/s there.
+
+| Change | Seeds | Steady lookups per 1,000 users and second | Steady probe p99 / ideal | Failed requests during the loss, % |
+|---|---|---|---|---|
+| None | 1 to 3 | 3.6, 3.5, 3.1 | 1.52, 1.55, 1.35 | 1.1, 0.6, 2.0 |
+| An offer postpones the refresh | 1 | 3.2 | 1.41 | 1.2 |
+| That, and fewer offers as a backlog ages | 1 to 3 | 2.8, 2.8, 2.5 | 1.39, 1.52, 1.39 | 1.5, 0.8, 1.8 |
+| A redraw every 8 busy seconds instead of 2 | 1 | 3.4 | 1.49 | 1.2 |
+| No accusation against a relay with delayed heartbeats | 1 to 3 | 3.5, 3.6, 3.1 | 1.58, 1.68, 1.42 | 1.3, 0.5, 1.6 |
+| None | 11 to 13 | 7.2, 2.3, 3.1 | 1.75, 1.42, 1.41 | 1.6, 0.2, 2.0 |
+| Offers below the capacity of four average relays, which postpone the refresh | 11 to 13 | 6.4, 1.9, 2.8 | 1.88, 1.45, 1.45 | 1.8, 0.4, 1.9 |
+| Offers below that of three (chosen) | 11 to 13 | 6.7, 1.5, 2.1 | 1.73, 1.45, 1.39 | 1.9, 0.4, 1.9 |
+| Below that of two, but 2 Mbit/s in a busy cell | 11 to 13 | 6.9, 1.2, 1.7 | 1.60, 1.42, 1.48 | 1.7, 0.4, 1.8 |
+
+The last row needs a second rule. Seed 11 is short of capacity before the fault, and stays above the limit of 3.3 in every variant. Fewer lookups may cost about 0.2 points of failures during the loss.
+
+No change to the window reduced those failures. In seed 1 they are timeouts of pages and streams, and the requests behind them, and 23% belong to the 21% of users behind a symmetric NAT.
+Public and cone relays carry 91 to 97% of their estimated capacity, or more, from 20 s into the loss. Only relays behind a symmetric NAT have room, and 5% of the users can reach them.
+
+## Users who return to a restarted gateway
+
+With four gateways at a quarter of the rate, flows broke about 30 s after one restarted. Its cell had received the other cells' least used relays, which are the slowest: 9 public ones had 1.3 Mbit/s together.
+Every returning user starts with public relays. They overloaded them, the gateway excluded half of them as blackholes, and users behind a symmetric NAT had nothing left.
+
+The table covers the minute after the restart, at scale 0.8.
+
+| Change | Runs | Runs with broken flows | Probe p99 / ideal | Peak lookups per user and second |
+|---|---|---|---|---|
+| None | 6 | 2 | 2.7 to 28 | 0.047 to 0.118 |
+| A moving user attaches one relay at a time | 3 | 2 | 2.4 to 9.9 | 0.036 to 0.058 |
+| A user moves only once six relays deliver | 3 | 1 | 1.8 to 6.5 | 0.085 to 0.097 |
+| Both | 3 | 0 | 1.7 to 2.6 | 0.034 to 0.068 |
+| Relays move in random order | 6 | 0 | 1.7 to 2.3 | 0.034 to 0.073 |
+| That with both changes to the sender | 6 | 0 | 1.7 to 2.4 | 0.034 to 0.044 |
+| Random order, but the busiest relays last | 6 | 0 | 1.7 to 4.5 | 0.032 to 0.091 |
+| That, and users return in proportion to the cell's relays (chosen) | 6 | 1, with one flow | 1.5 to 2.3 | 0.019 to 0.033 |
+
+In three longer runs, the old order broke 0.05 to 0.49% of the flows in that minute, and both random orders at most 0.02%. A fully random order also takes fiber relays from the cells that keep the open flows:
+in the worst run, 32% of the later stream segments were late, against 5% with the busiest relays last and 2% with the old order. The slower return takes 30 instead of 25 s in `TestRestartedGatewayRegainsRelaysAndUsers`.
+
+A few slow public relays can still be overloaded for longer than a session waits, and the gateway still excludes honest relays that are overloaded.
