@@ -121,7 +121,8 @@ The end of a rescue now repeats the introduction to every attached relay that la
 | The sender requests the retirement, and the gateway closes the path only if it is healthy | Chosen. None of the 150 seeds fails, for one more round trip |
 
 Two other tests had failed on one seed each. `TestAttachTimeoutGrowsWithRoundTripTime` had no attach to measure, and can kill no member at all; it now kills at least one.
-The gap of 335 ms in `TestPauseOfBusiestRelay/upload` did not recur at `1cffdb8` on 600 seeds from 3008000, and remains unexplained.
+The gap of 335 ms in `TestPauseOfBusiestRelay/upload` did not recur at `1cffdb8` on 600 seeds from 3008000. At `5b6d38d` one of 2,000 fails, 3009891, with 362 ms.
+There the paused path had a smoothed round trip of 82 ms and a deviation of 37 ms on a link of 12 ms, so it became suspect only after 332 ms. That is not fixed.
 
 ## Stale candidates
 
