@@ -229,5 +229,5 @@ None is less strict. The verdicts come from reading the changes, without mutatio
 
 The reviewer changed two fallback tests itself. `TestSilentConnectionIsReplaced` allows 1.5 s instead of 4 s, and `TestSenderRedialsAtLimitedRate` 11 dials instead of 20.
 
-Thirteen scratch tests with round trips of up to 2 s, loss, pauses and NAT ran 40 seeds each before and after these commits. They found one regression, bisected to `5696ff6`:
+Fourteen scratch tests with round trips of up to 2 s, loss, pauses and NAT ran 40 seeds each before and after these commits. They found one regression, bisected to `5696ff6`:
 at 1.2 s with 3% loss, honest relays were evicted in 9 runs instead of none. `8225f1c` fixes it.
