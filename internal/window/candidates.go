@@ -234,6 +234,8 @@ func (w *Window) handleLookup(now machine.Time, lookup pendingLookup, response d
 	cache.candidates = slices.DeleteFunc(response.Candidates, func(candidate discovery.Candidate) bool { return w.findMember(candidate.ID) != nil })
 	if w.rescueSince != 0 {
 		w.rescueAt = now
+		// A batch of only members and quarantined relays shows that the cell has no others.
+		cache.isSample = isSample && slices.ContainsFunc(cache.candidates, func(candidate discovery.Candidate) bool { return w.isAdmissible(now, candidate) })
 	} else if size := w.Policy.GetSize(); cache.isSample && size.Max > size.Base && w.hasSustainedDemand(now) && !w.isSuspended {
 		for range min(redrawsPerRefresh, maxMemberCount-len(w.members)) {
 			w.admitCandidate(now, false)

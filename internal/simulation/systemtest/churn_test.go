@@ -95,3 +95,24 @@ func TestFlowSurvivesAddressChangeOfEveryRelay(t *testing.T) {
 		idle.origin.expectDelivery(3000, maxStall)
 	})
 }
+
+// Behind a symmetric NAT or on TCP, the batch of this small cell has the size of a sample.
+func TestQuarantinedRelaysReturnWhenABatchHasNoOthers(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.addPublicRelays(9)
+		n.world.RunFor(3 * time.Second)
+		user := n.addUser(link.Config{NAT: link.NATConfig{Kind: wire.ReachabilitySymmetric, Filtering: true, IdleTimeout: 20 * time.Second}})
+		user.openFlow(planDownload(1 << 30))
+		idle := user.openIdleFlow()
+		n.addPublicRelays(17)
+		n.world.RunFor(45 * time.Second)
+		paused := user.listWindowRelays()
+		for _, r := range paused {
+			r.process.Pause(12 * time.Second)
+		}
+		n.world.RunFor(18 * time.Second)
+		user.killWindowRelays()
+		idle.client.expectDelivery(3000, maxStall)
+	})
+}
