@@ -224,3 +224,11 @@ across 16 changes delivers 58 to 86 MB instead of 40 to 49 (30 seeds). Three sim
 - Relays that listened on a fixed address never returned from an address change.
 - With half of the relays behind NATs, a cell had two public ones. After that run failed, the share became a third, and the failure a documented limit.
 - A phase that ended by restarting a client stopped it before it could handle SIGTERM.
+
+### Full runs
+
+Four simultaneous runs had the product code of `16a1dc1`. The default one, the one with loss and the one with `--nat --http` had no violation. The first had a stall of 9.96 s among the flows of the overload.
+
+With `--block-udp`, the second fault of `window` broke 8 flows, refused 31 opens and gave 3 stalls of up to 12.7 s. A sender on TCP counts as symmetric, so it took a batch of 12 or more
+for a sample of a large cell, and kept the first fault's relays in quarantine. We inferred that from the window's size, and a simulation of it failed on 18 of 20 seeds.
+A rescue's batch without an admissible relay now counts as a whole cell*. No seed then failed, and two runs of that phase passed. The full run was not repeated.
