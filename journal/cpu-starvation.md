@@ -173,3 +173,10 @@ The chosen version passes the 300 seeds. In the cold start above at a rate of 35
 | Chosen | 51, 52, 54 | 23, 24, 17 |
 
 The probe p99 of `gateway-lagging` at scale 0.3, seeds 11 to 13, went from 0.914, 0.787 and 1.000 s to 0.905, 0.835 and 0.905 s.
+
+## A retirement looked like an outage
+
+Once the gateway closed retired paths, a sender kept using them for a round trip. On a slow, idle session the lost keepalive started an outage:
+`TestDelayOfAllPathsCausesFewProbes` failed 7 of 200 new seeds. A sender now avoids such a path, and 600 seeds pass.
+
+Seed 7000027 of `TestAllPathsRecoverAfterBufferedOutage` delivers 99% of its download in the 2 s allowed. Four paths still have small windows from the delayed samples. Not fixed.

@@ -195,6 +195,9 @@ No single edit made withheld or optimistic acknowledgments harm other users, so 
 | `initialWindow` is 16 MiB, and `pauseIfBlocked` does nothing | 0.835 | 0.1% |
 | All four, no exclusion quota, and no rate condition in `IsOverloaded` | Infinite: 19% failed | 83% |
 
+Its memory limit counts the hostile users' own senders. Seed 1 draws three users with blocked readers and grows 1.20 times on real sockets. Seed 81 draws eleven and fails with 1.54:
+the workers grow by 560 MiB, and the credit of those 1,100 flows is 550 MiB. The gateway's memory is flat. We left the limit as it is.
+
 That scenario does harm only with several defenses off, and never reaches the per-user flow limit. Two stronger ones fail with a single defense off (scale 0.3):
 
 | Scenario | Edit | Result |

@@ -320,24 +320,24 @@ func (s *Session) sendKeepalive(now machine.Time) {
 	if now.Sub(s.dataExpectedAt) >= expectedDataTimeout {
 		s.dataExpectedAt = 0
 	}
-	if path := s.findLeastRecentlyProbedPath(); path != nil {
+	if path := s.findLeastRecentlyProbedPath(now); path != nil {
 		s.sendSmallProbe(now, path)
 	}
 	if s.isGateway() {
 		return
 	}
 	s.keepaliveAt = now.Add(min(keepaliveRotation/time.Duration(len(s.paths)), maxKeepaliveInterval))
-	if next := s.findLeastRecentlyProbedPath(); next != nil {
+	if next := s.findLeastRecentlyProbedPath(now); next != nil {
 		// A change of the path count must not stretch a rotation.
 		s.keepaliveAt = min(s.keepaliveAt, max(next.doubt.lastProbeAt.Add(keepaliveRotation), now.Add(minKeepaliveInterval)))
 	}
 }
 
 // findLeastRecentlyProbedPath returns a healthy path, or nil.
-func (s *Session) findLeastRecentlyProbedPath() *Path {
+func (s *Session) findLeastRecentlyProbedPath(now machine.Time) *Path {
 	var oldest *Path
 	for _, path := range s.paths {
-		if path.state == pathHealthy && (oldest == nil || path.doubt.lastProbeAt < oldest.doubt.lastProbeAt) {
+		if path.state == pathHealthy && !path.IsRetiring(now) && (oldest == nil || path.doubt.lastProbeAt < oldest.doubt.lastProbeAt) {
 			oldest = path
 		}
 	}

@@ -19,6 +19,9 @@ const MaxPathCount = 32
 // unknownQueueLimit is the longest queue that a session without pooled state builds at a relay.
 const unknownQueueLimit = 70 * time.Millisecond
 
+// retirementTimeout is the time that the gateway gets to close or judge a path after RequestRetirement.
+const retirementTimeout = 4 * time.Second
+
 type pathState uint8
 
 const (
@@ -83,6 +86,8 @@ type unpooledState struct {
 	sentBytes, receivedBytes uint64
 	// delivery measures confirmations, and reception the arriving bytes.
 	delivery, reception congestion.DeliveryMeter
+	// retiringUntil is the time up to which the gateway may still act on RequestRetirement.
+	retiringUntil machine.Time
 }
 
 // allocatePath returns a path and a T in one allocation, and thus in adjacent cache lines.
@@ -281,6 +286,18 @@ func (s *Session) ClosePath(now machine.Time, path *Path, verdict wire.Verdict) 
 		message.Payload = wire.AppendUint(nil, uint64(path.Relay), 8)
 	}
 	s.SendMessage(now, message)
+}
+
+// RequestRetirement stops a sender's use of path, and asks the gateway to close it.
+// The relay may be dropping the gateway's packets, which only the gateway can judge.
+func (s *Session) RequestRetirement(now machine.Time, path *Path) {
+	path.unpooled.retiringUntil = now.Add(retirementTimeout)
+	s.SendMessage(now, wire.Message{Kind: wire.MessageRetirePath, Subject: uint64(path.ID)})
+}
+
+// IsRetiring reports whether the gateway may have closed the path on request.
+func (p *Path) IsRetiring(now machine.Time) bool {
+	return !p.isPooled() && now < p.unpooled.retiringUntil
 }
 
 // RetirePathID rejects a path that the sender has closed, and reports whether none of its packets had arrived.

@@ -64,7 +64,7 @@ func (s *Session) verifyUsable(now machine.Time, path *Path) bool {
 	if path.state == pathHealthy && path.getUntrackedAge(now) >= maxUnprovenAge {
 		s.suspectPath(now, path)
 	}
-	return path.state == pathHealthy && s.isClearedByPeer(now, path)
+	return path.state == pathHealthy && s.isClearedByPeer(now, path) && !path.IsRetiring(now)
 }
 
 // rankPaths returns up to count paths for a small packet, fastest first.

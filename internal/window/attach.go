@@ -59,9 +59,6 @@ type member struct {
 	// path is set only while the member is attached and the window has a session.
 	path *transport.Path
 
-	// retiringUntil is the time up to which the gateway may still act on a MessageRetirePath.
-	retiringUntil machine.Time
-
 	joinedAt, attachAt machine.Time
 	attemptCount       int
 	challenges         machine.TokenBucket

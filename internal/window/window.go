@@ -23,8 +23,6 @@ const (
 	growthStep = 2
 	// minRedrawAge is the time that a member gets to show its delivery.
 	minRedrawAge = 10 * time.Second
-	// retirementTimeout is the time that the gateway gets to close or judge a member that the window has chosen to retire.
-	retirementTimeout = 4 * time.Second
 	// idleShrinkDelay is the idle time after which a grown window returns to its base size.
 	idleShrinkDelay = 30 * time.Second
 	// SaturationValidity is how long a gateway's report of saturation stops the window's growth.
@@ -209,16 +207,13 @@ func (w *Window) review(now machine.Time) {
 		w.targetSize = size.Base
 	}
 	for ; healthyCount > w.targetSize; healthyCount-- {
-		// The worst member may be dropping the gateway's packets, which only the gateway knows.
-		worst := w.findWorstMember(now)
-		worst.retiringUntil = now.Add(retirementTimeout)
-		w.session.SendMessage(now, wire.Message{Kind: wire.MessageRetirePath, Subject: uint64(worst.path.ID)})
+		w.session.RequestRetirement(now, w.findWorstMember(now).path)
 	}
 }
 
 func (m *member) isHealthy() bool { return m.path != nil && m.path.IsHealthy() }
 
-func (m *member) isRetirable(now machine.Time) bool { return m.isHealthy() && now >= m.retiringUntil }
+func (m *member) isRetirable(now machine.Time) bool { return m.isHealthy() && !m.path.IsRetiring(now) }
 
 func (w *Window) adaptToDemand(now machine.Time, size Size) {
 	wasBusy := now.Sub(w.lastBusyAt) <= reviewInterval
