@@ -204,7 +204,7 @@ We had rejected a probe after every large loss for its 0.007 wire bytes per byte
 |---|---|---|
 | `latency`: probe p99, s | 0.887, 0.811, 0.896 | 0.869, 0.819, 0.878 |
 | `latency`: wire bytes per byte | 1.153, 1.155, 1.155 | 1.154, 1.156, 1.156 |
-| `overload`: Mbit/s | 270, 264, 276 | 267, 264, 277 |
+| `overload`: Mbit/s | 270, 264, 276, 271, 288 | 267, 264, 277, 271, 288 |
 | `idle-or-dead`: idle bytes/s | 138, 139, 134, 134, 143 | 139, 145, 139, 137, 148 |
 
 ### Two regressions from that change
@@ -223,3 +223,5 @@ Runs of `TestNewFlowWorksSoonAfterLocalOutage` over 3 s, of 2,000, with 1.5% los
 An independent test found honest relays evicted at a round trip of 1.2 s with 3% loss, in 10 of 40 runs. A recheck has 1 s for its confirmation, so it makes such a path suspect for a moment.
 We suspected the restricted path's few probes. Traces showed the loss streak instead: it counted three such recoveries after one lost data packet.
 It now counts a recovery only after a new loss of data: 1 of 200 runs at 1.2 s, 1 at 2 s, and 2 at 0.8 s. An earlier recheck on slow paths was rejected, because it would tolerate less reordering.
+
+At `8225f1c`, the five random tests pass 16,000 further seeds each, and the directed test 5,000.
