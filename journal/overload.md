@@ -117,3 +117,16 @@ Broken flows were 8,981, 9,444 and 3,586 against 457, 1,981 and 3,903.
 Not fixed then (see [cpu-starvation.md](cpu-starvation.md)): the first 30 to 40 s are still nearly lost, and the longest stalls were 12.7 to 17.9 s (before: 10.2 to 15.0 s). The stall timers leave 0.6 to 0.8 s for scheduling, and the
 harness's p99 lag is about 0.4 s per step, but we did not show that this explains the longest ones. One of the three runs also had an eviction of 16.4 s.
 `gateway-starved.toml` keeps the promises in virtual time, with 8,130 broken flows instead of 6,800 and 1.44 instead of 1.72 wire bytes per goodput byte.
+
+## Copies of refusals
+
+The probes that recheck every loss ([promise-bounds.md](promise-bounds.md)) lowered the goodput of `overload.toml` on real sockets from 75.4 to 74.8% of capacity, below its limit of 75%.
+The eviction bound needs them, so we looked for other waste: the cell refuses 4,700 opens per second, and sent each refusal on up to four paths. Virtual time, scale 0.32:
+
+| Goodput / capacity (%) | Seed 11 | 12 | 13 | 14 | 15 | Refusal p99 (s) |
+|---|---|---|---|---|---|---|
+| `1cffdb8` | 74.7 | 75.6 | 74.8 | 73.5 | 75.9 | 0.26 to 0.28 |
+| `199e028` | 74.4 | 75.3 | 74.6 | 72.7 | 75.4 | 0.25 to 0.28 |
+| Without the rechecks | 74.9 | 75.8 | 75.3 | 73.3 | 75.6 | |
+| With retirement by the sender | 74.6 | 75.4 | 75.2 | 72.6 | 75.1 | |
+| **One copy of a refusal while capacity is scarce** | 75.7 | 76.1 | 75.7 | 73.7 | 76.2 | 0.31 to 0.34 |

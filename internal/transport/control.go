@@ -71,7 +71,9 @@ func (s *Session) appendControls(packet []byte, sizeLimit int) ([]byte, *control
 		s.controlQueue.pop()
 		packet = flow.appendControlFrame(packet)
 		list.items = append(list.items, controlItem{flow: flow, version: flow.stateVersion})
-		list.isUrgent = list.isUrgent || flow.confirmedVersion == 0
+		// A saturated cell refuses most opens, and copies of the refusals would displace accepted data.
+		isRefusalUnderLoad := flow.reason != wire.ReasonNone && s.Resources.IsCapacityScarce
+		list.isUrgent = list.isUrgent || flow.confirmedVersion == 0 && !isRefusalUnderLoad
 	}
 	for len(s.messages) > 0 && len(packet)+maxControlSize <= sizeLimit {
 		packet = s.messages[0].Append(packet)
