@@ -6,6 +6,26 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
+func TestIntroductionsAndDeclinesAreResentOnce(t *testing.T) {
+	const timeoutCount = 5
+	for kind, expectedCount := range map[wire.MessageKind]int{wire.MessageIntroduce: 2, wire.MessageDecline: 2, wire.MessageClosePath: timeoutCount} {
+		pair := newTestPair(t)
+		session, sentCount := pair.gateway.session, 0
+		session.SendMessage(pair.now, wire.Message{Kind: kind})
+		for range timeoutCount {
+			if _, list := session.appendControls(nil, wire.MaxPayloadSize); list != nil {
+				var packet sentPacket
+				packet.attachControls(list)
+				session.resendContent(pair.now, &packet)
+				sentCount++
+			}
+		}
+		if sentCount != expectedCount || session.unconfirmedMessageCount != len(session.messages) {
+			t.Errorf("kind %d: sent %d times, expected %d; unconfirmedMessageCount = %d", kind, sentCount, expectedCount, session.unconfirmedMessageCount)
+		}
+	}
+}
+
 func TestRefusalIsCopiedOnlyWithSpareCapacity(t *testing.T) {
 	for _, isCapacityScarce := range []bool{false, true} {
 		pair := newIdlePair(t)
