@@ -214,20 +214,21 @@ The old setting hid this leak. The new one shows it, but the ratio covers all pr
 
 ## Changes from `1cffdb8` to `5b6d38d`
 
-None is less strict. The verdicts come from reading the changes, without mutations.
+One was less strict, and has its old bound again. The verdicts come from reading the changes, without mutations.
 
 | Change | Verdict |
 |---|---|
 | `TestAllRelaysUseUDPOnceItWorks` (`2daa6ad`) | The old test required the defect. Its other assertion, that a used connection outlasts the idle timeout, moved to a new test |
 | The polling tests (`0d7b1b2`) | Stricter: polls continue up to a full window, and their number is bounded |
 | A ranked event skips gateways that are down (`09d8432`) | As strict: the fault now hits a running gateway |
-| `TestLargeLossIsRecheckedAfterTheReorderDelay` (`5696ff6`) | It adds a single loss, but allows 5 s instead of 1 s for the second probe. `TestOvertakenLossIsRecheckedBeforeThePathIsRestricted` pins that time to 2 ms |
+| `TestLargeLossIsRecheckedAfterTheReorderDelay` (`5696ff6`) | It adds a single loss, but allowed 5 s instead of 1 s for the second probe. A second review found that no other test covers two losses, so the limit is 1 s again |
 | The size classes of a path and a flow | The first measures what a gateway now allocates. The second is stricter |
 | `TestAttachTimeoutGrowsWithRoundTripTime` (`553c054`) | As strict. It kills the same members and at least one, and the limit is unchanged |
 | The offer tests (`cc15a63`, `45f85aa`) | Not fault tests. They follow the threshold, and one left with its mechanism |
 | The checker's relay inputs are no longer batched (`c238e09`) | The same counts |
 
 The reviewer changed two fallback tests itself. `TestSilentConnectionIsReplaced` allows 1.5 s instead of 4 s, and `TestSenderRedialsAtLimitedRate` 11 dials instead of 20.
+`b7c49d5` deleted the earlier tests of `transport/control_test.go` by mistake, and `25f693d` restored them unchanged.
 
 Fourteen scratch tests with round trips of up to 2 s, loss, pauses and NAT ran 40 seeds each before and after these commits. They found one regression, bisected to `5696ff6`:
 at 1.2 s with 3% loss, honest relays were evicted in 9 runs instead of none. `8225f1c` fixes it.

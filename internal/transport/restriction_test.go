@@ -37,7 +37,7 @@ func TestLargeLossIsRecheckedAfterTheReorderDelay(t *testing.T) {
 			pair.dropLargePacket()
 		}
 		pair.expectLargePackets(t, maxReorderDelay, 1)
-		pair.expectLargePackets(t, maxReorderDelay, 1)
+		pair.expectLargePackets(t, time.Second, 1)
 		pair.expectLargePackets(t, time.Minute, 0)
 	}
 }
