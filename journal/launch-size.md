@@ -112,3 +112,19 @@ All three sampled users are behind a symmetric NAT and share a gateway. Its mach
 | Windows that run out | The same faults and population in virtual time, with a log of small windows | Idle windows fall to two or three relays for several seconds. Their cached candidates are minutes old, attaches to dead ones count as members, and the lookup then has 10 s of jitter |
 
 The second is a weakness, but we did not show that it broke these flows. [relay-window.md](relay-window.md#stale-candidates) has the later fixes.
+
+## The launch counts in virtual time again
+
+One run each, with all changes between the commits together. [relay-window.md](relay-window.md) has the fixes for stale candidates, offers and returning users.
+
+| | `95c57a7` | `b7c49d5` |
+|---|---|---|
+| Steady lookups/s (limit 500) | 636 | 441 |
+| Probe p99 / ideal after the gateways' restart | 2.25 | 1.48 |
+| Longest stall in that period | 9.3 s | 3.7 s |
+| Periods after second 490 with broken flows | 2 | 0 |
+| Slowest probe after the directories' restart | 29 s | 3.8 s |
+| Failed requests during and after the loss of the fastest relays | 2.5%, 1.7% | 2.3%, 1.1% |
+| Steady wire bytes per goodput byte | 1.22 | 1.23 |
+
+The run on machines has still not been repeated: about 6 of the 390 core-hours that it needs were available.
