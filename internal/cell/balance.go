@@ -142,7 +142,8 @@ func (c moveCandidate) getUtilization() float64 {
 	return float64(c.snapshot.Load) / float64(max(c.snapshot.Capacity, 1))
 }
 
-// sortMoveCandidates interleaves the NAT classes. Only a drain puts the least used relays first: they are
+// sortMoveCandidates interleaves the NAT classes, because a cell cannot run on symmetric relays alone.
+// Only a drain puts the least used relays first: they are
 // the slowest, and returning users would overload a cell that has no others. Otherwise the order is
 // random, except that relays with a load above heavyLoad come last, because the open flows stay in this cell.
 func (r *Registry) sortMoveCandidates(candidates []moveCandidate, heavyLoad wire.Rate) {

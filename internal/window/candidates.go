@@ -93,13 +93,7 @@ func (w *Window) isQuarantined(now machine.Time, relay wire.RelayID) bool {
 }
 
 func (w *Window) countGroupMembers(group uint32) int {
-	count := 0
-	for _, member := range w.members {
-		if member.candidate.Group == group {
-			count++
-		}
-	}
-	return count
+	return w.countMembers(func(m *member) bool { return m.candidate.Group == group })
 }
 
 // GetLookupError returns the error of the last lookup, or nil.
