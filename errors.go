@@ -1,7 +1,7 @@
 package lirra
 
 import (
-	"lirra.example/lirra/internal/client"
+	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/wire"
 )
 

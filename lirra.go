@@ -10,8 +10,8 @@ import (
 	"log/slog"
 	"net"
 
-	"lirra.example/lirra/internal/client"
 	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/sender/client"
 )
 
 // Config holds the parameters of a Dialer.

@@ -13,7 +13,7 @@ import (
 	"testing"
 
 	"lirra.example/lirra"
-	"lirra.example/lirra/internal/client/clienttest"
+	"lirra.example/lirra/internal/sender/client/clienttest"
 )
 
 func startDialer(t *testing.T, config lirra.Config) *lirra.Dialer {

@@ -9,7 +9,7 @@ import (
 	"net/http"
 	"net/url"
 
-	"lirra.example/lirra/internal/localnet"
+	"lirra.example/lirra/internal/app/localnet"
 )
 
 const (

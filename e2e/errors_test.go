@@ -7,7 +7,7 @@ import (
 	"net/netip"
 	"testing"
 
-	"lirra.example/lirra/internal/localnet"
+	"lirra.example/lirra/internal/app/localnet"
 )
 
 func TestErrorsNameTheirCause(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/localnet"
+	"lirra.example/lirra/internal/app/localnet"
 )
 
 // stepTimeout limits every blocking step.

@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"testing"
 
-	"lirra.example/lirra/internal/admin"
-	"lirra.example/lirra/internal/localnet"
+	"lirra.example/lirra/internal/app/admin"
+	"lirra.example/lirra/internal/app/localnet"
 )
 
 // startCluster runs `program up` with the state directory "state".

@@ -6,7 +6,7 @@ Three requirements conflict. A relay must not choose its cell, or colluders gath
 restarted gateway must refill. A local network of 8 relays on one IP address must give every gateway relays at once, before
 any summary has passed through a directory (0.5 to 1 s).
 
-All figures are from `go test -v ./internal/cell` in virtual time, with one mechanism changed at a time. Apart from the lab
+All figures are from `go test -v ./internal/gateway/registry` in virtual time, with one mechanism changed at a time. Apart from the lab
 cases each is one seed. Users are a model (failover in rendezvous order, one redirect query in 5 s) and carry no traffic.
 
 ## Enforcement

@@ -32,7 +32,7 @@ widely spread values encodes to 35,123 bytes (`TestOutputOfLongRunIsSmallAndDeco
 
 ## Calibration
 
-`go test -run '^$' -bench Calibration/peak -benchtime 1x ./internal/fleet/workload` runs the whole of peak.toml
+`go test -run '^$' -bench Calibration/peak -benchtime 1x ./internal/testing/fleet/workload` runs the whole of peak.toml
 in virtual time over lossless connections with a 100 ms RTT, without Lirra. Seeds 1 to 5:
 
 | Figure | Declared | Measured |

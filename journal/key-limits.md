@@ -37,7 +37,7 @@ seed. The protocol is unreleased and keeps version 1; a build without epochs los
 ## Forged packets
 
 The header is not authenticated until its key exists, and can name about 2,100 epochs. A derivation takes 3.4 to 4.2 µs and allocates 1,872 bytes
-(`go test -bench DeriveCipher ./internal/handshake`, on a loaded machine). The first idea, to cache a key only after an authentic packet, would let every forged packet allocate.
+(`go test -bench DeriveCipher ./internal/wire/handshake`, on a loaded machine). The first idea, to cache a key only after an authentic packet, would let every forged packet allocate.
 Instead the receiver rejects packets more than one epoch ahead. An honest peer would have to lose 2^18 consecutive packets of a path, or 2^10 consecutive paths together with their close messages.
 
 | 8,192 forged headers | Derivations |

@@ -12,7 +12,7 @@ Loss comes in runs of packets. With runs of 2.5 packets, each further copy of a 
 The gateway instead follows each probe with a datagram on the open path. One run of losses cannot remove several probes and
 spare the datagrams between them, and no timeout is needed: the test takes one RTT.
 
-With 1,000 relays and 3% burst loss (`go test -v -run UnderLoss ./internal/cell`, one seed) none was misclassified. A threshold of one
+With 1,000 relays and 3% burst loss (`go test -v -run UnderLoss ./internal/gateway/registry`, one seed) none was misclassified. A threshold of one
 missed probe out of two requested also misclassified none, against the expectation: 333 public relays are too few to separate the two. Three of four
 stays, because it costs six more small datagrams and a public relay listed as cone is lost to symmetric senders for its lifetime.
 

@@ -67,7 +67,7 @@ Each row is one deliberate fault in the production code, run on 60 seeds of `Tes
 Packets need not be aligned to symbols, so one lost packet can damage two symbols. It damages each byte
 column only once, so the decoder divides the columns into stripes, and n repair symbols restore any n
 lost packets. Moving 50 KB through both buffers takes 7 µs without an allocation. With four lost packets,
-encoding and decoding raise that to 89 µs and 188 allocations (`go test -bench . ./internal/stream`).
+encoding and decoding raise that to 89 µs and 188 allocations (`go test -bench . ./internal/transport/stream`).
 
 ## Independent review of the two half-close checks
 

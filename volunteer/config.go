@@ -7,7 +7,7 @@ import (
 	"net/netip"
 
 	"lirra.example/lirra/internal/relay"
-	"lirra.example/lirra/internal/usage"
+	"lirra.example/lirra/internal/relay/usage"
 	"lirra.example/lirra/internal/wire"
 )
 

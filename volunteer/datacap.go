@@ -7,7 +7,7 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relay"
-	"lirra.example/lirra/internal/usage"
+	"lirra.example/lirra/internal/relay/usage"
 )
 
 const (

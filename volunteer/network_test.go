@@ -10,12 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/cell"
 	"lirra.example/lirra/internal/directory"
+	"lirra.example/lirra/internal/gateway/registry"
+	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
-	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -33,7 +33,7 @@ func requireValue[T any](value T, err error) T {
 
 // echoGateway is a Registry that returns every forwarded datagram.
 type echoGateway struct {
-	*cell.Registry
+	*registry.Registry
 	host machine.Host
 }
 
@@ -80,7 +80,7 @@ func startNetwork(t *testing.T) testNetwork {
 	}, key.Signing))); err != nil {
 		t.Fatal(err)
 	}
-	registry := cell.NewRegistry(host, cell.Config{
+	registry := registry.NewRegistry(host, registry.Config{
 		Gateway: 1, Key: key, Manifest: store.Get(), State: relaystate.NewCell(), ProbeHost: probeHost, ProbePort: probeHost.GetLocalAddress().Port(),
 	})
 	host.Start(echoGateway{registry, host})

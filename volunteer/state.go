@@ -12,7 +12,7 @@ import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/usage"
+	"lirra.example/lirra/internal/relay/usage"
 )
 
 const (

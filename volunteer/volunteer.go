@@ -23,11 +23,11 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"lirra.example/lirra/internal/fallback"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
-	"lirra.example/lirra/internal/portmap"
+	"lirra.example/lirra/internal/netio/fallback"
 	"lirra.example/lirra/internal/relay"
+	"lirra.example/lirra/internal/relay/portmap"
 	"lirra.example/lirra/internal/wire"
 )
 

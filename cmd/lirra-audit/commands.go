@@ -17,9 +17,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lirra.example/lirra/internal/audit"
-	"lirra.example/lirra/internal/audit/lab"
-	"lirra.example/lirra/internal/localnet"
+	"lirra.example/lirra/internal/app/localnet"
+	"lirra.example/lirra/internal/testing/audit"
+	"lirra.example/lirra/internal/testing/audit/lab"
 )
 
 const httpFlagUsage = "open half of the flows with HTTP CONNECT instead of SOCKS5"

@@ -16,8 +16,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lirra.example/lirra/internal/bench"
-	"lirra.example/lirra/internal/localnet"
+	"lirra.example/lirra/internal/app/localnet"
+	"lirra.example/lirra/internal/testing/bench"
 )
 
 type options struct {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lirra.example/lirra/internal/config"
-	"lirra.example/lirra/internal/cost"
-	"lirra.example/lirra/internal/localnet"
+	"lirra.example/lirra/internal/app/config"
+	"lirra.example/lirra/internal/app/localnet"
+	"lirra.example/lirra/internal/testing/cost"
 )
 
 func main() {

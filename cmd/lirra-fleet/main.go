@@ -15,9 +15,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"lirra.example/lirra/internal/cli"
-	"lirra.example/lirra/internal/fleet/runner"
-	"lirra.example/lirra/internal/fleet/worker"
+	"lirra.example/lirra/internal/app/cli"
+	"lirra.example/lirra/internal/testing/fleet/runner"
+	"lirra.example/lirra/internal/testing/fleet/worker"
 )
 
 func main() {

@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"lirra.example/lirra/internal/cli"
+	"lirra.example/lirra/internal/app/cli"
 )
 
 // version is set by deploy/build-release.sh.

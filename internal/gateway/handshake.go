@@ -4,9 +4,9 @@ import (
 	"net/netip"
 	"time"
 
-	"lirra.example/lirra/internal/handshake"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/handshake"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/relaystate"
 	"lirra.example/lirra/internal/wire"
 )
 

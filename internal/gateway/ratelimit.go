@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
-	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
 )
 
 // limiterQuantum is the time's worth of a user's rate that one socket gets per turn.

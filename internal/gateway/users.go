@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"lirra.example/lirra/internal/congestion"
+	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/relaystate"
+	"lirra.example/lirra/internal/transport/congestion"
 	"lirra.example/lirra/internal/wire"
 )
 

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
-	"lirra.example/lirra/internal/fleet/link"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/relay"
-	"lirra.example/lirra/internal/relaywire"
+	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/relaywire"
 )
 
 func TestAttachmentLifecycle(t *testing.T) {

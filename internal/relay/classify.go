@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/relaywire"
 	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/relaywire"
 )
 
 const (

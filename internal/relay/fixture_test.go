@@ -6,23 +6,23 @@ import (
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/cell/celltest"
-	"lirra.example/lirra/internal/fleet/link"
+	"lirra.example/lirra/internal/gateway/registry/registrytest"
 	"lirra.example/lirra/internal/relay"
+	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
 )
 
-const roundTrip = 2*celltest.Latency + time.Millisecond
+const roundTrip = 2*registrytest.Latency + time.Millisecond
 
 // fixture is one registered relay in a network of two gateways.
 type fixture struct {
-	*celltest.Network
+	*registrytest.Network
 	test  testing.TB
-	relay *celltest.Relay
+	relay *registrytest.Relay
 }
 
 func newFixture(test testing.TB, config relay.Config, linkConfig link.Config) *fixture {
-	f := &fixture{Network: celltest.NewNetwork(test, 1, 2, false), test: test}
+	f := &fixture{Network: registrytest.NewNetwork(test, 1, 2, false), test: test}
 	f.relay = f.StartRelay(config, linkConfig)
 	f.WaitUntil(5*time.Second, "classification", func() bool { return f.getStatus().Reachability != wire.ReachabilityUnknown })
 	return f
@@ -30,13 +30,13 @@ func newFixture(test testing.TB, config relay.Config, linkConfig link.Config) *f
 
 func (f *fixture) getStatus() relay.Status { return f.relay.GetStatus(f.Now()) }
 
-func (f *fixture) getGateway() *celltest.Gateway { return f.Gateways[f.getStatus().Gateway-1] }
+func (f *fixture) getGateway() *registrytest.Gateway { return f.Gateways[f.getStatus().Gateway-1] }
 
 // testSender is the sender's side of one attachment.
 type testSender struct {
-	*celltest.Peer
+	*registrytest.Peer
 	fixture      *fixture
-	gateway      *celltest.Gateway
+	gateway      *registrytest.Gateway
 	relayAddress netip.AddrPort
 	token        wire.AttachToken
 	attachment   wire.AttachmentID

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/cell/celltest"
-	"lirra.example/lirra/internal/fleet/link"
+	"lirra.example/lirra/internal/gateway/registry/registrytest"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/relay"
-	"lirra.example/lirra/internal/relaywire"
+	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/relaywire"
 )
 
 func TestAttachmentsSurviveFaults(t *testing.T) {
@@ -77,7 +77,7 @@ func TestFailoverAfterGatewayDeath(t *testing.T) {
 }
 
 // waitForStandby returns the gateway that lists the relay while current is silent.
-func (f *fixture) waitForStandby(current *celltest.Gateway) *celltest.Gateway {
+func (f *fixture) waitForStandby(current *registrytest.Gateway) *registrytest.Gateway {
 	other := f.Gateways[2-current.ID]
 	f.WaitUntil(6700*time.Millisecond, "the standby registration", func() bool { return len(other.BuildTable(f.Now()).Entries) == 1 })
 	return other
@@ -179,7 +179,7 @@ func TestRelayLeavesUnlistedGateway(t *testing.T) {
 }
 
 func TestVersionMismatchIsReported(t *testing.T) {
-	n := celltest.NewNetwork(t, 1, 1, false)
+	n := registrytest.NewNetwork(t, 1, 1, false)
 	n.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
 		packet, _ := relaywire.ParsePacket(datagram)
 		if packet.Version++; packet.Type == relaywire.TypeCookie {
@@ -195,7 +195,7 @@ func TestVersionMismatchIsReported(t *testing.T) {
 }
 
 func TestRegistrationFallsBackToIPv6(t *testing.T) {
-	n := celltest.NewNetwork(t, 1, 1, false)
+	n := registrytest.NewNetwork(t, 1, 1, false)
 	gateway, entry := n.Gateways[0], &n.Manifest.Gateways[0]
 	gateway.Address = netip.MustParseAddrPort("[2001:db8::1]:7000")
 	entry.Addresses = append(entry.Addresses, gateway.Address)

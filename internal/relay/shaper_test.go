@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/cell/celltest"
+	"lirra.example/lirra/internal/gateway/registry/registrytest"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/wire"
@@ -28,9 +28,9 @@ func (m *lateMachine) Advance(now machine.Time) machine.Time {
 
 // newDirectFixture runs the relay as a lateMachine without an emulated link.
 func newDirectFixture(test testing.TB, rate wire.Rate) (*fixture, *lateMachine) {
-	f := &fixture{Network: celltest.NewNetwork(test, 1, 1, false), test: test}
+	f := &fixture{Network: registrytest.NewNetwork(test, 1, 1, false), test: test}
 	host := f.Listen(f.NewProcess(0), netip.AddrPortFrom(f.AllocateIP(), 0))
-	f.relay = &celltest.Relay{Relay: relay.New(host, f.CompleteConfig(relay.Config{Rate: rate}))}
+	f.relay = &registrytest.Relay{Relay: relay.New(host, f.CompleteConfig(relay.Config{Rate: rate}))}
 	wrapper := &lateMachine{Relay: f.relay.Relay, random: rand.New(f.Entropy)}
 	host.Start(wrapper)
 	f.RunFor(time.Second)
@@ -125,7 +125,7 @@ func TestSparseSenderOvertakesBacklog(t *testing.T) {
 		start := f.Now()
 		sparse.gateway.Data.Send(sparse.relayAddress, sparse.buildDatagram(wire.MaxDatagramSize))
 		f.RunUntil(time.Second, func() bool { return len(sparse.TakeReceived()) > 0 })
-		maxDelay = max(maxDelay, f.Now().Sub(start)-2*celltest.Latency)
+		maxDelay = max(maxDelay, f.Now().Sub(start)-2*registrytest.Latency)
 	}
 	if t.Logf("maximum queueing delay: %v", maxDelay); maxDelay > 12*time.Millisecond {
 		t.Fail()

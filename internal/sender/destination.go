@@ -5,12 +5,12 @@ import (
 	"net/netip"
 	"time"
 
-	"lirra.example/lirra/internal/handshake"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/sender/window"
 	"lirra.example/lirra/internal/transport"
-	"lirra.example/lirra/internal/window"
 	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/handshake"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/identity"
-	"lirra.example/lirra/internal/simulation"
+	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/sender/window"
 	"lirra.example/lirra/internal/transport"
-	"lirra.example/lirra/internal/window"
 	"lirra.example/lirra/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package transport
 import (
 	"testing"
 
-	"lirra.example/lirra/internal/stream"
+	"lirra.example/lirra/internal/transport/stream"
 )
 
 func TestOnlyShortResponsesKeepRepairSymbolsWhenCapacityIsScarce(t *testing.T) {

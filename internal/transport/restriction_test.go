@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/congestion"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
 	"lirra.example/lirra/internal/wire"
 )
 

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/relaystate"
+	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/wire"
 )
 

@@ -1,0 +1,69 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/spf13/cobra"
+
+	"lirra.example/lirra/internal/app/admin"
+	"lirra.example/lirra/internal/app/config"
+	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/relay"
+	"lirra.example/lirra/volunteer"
+)
+
+func (p *program) newRelayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Short:   "Run a volunteer relay, which forwards encrypted datagrams to a gateway",
+		Example: `  lirra relay --network lirra-network-1-... --rate 2Mbit --data-cap "50 GB"`,
+	}
+	settings := &daemon.RelayConfig{}
+	p.bindNode(command, settings, "[::]:0", "local UDP address; port 0 selects a free port")
+	flags := command.Flags()
+	flags.StringVar(&settings.Network, "network", "", "the operator's network `STRING`; required for the first start")
+	flags.Var(config.NewValue(&settings.RateBytesPerSecond, "RATE", "unlimited", parseRelayRate), "rate", "limit on the total upload rate, such as 2Mbit")
+	flags.Var(config.NewValue(&settings.DataCapBytes, "SIZE", "unlimited", config.ParseSize), "data-cap", "limit on the sent plus received bytes per period, such as 50GB")
+	flags.Var(config.NewValue(&settings.DataCapPeriod, "PERIOD", "monthly", volunteer.ParsePeriod), "data-cap-period", "daily or monthly")
+	flags.Var(config.NewCount(&settings.MaxSenderCount, 0, 0, relay.MaxSenderLimit), "max-users", "limit on simultaneous users (default: derived from --rate)")
+	config.AddBoolean(flags, &settings.EnablePortMapping, "port-mapping", false, "ask the router for a port by NAT-PMP or UPnP, so that all users can reach the relay")
+	command.AddCommand(
+		newRelayControlCommand("pause", "Make the running relay leave the network until 'resume' or a restart", daemon.PausePath),
+		newRelayControlCommand("resume", "Make the running relay join the network again", daemon.ResumePath),
+	)
+	return command
+}
+
+func newRelayControlCommand(name, summary, path string) *cobra.Command {
+	selector := &nodeSelector{role: daemon.RoleRelay}
+	command := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			reports, err := selector.fetchReports(command.Context())
+			if err != nil {
+				return err
+			}
+			if len(reports) > 1 {
+				return fmt.Errorf("found %d relays: select one with --admin or --state-dir", len(reports))
+			}
+			if _, err := admin.SendRequest(command.Context(), http.MethodPost, reports[0].Admin, path); err != nil {
+				return err
+			}
+			status, err := daemon.FetchStatus(command.Context(), reports[0].Admin)
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), "Relay state:", describeState(&status))
+			}
+			return err
+		},
+	}
+	selector.addFlags(command.Flags())
+	return command
+}
+
+func parseRelayRate(text string) (int64, error) {
+	rate, err := config.ParseRate(text)
+	if err == nil && rate != 0 && rate < volunteer.MinRateBytesPerSecond {
+		err = fmt.Errorf("expected at least %s", config.FormatRate(volunteer.MinRateBytesPerSecond))
+	}
+	return rate, err
+}

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"lirra.example/lirra/internal/app/config"
+	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	defaultProxyAddress = "127.0.0.1:1080"
+	proxyAddressUsage   = "address of the SOCKS5 and HTTP proxy; port 0 selects a free port"
+	passwordUsage       = "proxy `PASSWORD`; required unless --listen is a loopback address"
+)
+
+func addClientFlags(flags *pflag.FlagSet, settings *daemon.SenderConfig) {
+	flags.StringVar(&settings.Invitation, "invitation", "", "the secret invitation `STRING`; LIRRA_INVITATION keeps it out of the process list")
+	flags.Var(config.NewList(&settings.Routes, "DOMAIN=REGION", parseRoute), "route", "send a domain and its subdomains to a region's gateways; repeatable")
+	flags.Var(newAddressValue(&settings.UDPAddress, "[::]:0"), "udp-listen", "local UDP address for relays")
+}
+
+func (p *program) newSenderCommand() *cobra.Command {
+	command := &cobra.Command{
+		Short:   "Run a user's local SOCKS5 and HTTP proxy",
+		Example: "  lirra sender --invitation lirra-invitation-1-...\n  curl --proxy socks5h://127.0.0.1:1080 https://example.com/",
+	}
+	settings := &daemon.SenderConfig{}
+	p.bindNode(command, settings, defaultProxyAddress, proxyAddressUsage)
+	flags := command.Flags()
+	addClientFlags(flags, settings)
+	flags.Var(config.NewList(&settings.Forwards, "[IP:]PORT=HOST:PORT", parseForward), "forward", "connect a loopback port to an origin; repeatable")
+	flags.StringVar(&settings.Proxy.Username, "username", "", "proxy user `NAME` that goes with --password (default: any)")
+	flags.StringVar(&settings.Proxy.Password, "password", "", passwordUsage)
+	return command
+}
+
+func (p *program) newConnectCommand() *cobra.Command {
+	var settings daemon.SenderConfig
+	var node daemon.NodeConfig
+	command := &cobra.Command{
+		Use:         "connect {HOST PORT | HOST:PORT}",
+		Short:       "Connect standard input and output to an origin",
+		Long:        "Connect standard input and output to an origin.\nIt needs no running sender, and reads the [sender] table of the --config file.",
+		Example:     "  ssh -o ProxyCommand='lirra connect %h %p' example.com",
+		Args:        cobra.RangeArgs(1, 2),
+		Annotations: map[string]string{tableAnnotation: string(daemon.RoleSender)},
+		RunE: func(command *cobra.Command, arguments []string) error {
+			address := arguments[0]
+			if len(arguments) == 2 {
+				address = net.JoinHostPort(strings.Trim(arguments[0], "[]"), arguments[1])
+			}
+			target, err := wire.ParseTarget(address)
+			if err != nil {
+				return err
+			}
+			if !command.Flags().Changed("log-level") {
+				p.logLevel = slog.LevelWarn // Standard error is the terminal of the ssh session.
+			}
+			node.Logger = p.newLogger(command)
+			return settings.ConnectStreams(command.Context(), node, target, os.Stdin, os.Stdout)
+		},
+	}
+	addClientFlags(command.Flags(), &settings)
+	addStateDirectoryFlag(command.Flags(), &node.StateDirectory, string(daemon.RoleSender), "the manifest")
+	return command
+}
+
+func parseRoute(text string) (sender.Route, error) {
+	domain, region, _ := strings.Cut(text, "=")
+	route := sender.Route{Domain: strings.Trim(strings.TrimPrefix(strings.TrimSpace(domain), "*."), "."), Region: strings.TrimSpace(region)}
+	if route.Domain == "" || route.Region == "" || strings.ContainsAny(route.Domain, "*/: ") {
+		return sender.Route{}, errors.New("expected DOMAIN=REGION, such as example.com=eu")
+	}
+	return route, nil
+}
+
+func parseForward(text string) (forward daemon.Forward, err error) {
+	local, target, hasSeparator := strings.Cut(text, "=")
+	if !hasSeparator {
+		return forward, errors.New("expected [IP:]PORT=HOST:PORT, such as 2222=example.com:22")
+	}
+	if forward.Address, err = config.ParseListenAddress(strings.TrimSpace(local)); err == nil {
+		forward.Target, err = wire.ParseTarget(strings.TrimSpace(target))
+	}
+	return forward, err
+}

@@ -1,0 +1,140 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/netip"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/sender/client"
+	"lirra.example/lirra/internal/sender/proxy"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Forward connects every connection on a local address to one target.
+type Forward struct {
+	Address netip.AddrPort
+	Target  wire.Target
+}
+
+// SenderConfig holds the parameters of a sender.
+type SenderConfig struct {
+	Invitation string
+	Routes     []sender.Route
+	Forwards   []Forward
+	Proxy      proxy.Config
+	// UDPAddress is the local address for relays. Zero selects a free port on all interfaces.
+	UDPAddress netip.AddrPort
+}
+
+// GetRole implements RoleConfig.
+func (*SenderConfig) GetRole() Role { return RoleSender }
+
+func (c *SenderConfig) startClient(ctx context.Context, node NodeConfig) (*client.Client, error) {
+	if c.Invitation == "" {
+		return nil, errors.New("an invitation is required: set --invitation, LIRRA_INVITATION, or invitation in the --config file")
+	}
+	netio.ReserveProcessors(1)
+	started, err := client.Start(ctx, client.Config{
+		Invitation: c.Invitation, StateDirectory: node.StateDirectory, ListenAddress: c.UDPAddress, Routes: c.Routes, Logger: node.Logger,
+	})
+	if err == nil {
+		c.logUnknownRegions(node)
+	}
+	return started, err
+}
+
+// logUnknownRegions only warns, because a newer manifest may add the region.
+func (c *SenderConfig) logUnknownRegions(node NodeConfig) {
+	store, err := identity.OpenManifestStore(filepath.Join(node.StateDirectory, identity.ManifestFileName), nil)
+	if err != nil || store.Get() == nil {
+		return
+	}
+	for _, route := range c.Routes {
+		isInRegion := func(entry identity.GatewayEntry) bool { return strings.EqualFold(entry.Region, route.Region) }
+		if !slices.ContainsFunc(store.Get().Gateways, isInRegion) {
+			node.Logger.Warn("the region of a --route has no gateway, so its flows are refused", "region", route.Region)
+		}
+	}
+}
+
+// ConnectStreams runs a sender without any local port, for one flow between target and the two streams.
+func (c *SenderConfig) ConnectStreams(ctx context.Context, node NodeConfig, target wire.Target, input io.Reader, output io.WriteCloser) error {
+	started, err := c.startClient(ctx, node)
+	if err != nil {
+		return err
+	}
+	return errors.Join(proxy.RelayStreams(ctx, started.Opener, target, input, output), started.Close())
+}
+
+type senderService struct {
+	client *client.Client
+	// servers holds the proxy, then one server per forward.
+	servers []*proxy.Server
+}
+
+func (c *SenderConfig) startService(ctx context.Context, node NodeConfig) (*service, error) {
+	started, err := c.startClient(ctx, node)
+	if err != nil {
+		return nil, err
+	}
+	s := &senderService{client: started}
+	if err := s.bindPorts(node.ListenAddress, c); err != nil {
+		return nil, errors.Join(err, s.close())
+	}
+	loggedError := "starting"
+	logStateChange := func() {
+		if status := started.GetStatus(); status.LastError != loggedError {
+			loggedError = status.LastError
+			node.Logger.Info("sender state changed", "connected", status.Connected, "cause", status.LastError)
+		}
+	}
+	return &service{address: s.servers[0].GetAddress().String(), fillStatus: s.fillStatus, run: func(ctx context.Context) error {
+		waitForStop(ctx, started.Done(), logStateChange)
+		return s.close()
+	}}, nil
+}
+
+func (s *senderService) bindPorts(proxyAddress netip.AddrPort, config *SenderConfig) error {
+	server, err := proxy.Listen(proxyAddress, s.client.Opener, config.Proxy)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	s.servers = append(s.servers, server)
+	for _, forward := range config.Forwards {
+		if server, err = proxy.ListenForward(forward.Address, s.client.Opener, forward.Target); err != nil {
+			return fmt.Errorf("--forward: %w", err)
+		}
+		s.servers = append(s.servers, server)
+	}
+	return nil
+}
+
+func (s *senderService) close() error {
+	for _, server := range s.servers {
+		server.Close()
+	}
+	return s.client.Close()
+}
+
+func (s *senderService) fillStatus(status *Status) {
+	status.Sender = &SenderStatus{Status: s.client.GetStatus()}
+	status.NotReadyReason = status.Sender.LastError
+	for index, server := range s.servers {
+		counters, total := server.GetCounters(), &status.Sender.Proxy
+		total.AcceptedConnections += counters.AcceptedConnections
+		total.MalformedRequests += counters.MalformedRequests
+		total.AuthenticationFailures += counters.AuthenticationFailures
+		total.DroppedDatagrams += counters.DroppedDatagrams
+		if index > 0 {
+			status.Sender.ForwardAddresses = append(status.Sender.ForwardAddresses, server.GetAddress())
+		}
+	}
+}

@@ -1,0 +1,72 @@
+package registry
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+const (
+	// maxRelayCount leaves room for the relays of several failed cells.
+	maxRelayCount = 8192
+	// maxGroupRelayCount allows for carrier-grade NAT, where many relays share a prefix.
+	maxGroupRelayCount = 256
+
+	hellosPerSecond              = 20_000
+	groupHellosPerSecond         = 100
+	handshakesPerSecond          = 2000
+	groupHandshakesPerSecond     = 20
+	maxPendingHandshakeCount     = 1024
+	unregisteredPerSecond        = 5000
+	addressUnregisteredPerSecond = 4
+
+	sourceBucketCount = 2048
+)
+
+// sourceLimiter is a rate limit in total and per hash of the source, in constant memory.
+type sourceLimiter struct {
+	totalLimit, sourceLimit machine.RateLimit
+	total                   machine.TokenBucket
+	bySource                []machine.TokenBucket
+}
+
+func newSourceLimiter(totalPerSecond, sourcePerSecond, sourceBurst float64) sourceLimiter {
+	return sourceLimiter{
+		totalLimit:  machine.RateLimit{PerSecond: totalPerSecond, Burst: totalPerSecond},
+		sourceLimit: machine.RateLimit{PerSecond: sourcePerSecond, Burst: sourceBurst},
+		bySource:    make([]machine.TokenBucket, sourceBucketCount),
+	}
+}
+
+func (l *sourceLimiter) takeToken(now machine.Time, sourceHash uint64) bool {
+	return l.bySource[sourceHash%sourceBucketCount].Take(now, l.sourceLimit, 1) && l.total.Take(now, l.totalLimit, 1)
+}
+
+type expiringEntry[V any] struct {
+	value      V
+	expiryTime machine.Time
+}
+
+// expiringMap keeps an entry for lifetime, unless more than generationSize
+// newer ones displace it. It holds at most two generations.
+type expiringMap[K comparable, V any] struct {
+	lifetime          time.Duration
+	generationSize    int
+	current, previous map[K]expiringEntry[V]
+	rotationTime      machine.Time
+}
+
+func (m *expiringMap[K, V]) get(now machine.Time, key K) (V, bool) {
+	entry, found := m.current[key]
+	if !found {
+		entry, found = m.previous[key]
+	}
+	return entry.value, found && now < entry.expiryTime
+}
+
+func (m *expiringMap[K, V]) put(now machine.Time, key K, value V) {
+	if now >= m.rotationTime || len(m.current) >= m.generationSize {
+		m.previous, m.current, m.rotationTime = m.current, map[K]expiringEntry[V]{}, now.Add(m.lifetime)
+	}
+	m.current[key] = expiringEntry[V]{value, now.Add(m.lifetime)}
+}

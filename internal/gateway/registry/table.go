@@ -1,0 +1,47 @@
+package registry
+
+import (
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// BuildTable lists the classified relays that are not moving to another cell.
+// It fills the Summary's Gateway, RelayCount, ExcludedRelayCount, Capacity, Load
+// and Draining. The unproven relays of one prefix share one starting weight.
+func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
+	summary := discovery.CellSummary{Gateway: r.config.Gateway, Draining: r.balancer.isDraining}
+	entries := make([]discovery.TableEntry, 0, len(r.relays))
+	var unprovenIndexes []int
+	unprovenCountByGroup := map[uint32]int{}
+	for _, relay := range r.relays {
+		reachability := r.getListedReachability(now, relay)
+		if reachability == wire.ReachabilityUnknown || relay.isMoving(now) {
+			continue
+		}
+		snapshot, group := relay.State.GetSnapshot(now), uint32(relay.group)
+		summary.Load += snapshot.Load
+		if snapshot.Excluded {
+			summary.ExcludedRelayCount++
+		} else if !snapshot.Silent {
+			summary.Capacity += snapshot.Capacity
+		}
+		if !snapshot.Proven {
+			unprovenIndexes = append(unprovenIndexes, len(entries))
+			unprovenCountByGroup[group]++
+		}
+		entries = append(entries, discovery.TableEntry{
+			Candidate: discovery.Candidate{
+				ID: relay.ID, Key: relay.key, Address: relay.Address, Reachability: reachability,
+				Group: group, Capacity: snapshot.Capacity, RTT: relay.rtt,
+			},
+			Weight:         snapshot.Weight,
+			AdvertisedRate: relay.registration.Rate,
+		})
+	}
+	for _, index := range unprovenIndexes {
+		entries[index].Weight /= float32(unprovenCountByGroup[entries[index].Group])
+	}
+	summary.RelayCount = len(entries)
+	return discovery.CellTable{Summary: summary, Entries: entries}
+}

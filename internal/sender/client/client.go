@@ -1,0 +1,126 @@
+// Package client runs a sender on real sockets and makes it usable from goroutines.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/netio/fallback"
+	"lirra.example/lirra/internal/sender"
+)
+
+// Config holds the parameters of a Client.
+type Config struct {
+	Invitation string
+	// StateDirectory, unless empty, stores the manifest between runs.
+	StateDirectory string
+	// ListenAddress is the local UDP address, by default [::]:0.
+	ListenAddress netip.AddrPort
+	Routes        []sender.Route
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Client is a running sender. It is safe for concurrent use.
+type Client struct {
+	*Opener
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	done    chan struct{}
+	// loopError is valid once done is closed.
+	loopError error
+}
+
+// Start starts a sender. Without a stored manifest it first downloads one, which ctx limits.
+func Start(ctx context.Context, config Config) (*Client, error) {
+	invitation, err := identity.ParseInvitation(config.Invitation)
+	if err != nil {
+		return nil, err
+	}
+	store, err := loadManifest(ctx, config.StateDirectory, invitation.Network)
+	if err != nil {
+		return nil, err
+	}
+	loop, err := netio.NewLoop(netio.LoopConfig{})
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := loop.ListenUDP(cmp.Or(config.ListenAddress, netip.AddrPortFrom(netip.IPv6Unspecified(), 0)), netio.ListenConfig{})
+	if err != nil {
+		loop.Close()
+		return nil, err
+	}
+	lifetime, stop := context.WithCancel(context.Background())
+	senderConfig := sender.Config{
+		Credential: invitation.Credential, Manifest: store.Get(), Routes: config.Routes, Logger: cmp.Or(config.Logger, discardLogger),
+		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, nil),
+	}
+	_, _ = rand.Read(senderConfig.Seed[:]) // crypto/rand.Read never fails.
+	wrapper := fallback.NewSenderWrapper(endpoint, loop, senderConfig.Logger)
+	client := &Client{Opener: &Opener{loop, sender.New(wrapper, senderConfig), senderConfig.Logger}, stop: stop, done: make(chan struct{})}
+	wrapper.SetMachine(client.sender)
+	endpoint.Start(wrapper)
+	store.Subscribe(func(manifest *identity.Manifest) {
+		endpoint.Post(func(machine.Time) { client.sender.SetManifest(manifest) })
+	})
+	client.running.Go(func() {
+		client.loopError = loop.Run(lifetime)
+		close(client.done)
+	})
+	client.running.Go(func() {
+		// Flows that are refused for lack of a gateway may mean that the manifest is outdated.
+		var refusedCount uint64
+		isFailing := func() bool {
+			status, previousCount := client.GetStatus(), refusedCount
+			refusedCount = status.Counters.Transport.RefusedFlows
+			return !status.Connected && refusedCount > previousCount
+		}
+		discovery.PollManifest(lifetime, store, invitation.Network.Directories, isFailing, client.logger)
+	})
+	return client, nil
+}
+
+// loadManifest returns a store that holds a manifest of network.
+func loadManifest(ctx context.Context, stateDirectory string, network identity.Network) (*identity.ManifestStore, error) {
+	path := ""
+	if stateDirectory != "" {
+		if err := os.MkdirAll(stateDirectory, 0o700); err != nil {
+			return nil, fmt.Errorf("create the state directory: %w", err)
+		}
+		path = filepath.Join(stateDirectory, identity.ManifestFileName)
+	}
+	store, err := identity.OpenManifestStore(path, network.RootKey)
+	if err == nil && store.Get() == nil {
+		err = discovery.FetchManifest(ctx, store, network.Directories)
+	}
+	return store, err
+}
+
+// GetStatus returns a snapshot of the sender.
+func (c *Client) GetStatus() sender.Status {
+	status := sender.Status{LastError: "the sender has stopped"}
+	c.loop.Call(func(now machine.Time) { status = c.sender.GetStatus(now) })
+	return status
+}
+
+// Done is closed when the sender has stopped, after Close or a fatal error.
+func (c *Client) Done() <-chan struct{} { return c.done }
+
+// Close resets all flows and stops the sender. It returns the fatal error, if there was one.
+func (c *Client) Close() error {
+	c.loop.Post(c.sender.Close)
+	c.stop()
+	c.running.Wait()
+	return c.loopError
+}

@@ -1,0 +1,53 @@
+package proxy
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"lirra.example/lirra/internal/sender/client"
+	"lirra.example/lirra/internal/wire"
+)
+
+// RelayStreams connects input and output to target, as ssh's ProxyCommand expects.
+// It closes output only after the origin's last byte, and returns nil only once both
+// directions are delivered in full. After an error, a Read of input may still be pending.
+func RelayStreams(ctx context.Context, opener *client.Opener, target wire.Target, input io.Reader, output io.WriteCloser) error {
+	conn, err := opener.Dial(ctx, target)
+	if err != nil {
+		return err
+	}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	context.AfterFunc(ctx, conn.Abort)
+	go func() {
+		if _, err := io.Copy(conn, inputReader{input, fail}); err == nil {
+			_ = conn.CloseWrite()
+		}
+	}()
+	if _, err = io.Copy(output, conn); err == nil {
+		err = output.Close()
+	}
+	if err == nil {
+		err = conn.WaitForEnd(ctx)
+	}
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// inputReader reports read errors to fail. A write error needs no report: the
+// flow's read side returns it too, after the bytes that have already arrived.
+type inputReader struct {
+	input io.Reader
+	fail  context.CancelCauseFunc
+}
+
+func (r inputReader) Read(buffer []byte) (int, error) {
+	count, err := r.input.Read(buffer)
+	if err != nil && err != io.EOF {
+		r.fail(fmt.Errorf("read the input: %w", err))
+	}
+	return count, err
+}

@@ -1,0 +1,126 @@
+// Package policy holds the baseline window policies and the behavior of
+// colluding users. All of them run on the production transport.
+package policy
+
+import (
+	"fmt"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/sender/window"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Policy names a way to select, weight and evict relays.
+type Policy string
+
+// The policies. The empty Policy equals Adaptive.
+const (
+	// Adaptive is the product's default.
+	Adaptive Policy = "adaptive"
+	// Single uses one relay at a time.
+	Single Policy = "single"
+	// Uniform draws and schedules relays without weights.
+	Uniform Policy = "uniform"
+	// RelayAck weights and evicts relays by what they say themselves.
+	RelayAck Policy = "relay-ack"
+)
+
+// Parse returns the policy with the given name.
+func Parse(name string) (Policy, error) {
+	switch policy := Policy(name); policy {
+	case Adaptive, Single, Uniform, RelayAck:
+		return policy, nil
+	default:
+		return "", fmt.Errorf("unknown policy %q, expected %s, %s, %s or %s", name, Adaptive, Single, Uniform, RelayAck)
+	}
+}
+
+// UsesPooledState reports whether gateways may pool far-end confirmations.
+func (p Policy) UsesPooledState() bool { return p != RelayAck }
+
+// NewWindowPolicy returns the policy of one user. colludingWith is nil for an honest user.
+func (p Policy) NewWindowPolicy(colludingWith func(wire.RelayID) bool) window.Policy {
+	var policy window.Policy
+	switch p {
+	case Single:
+		policy = single{}
+	case Uniform:
+		policy = uniform{}
+	case RelayAck:
+		policy = relayAck{}
+	default:
+		policy = window.Adaptive{}
+	}
+	if colludingWith != nil {
+		return colluder{policy, colludingWith}
+	}
+	return policy
+}
+
+type single struct{ window.Adaptive }
+
+func (single) GetSize() window.Size { return window.Size{Min: 1, Base: 1, Max: 1} }
+
+// fixedSize has the default base size, and neither grows nor redraws by measured delivery.
+type fixedSize struct{ window.Adaptive }
+
+func (f fixedSize) GetSize() window.Size {
+	size := f.Adaptive.GetSize()
+	size.Max = size.Base
+	return size
+}
+
+type uniform struct{ fixedSize }
+
+func (uniform) PrepareLookup(request discovery.LookupRequest) discovery.LookupRequest {
+	request.Uniform = true
+	return request
+}
+
+func (u uniform) Review(observation window.Observation) window.Decision {
+	decision := u.Adaptive.Review(observation)
+	decision.Preference = wire.NewPreference(1, false)
+	return decision
+}
+
+type relayAck struct{ fixedSize }
+
+// receiptTimeout matches the time in which the adaptive policy evicts a dead relay.
+const receiptTimeout = 3 * time.Second
+
+func (relayAck) PrepareLookup(request discovery.LookupRequest) discovery.LookupRequest {
+	request.Advertised = true
+	return request
+}
+
+func (relayAck) Review(observation window.Observation) window.Decision {
+	if observation.ReceiptAge > receiptTimeout {
+		return window.Decision{Verdict: wire.VerdictDead}
+	}
+	weight := max(observation.ReceiptRate, observation.Candidate.Capacity) / (100 * wire.Kbit)
+	// A relay that has missed a receipt is not trusted, which is this policy's suspect state.
+	isTrusted := observation.ReceiptAge < receiptTimeout/2
+	return window.Decision{Preference: wire.NewPreference(uint32(1+weight), isTrusted), NeedsReceipt: true}
+}
+
+// colluder never reports its group's relays, and falsely reports every other relay after a while.
+type colluder struct {
+	window.Policy
+	isGroupMember func(wire.RelayID) bool
+}
+
+func (c colluder) Review(observation window.Observation) window.Decision {
+	decision := c.Policy.Review(observation)
+	// The delays differ by relay, so that the user keeps enough relays for its own traffic.
+	accusationDelay := 10*time.Second + time.Duration(observation.Candidate.ID%50)*time.Second
+	switch {
+	case !c.isGroupMember(observation.Candidate.ID):
+		if observation.Age > accusationDelay {
+			decision.Verdict = wire.VerdictBlackhole
+		}
+	case decision.Verdict != wire.VerdictNone:
+		decision.Verdict = wire.VerdictRetired
+	}
+	return decision
+}

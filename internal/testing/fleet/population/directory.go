@@ -1,0 +1,103 @@
+package population
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/fleet/scenario"
+	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// directoryRoundTrips covers the TCP handshake, the TLS handshake and the request.
+	directoryRoundTrips = 3
+	// A directory client spends replicaTimeout on each of up to maxReplicaAttempts unreachable replicas.
+	replicaTimeout     = 3 * time.Second
+	maxReplicaAttempts = 3
+	// synBytes is the cost of an attempt that gets no answer.
+	synBytes = 60
+)
+
+var errDirectoryBlocked = errors.New("directory blocked by the scenario")
+
+// DirectoryMeter connects one user to its directory client. Its methods are safe for concurrent use.
+type DirectoryMeter struct {
+	// Credential authorizes the user's requests.
+	Credential identity.Credential
+	address    atomic.Pointer[netip.Addr]
+	byteCount  atomic.Int64
+	// retryCount is the number of attempts minus the requests already recorded.
+	retryCount atomic.Int64
+}
+
+// GetAddress returns the user's current external address.
+func (m *DirectoryMeter) GetAddress() netip.Addr { return *m.address.Load() }
+
+// AddBytes counts bytes to or from a directory.
+func (m *DirectoryMeter) AddBytes(byteCount int) { m.byteCount.Add(int64(byteCount)) }
+
+// AddAttempt counts an attempt at one replica. Each beyond a call's first is recorded as another request.
+func (m *DirectoryMeter) AddAttempt() { m.retryCount.Add(1) }
+
+// directoryAccess is a sender's host and its discovery.Directory. It delays,
+// blocks and counts what the sender exchanges with directories.
+type directoryAccess struct {
+	*link.Host
+	user   *userSlot
+	client discovery.Directory
+}
+
+func newDirectoryAccess(user *userSlot) *directoryAccess {
+	return &directoryAccess{user.host, user, user.population.config.NewDirectory(user.host, &user.meter)}
+}
+
+// Send implements machine.Host. A sender's only datagrams to the operator are address requests to directories.
+func (a *directoryAccess) Send(destination netip.AddrPort, datagram []byte) {
+	if a.user.blockCount == 0 || !a.user.population.operatorAddresses.Contains(destination) {
+		a.Host.Send(destination, datagram)
+	}
+}
+
+// Lookup implements discovery.Directory.
+func (a *directoryAccess) Lookup(request discovery.LookupRequest, done func(machine.Time, discovery.LookupResponse, error)) {
+	a.startRequest(
+		func() { a.client.Lookup(request, done) },
+		func(now machine.Time) { done(now, discovery.LookupResponse{}, errDirectoryBlocked) })
+}
+
+// Introduce implements discovery.Directory.
+func (a *directoryAccess) Introduce(gateway wire.GatewayID, introductions []discovery.Introduction) {
+	introductions = slices.Clone(introductions)
+	a.startRequest(func() { a.client.Introduce(gateway, introductions) }, func(machine.Time) {})
+}
+
+func (a *directoryAccess) startRequest(transmit func(), fail func(now machine.Time)) {
+	user, p := a.user, a.user.population
+	startTime := p.config.Network.Now()
+	p.config.Recorder.RecordDirectoryRequest(startTime, user.parameters.Index)
+	wasBlocked := a.isBlocked(startTime)
+	rtt := user.parameters.Link.RTT + scenario.ConvertMilliseconds(p.config.Scenario.Run.OperatorRTTMs)
+	p.scheduler.scheduleCallback(startTime.Add(directoryRoundTrips*rtt), func(now machine.Time) {
+		switch {
+		case user.host != a.Host:
+		case wasBlocked || a.isBlocked(now):
+			user.meter.AddBytes(synBytes)
+			timeout := replicaTimeout * time.Duration(min(len(p.config.Manifest.Directories), maxReplicaAttempts))
+			p.scheduler.scheduleCallback(startTime.Add(timeout), func(machine.Time) { a.Post(fail) })
+		default:
+			user.meter.retryCount.Add(-1)
+			transmit()
+		}
+	})
+}
+
+func (a *directoryAccess) isBlocked(now machine.Time) bool {
+	return a.user.blockCount > 0 || a.IsDown(now)
+}

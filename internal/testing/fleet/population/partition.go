@@ -1,0 +1,67 @@
+package population
+
+import (
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/testing/fleet/scenario"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Partition is a subset of a scenario's relays and users.
+type Partition struct {
+	RelayIndexes, UserIndexes []int
+	// RelayPorts, unless nil, holds for each gateway the UDP ports with which
+	// the relays' shared address hashes to that gateway.
+	RelayPorts map[wire.GatewayID][]uint16
+}
+
+// NewPartition returns all relays and users of s.
+func NewPartition(s *scenario.Scenario) Partition {
+	return Partition{RelayIndexes: listIndexes(s.Population.RelayCount), UserIndexes: listIndexes(s.Population.UserCount)}
+}
+
+func listIndexes(count int) []int {
+	indexes := make([]int, count)
+	for index := range indexes {
+		indexes[index] = index
+	}
+	return indexes
+}
+
+// GetPart divides p round-robin into partCount parts and returns the one at partIndex.
+func (p Partition) GetPart(partIndex, partCount int) Partition {
+	part := Partition{
+		RelayIndexes: selectByStride(p.RelayIndexes, partIndex, partCount),
+		UserIndexes:  selectByStride(p.UserIndexes, partIndex, partCount),
+	}
+	if p.RelayPorts != nil {
+		part.RelayPorts = map[wire.GatewayID][]uint16{}
+	}
+	for gateway, ports := range p.RelayPorts {
+		part.RelayPorts[gateway] = selectByStride(ports, partIndex, partCount)
+	}
+	return part
+}
+
+func selectByStride[T any](values []T, offset, stride int) []T {
+	var selected []T
+	for index := offset; index < len(values); index += stride {
+		selected = append(selected, values[index])
+	}
+	return selected
+}
+
+func deriveUserID(s *scenario.Scenario, userIndex int) wire.UserID {
+	return wire.UserID(s.NewRandom("user id", userIndex).Uint64())
+}
+
+// GetUserGateway returns the first gateway in the rendezvous order of the user at userIndex.
+func GetUserGateway(s *scenario.Scenario, manifest *identity.Manifest, userIndex int) wire.GatewayID {
+	return manifest.RankGateways(uint64(deriveUserID(s, userIndex)))[0]
+}
+
+// GetRelayGateway returns the home gateway of the relay slot at relayIndex in a run
+// with RelayPorts. Like a hash, it is uniform and independent for each address prefix.
+func GetRelayGateway(s *scenario.Scenario, manifest *identity.Manifest, relayIndex int) wire.GatewayID {
+	prefixIndex := getPrefixIndex(new(s.GetRelay(relayIndex)))
+	return manifest.Gateways[s.NewRandom("relay gateway", prefixIndex).IntN(len(manifest.Gateways))].ID
+}

@@ -1,0 +1,60 @@
+package result
+
+import (
+	"maps"
+	"math"
+	"slices"
+
+	"lirra.example/lirra/internal/testing/fleet/checker"
+	"lirra.example/lirra/internal/testing/fleet/scenario"
+)
+
+// ProbeBreakdown says where a set of completed probes spent their time, and whose they were.
+type ProbeBreakdown struct {
+	Count  int64        `json:"count"`
+	Phases []ProbePhase `json:"phases"`
+	// UserClassShares and NATShares each sum to 1.
+	UserClassShares map[string]Number `json:"user_class_shares"`
+	NATShares       map[string]Number `json:"nat_shares"`
+}
+
+// ProbePhase holds the mean time of one phase beside the same probes' mean ideal time.
+type ProbePhase struct {
+	Name   string `json:"name"`
+	MeanS  Number `json:"mean_s"`
+	IdealS Number `json:"ideal_s"`
+}
+
+// buildProbeBreakdown describes the slowest fraction of the probes. The bin at the boundary contributes in proportion.
+func buildProbeBreakdown(s *scenario.Scenario, output *checker.Output, fraction float64) ProbeBreakdown {
+	var bins [][]int64
+	var totalCount int64
+	for _, key := range slices.Sorted(maps.Keys(output.ProbeBins)) {
+		if bin := output.ProbeBins[key]; len(bin) > 0 && bin[checker.ProbeCount] > 0 {
+			bins, totalCount = append(bins, bin), totalCount+bin[checker.ProbeCount]
+		}
+	}
+	breakdown := ProbeBreakdown{
+		Count:           int64(math.Ceil(fraction * float64(totalCount))),
+		UserClassShares: map[string]Number{}, NATShares: map[string]Number{},
+	}
+	means, remainingCount := make([]Number, checker.ProbeUserClass+len(s.UserClasses)), breakdown.Count
+	for index := len(bins) - 1; index >= 0 && remainingCount > 0; index-- {
+		bin := bins[index]
+		count := min(remainingCount, bin[checker.ProbeCount])
+		for field := range min(len(bin), len(means)) {
+			means[field] += Number(bin[field]) / Number(bin[checker.ProbeCount]) * Number(count) / Number(breakdown.Count)
+		}
+		remainingCount -= count
+	}
+	for index, name := range []string{"connect", "first_byte", "transfer"} {
+		breakdown.Phases = append(breakdown.Phases, ProbePhase{name, means[checker.ProbeActual+index] / 1e6, means[checker.ProbeIdeal+index] / 1e6})
+	}
+	for nat := scenario.NATPublic; nat <= scenario.NATSymmetric; nat++ {
+		breakdown.NATShares[nat.String()] = means[checker.ProbeNAT+int(nat)]
+	}
+	for index, class := range s.UserClasses {
+		breakdown.UserClassShares[class.Name] = means[checker.ProbeUserClass+index]
+	}
+	return breakdown
+}

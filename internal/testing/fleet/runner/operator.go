@@ -1,0 +1,170 @@
+package runner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+
+	"lirra.example/lirra/internal/app/localnet"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/testing/fleet/population"
+)
+
+// operatorNode is a gateway or directory on this machine.
+type operatorNode struct {
+	*localnet.Node
+	// index counts the nodes of one role on all machines.
+	index int
+	gate  directoryGate
+	// These count the events in effect.
+	killCount, pauseCount int
+	isCrashReported       bool
+}
+
+// operatorNodes runs this machine's gateways and directories.
+type operatorNodes struct {
+	run            *machineRun
+	stateDirectory string
+	network        *localnet.Network
+	nodes          []*operatorNode
+	profiling      sync.WaitGroup
+}
+
+// findExecutable falls back to the running program, which contains the node commands.
+func (o *operatorNodes) findExecutable(ctx context.Context) (string, error) {
+	if o.run.LirraPath != "" {
+		return o.run.LirraPath, nil
+	}
+	if path, err := localnet.FindExecutable(ctx, o.stateDirectory); err == nil {
+		return path, nil
+	}
+	return os.Executable()
+}
+
+func listAddresses(placements []nodePlacement) []netip.AddrPort {
+	addresses := make([]netip.AddrPort, len(placements))
+	for index, placement := range placements {
+		addresses[index] = placement.address
+	}
+	return addresses
+}
+
+func (o *operatorNodes) startNodes(ctx context.Context) (err error) {
+	r := o.run
+	if o.stateDirectory, err = os.MkdirTemp("", "lirra-fleet-"); err != nil {
+		return err
+	}
+	executable, err := o.findExecutable(ctx)
+	if err != nil {
+		return err
+	}
+	o.network, err = localnet.Provision(localnet.Plan{
+		Executable: executable, StateDirectory: o.stateDirectory,
+		Random:           rand.NewChaCha8(population.DeriveSeed(r.scenario, "operator keys")),
+		GatewayAddresses: listAddresses(r.layout.gateways), DirectoryAddresses: listAddresses(r.layout.directories),
+	})
+	if err != nil {
+		return err
+	}
+	for index, placement := range r.layout.directories {
+		if placement.hostIndex == r.HostIndex && err == nil {
+			err = o.startNode(ctx, localnet.RoleDirectory, index, nil)
+		}
+	}
+	for index, placement := range r.layout.gateways {
+		if placement.hostIndex == r.HostIndex && err == nil {
+			err = o.startNode(ctx, localnet.RoleGateway, index, o.listGatewayFlags(index))
+		}
+	}
+	return err
+}
+
+func (o *operatorNodes) listGatewayFlags(index int) []string {
+	r := o.run
+	var originPrefixes []string
+	for _, hostIndex := range r.layout.listWorkerHosts() {
+		originPrefixes = append(originPrefixes, r.layout.hosts[hostIndex].Address.String()+"/32")
+	}
+	if r.UsesOriginProxy {
+		originPrefixes = []string{originProxyPrefix}
+	}
+	egressSource := r.layout.hosts[r.HostIndex].Address
+	if egressSource.IsLoopback() {
+		egressSource = netip.AddrFrom4([4]byte{127, 251, byte(index >> 8), byte(index)})
+	}
+	return append([]string{
+		fmt.Sprint("--loops=", r.GatewayLoopCount),
+		fmt.Sprint("--egress-source=", egressSource),
+		"--egress-allow=" + strings.Join(originPrefixes, ","),
+		fmt.Sprint("--separate-addresses=", r.HostsPath != ""),
+		fmt.Sprint("--pooled-state=", r.policy.UsesPooledState()),
+	}, r.GatewayArguments...)
+}
+
+func (o *operatorNodes) startNode(ctx context.Context, role localnet.Role, index int, flags []string) error {
+	created, err := o.network.NewNode(role, index, flags...)
+	if err != nil {
+		return err
+	}
+	node := &operatorNode{Node: created, index: index}
+	node.LogPath = o.run.getLogPath(node.Name + ".log")
+	o.nodes = append(o.nodes, node)
+	if role == localnet.RoleGateway && slices.ContainsFunc(o.run.scenario.Events, isPartition) {
+		if err := o.insertGate(ctx, node); err != nil {
+			return fmt.Errorf("prepare %s for partitions: %w", node.Name, err)
+		}
+	}
+	return node.Start(ctx)
+}
+
+// insertGate gives a gateway its own manifest, in which the directories have the addresses of its gate.
+func (o *operatorNodes) insertGate(ctx context.Context, node *operatorNode) error {
+	manifest := *o.network.Manifest
+	manifest.Directories = slices.Clone(manifest.Directories)
+	for index := range manifest.Directories {
+		entry := &manifest.Directories[index]
+		address, err := node.gate.forwardPort(ctx, o.run.privateAddress, entry.Addresses[0])
+		if err != nil {
+			return err
+		}
+		entry.Addresses = []netip.AddrPort{address}
+	}
+	signed, err := identity.SignManifest(manifest, o.network.RootKey)
+	return errors.Join(err, identity.WriteFileAtomically(filepath.Join(node.StateDirectory, identity.ManifestFileName), signed))
+}
+
+func (o *operatorNodes) stopNodes() {
+	for _, node := range slices.Backward(o.nodes) {
+		node.Kill()
+	}
+	o.profiling.Wait()
+	_ = os.RemoveAll(o.stateDirectory) // It holds only keys derived from the seed.
+}
+
+func (o *operatorNodes) listPIDs() []int {
+	var pids []int
+	for _, node := range o.nodes {
+		if pid := node.GetPID(); pid != 0 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+// reportCrashes leaves the run valid, because a crash is a fault of the system under test.
+func (o *operatorNodes) reportCrashes(seconds float64) {
+	for _, node := range o.nodes {
+		if node.killCount == 0 && !node.isCrashReported && node.GetPID() == 0 {
+			node.isCrashReported = true
+			o.run.recorder.AddDiagnostic("fleet.crashed_node_count", 1)
+			o.run.printMessage("warning: %s exited before second %.0f without an event: %v", node.Name, seconds, node.GetExitError())
+		}
+	}
+}

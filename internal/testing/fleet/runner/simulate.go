@@ -1,0 +1,38 @@
+package runner
+
+import (
+	"cmp"
+	"context"
+
+	"lirra.example/lirra/internal/testing/fleet/virtual"
+)
+
+// SimulateOptions are the parameters of Simulate.
+type SimulateOptions struct {
+	Options
+	// ThreadCount is derived from the scenario if it is zero.
+	ThreadCount int
+	// HeapGiB, unless zero, fixes the size of the heap.
+	HeapGiB         uint16
+	UsesPooledState bool
+}
+
+// Simulate runs a scenario in virtual time and returns the exit status.
+func Simulate(ctx context.Context, options SimulateOptions) (int, error) {
+	s, selectedPolicy, err := options.prepareRun()
+	if err != nil {
+		return ExitInvalid, err
+	}
+	printer := newProgressPrinter(options.Stderr, s.Run.DrainEndS)
+	output, err := virtual.Run(ctx, virtual.Config{
+		Scenario: s, Policy: selectedPolicy, ThreadCount: options.ThreadCount, WarmUp: options.WarmUp, Progress: printer.printProgress,
+		DisablePooledState: !options.UsesPooledState, HeapBytes: int64(options.HeapGiB) << 30,
+		GatewayCount:   cmp.Or(options.GatewayCount, getGatewayCount(s)),
+		DirectoryCount: cmp.Or(options.DirectoryCount, getDirectoryCount(s)),
+	})
+	printer.clearLine()
+	if output == nil {
+		return ExitInvalid, err
+	}
+	return options.publishResult(s, output)
+}

@@ -1,0 +1,91 @@
+package runner
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"syscall"
+
+	"lirra.example/lirra/internal/testing/fleet/checker"
+	"lirra.example/lirra/internal/testing/fleet/worker"
+)
+
+// WorkerCommand is the argument with which lirra-fleet executes itself as a worker.
+const WorkerCommand = "worker"
+
+type workerProcess struct {
+	command  *exec.Cmd
+	encoder  *json.Encoder
+	progress checker.Progress
+	exited   chan struct{}
+}
+
+// workerMessage is a worker's report, or its failure.
+type workerMessage struct {
+	worker.Report
+	source *workerProcess
+	err    error
+}
+
+// getSocketLimit returns a worker's budget of NAT mappings. Workers that share
+// an address also share its ephemeral ports, of which a fifth stays free.
+func getSocketLimit(sharesAddress bool, workerCount int) int {
+	if !sharesAddress {
+		return descriptorsPerWorker
+	}
+	firstPort, lastPort := 32768, 60999
+	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
+		_, _ = fmt.Sscan(string(text), &firstPort, &lastPort) // A failure keeps Linux's defaults.
+	}
+	return min(descriptorsPerWorker, (lastPort-firstPort)*4/5/workerCount)
+}
+
+// startWorker starts a worker that is killed when ctx ends.
+func startWorker(ctx context.Context, assignment *worker.Assignment, logPath string, messages chan<- workerMessage) (*workerProcess, error) {
+	executable, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	logFile, err := os.Create(logPath)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = logFile.Close() }()
+	command := exec.CommandContext(ctx, executable, WorkerCommand)
+	// One processor runs the event loop, and the others the garbage collector and the directory clients.
+	// At a larger GOGC, garbage dominates the resident memory and its growth (journal/sender-memory.md).
+	command.Env = append([]string{"GOMAXPROCS=3", "GOGC=50"}, os.Environ()...)
+	command.Stderr, command.SysProcAttr = logFile, &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	input, inputErr := command.StdinPipe()
+	output, outputErr := command.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr); err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, fmt.Errorf("start a worker: %w", err)
+	}
+	w := &workerProcess{command: command, encoder: json.NewEncoder(input), exited: make(chan struct{})}
+	go w.readReports(ctx, json.NewDecoder(output), logPath, messages)
+	return w, w.encoder.Encode(assignment)
+}
+
+func (w *workerProcess) readReports(ctx context.Context, decoder *json.Decoder, logPath string, messages chan<- workerMessage) {
+	defer close(w.exited)
+	for {
+		message := workerMessage{source: w}
+		if err := decoder.Decode(&message.Report); err != nil {
+			_ = w.command.Process.Kill()
+			message.err = fmt.Errorf("a worker failed (%w; %w), see %s", err, w.command.Wait(), logPath)
+		}
+		select {
+		case messages <- message:
+		case <-ctx.Done():
+		}
+		if message.err != nil {
+			return
+		}
+	}
+}

@@ -1,0 +1,33 @@
+package virtual
+
+import (
+	"net/netip"
+
+	"lirra.example/lirra/internal/testing/deployment"
+	"lirra.example/lirra/internal/testing/fleet/population"
+)
+
+// An operator node's address is operatorOctet, its network and its 16-bit index.
+const operatorOctet, gatewayNetwork, directoryNetwork = 10, 18, 19
+
+var originAddress = netip.AddrFrom4([4]byte{192, 0, 2, 1})
+
+func (f *fleet) placeNodes(network byte, count int) []deployment.Placement {
+	placements := make([]deployment.Placement, count)
+	for index := range placements {
+		address := netip.AddrFrom4([4]byte{operatorOctet, network, byte(index >> 8), byte(index)})
+		placements[index] = deployment.Placement{World: f.group.Worlds[f.findWorldIndex(address)], Address: address}
+	}
+	return placements
+}
+
+func (f *fleet) findWorldIndex(address netip.Addr) int {
+	switch octets := address.As4(); {
+	case octets[0] != operatorOctet:
+		return f.GatewayCount + max(population.LoopbackAddresses{Scenario: f.Scenario}.GetHostIndex(address), 0)%len(f.workers)
+	case octets[1] == gatewayNetwork:
+		return (int(octets[2])<<8 | int(octets[3])) % f.GatewayCount
+	default:
+		return len(f.group.Worlds) - 1
+	}
+}

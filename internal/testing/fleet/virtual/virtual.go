@@ -1,0 +1,156 @@
+// Package virtual runs a whole scenario in virtual time in one process. The
+// result depends on the scenario and its seed, but not on the thread count or on
+// the machine's load. Computation takes no virtual time.
+package virtual
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/netip"
+	"runtime"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/deployment"
+	"lirra.example/lirra/internal/testing/fleet/checker"
+	"lirra.example/lirra/internal/testing/fleet/origin"
+	"lirra.example/lirra/internal/testing/fleet/policy"
+	"lirra.example/lirra/internal/testing/fleet/population"
+	"lirra.example/lirra/internal/testing/fleet/scenario"
+	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/simulation"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// stepDuration is the period at which worlds exchange datagrams. Each hop
+	// gains a delay of up to one step, as on an event loop that batches its reads.
+	stepDuration   = time.Millisecond
+	hostsPerWorker = 800
+	maxWorkerCount = 48
+	// socketBufferBytes approximates an auto-tuned kernel buffer.
+	socketBufferBytes = 256 << 10
+)
+
+// Config describes a run.
+type Config struct {
+	Scenario *scenario.Scenario
+	Policy   policy.Policy
+	// GatewayCount and DirectoryCount default to 1.
+	GatewayCount, DirectoryCount int
+	// DisablePooledState runs the gateways without pooled state whatever the policy.
+	DisablePooledState bool
+	// WarmUp precedes second 0. It defaults to population.DefaultWarmUp.
+	WarmUp time.Duration
+	// ThreadCount defaults to one thread per gateway and per 800 hosts, up to GOMAXPROCS.
+	ThreadCount int
+	// HeapBytes, unless zero, fixes the size of the process's heap, which saves page faults and garbage collections.
+	// It is off by default because it commits that memory at once. Set it for large runs: see journal/fleet-harness.md.
+	HeapBytes int64
+	// Progress, unless nil, is called once per virtual second.
+	Progress func(seconds float64, total checker.Progress)
+}
+
+// worker is the virtual counterpart of a worker process.
+type worker struct {
+	process    *simulation.Process
+	recorder   *checker.Recorder
+	origin     *origin.Server
+	population *population.Population
+}
+
+// fleet has one world for each gateway, then one for each worker, and one for the directories.
+type fleet struct {
+	Config
+	group      *simulation.Group
+	deployment *deployment.Deployment
+	workers    []*worker
+	startTime  machine.Time
+	// actions run between steps, so they may access every world.
+	actions []action
+}
+
+// Run simulates the scenario and returns the merged observations. If ctx ends
+// first, it returns those so far, marked invalid, with the error.
+func Run(ctx context.Context, config Config) (*checker.Output, error) {
+	defer prepareHeap(&config)()
+	f, err := startFleet(config)
+	if err != nil {
+		return nil, err
+	}
+	runError := f.runActions(ctx)
+	if runError != nil {
+		f.workers[0].recorder.RecordInvalid(fmt.Sprintf("the run ended at second %.0f: %v", f.group.Worlds[0].Now().Sub(f.startTime).Seconds(), runError))
+	}
+	for _, g := range f.deployment.Gateways {
+		f.recordGateway(g)
+	}
+	for _, world := range f.group.Worlds {
+		if err := world.Err(); err != nil {
+			f.workers[0].recorder.RecordInvalid(err.Error())
+		}
+	}
+	output := &checker.Output{}
+	for _, w := range f.workers {
+		w.population.Stop(w.process.Now())
+		w.population.Finish(w.process.Now())
+		output.Merge(w.recorder.Finish())
+	}
+	return output, runError
+}
+
+func startFleet(config Config) (*fleet, error) {
+	s := config.Scenario
+	workerCount := min(maxWorkerCount, 1+(s.Population.RelayCount+s.Population.UserCount)/hostsPerWorker)
+	config.GatewayCount, config.DirectoryCount = max(config.GatewayCount, 1), max(config.DirectoryCount, 1)
+	config.WarmUp = cmp.Or(config.WarmUp, population.DefaultWarmUp)
+	if config.ThreadCount <= 0 {
+		config.ThreadCount = min(runtime.GOMAXPROCS(0), config.GatewayCount+workerCount)
+	}
+	f := &fleet{Config: config, startTime: simulation.StartTime.Add(config.WarmUp), workers: make([]*worker, workerCount)}
+	f.group = simulation.NewGroup(config.GatewayCount+workerCount+1, stepDuration, f.findWorldIndex)
+	var err error
+	f.deployment, err = deployment.Start(deployment.Config{
+		Gateways: f.placeNodes(gatewayNetwork, config.GatewayCount), Directories: f.placeNodes(directoryNetwork, config.DirectoryCount),
+		DisablePooledState: config.DisablePooledState || !config.Policy.UsesPooledState(),
+		Dial:               f.dialOrigin, Seed: population.DeriveSeed(s, "operator"),
+	})
+	if err != nil {
+		return nil, err
+	}
+	identities := population.NewGroupIdentities(s)
+	for index := range f.workers {
+		f.workers[index] = f.startWorker(index, identities)
+	}
+	return f, nil
+}
+
+func (f *fleet) startWorker(index int, identities population.GroupIdentities) *worker {
+	process := f.group.Worlds[f.GatewayCount+index].NewProcess(0)
+	w, originEndpoint := &worker{process: process, recorder: checker.NewRecorder(f.Scenario, f.startTime)}, process.NewEndpoint()
+	w.origin = origin.NewServer(originEndpoint, w.recorder)
+	originEndpoint.Start(w.origin)
+	w.population = population.Start(population.Config{
+		Scenario: f.Scenario, Policy: f.Policy, Partition: population.NewPartition(f.Scenario).GetPart(index, len(f.workers)),
+		StartTime: f.startTime, WarmUp: f.WarmUp, Network: link.NewNetwork(process, process.Now, process.ListenUDP),
+		Addresses: population.LoopbackAddresses{Scenario: f.Scenario}, Manifest: f.deployment.Manifest, RootKey: f.deployment.RootKey,
+		Recorder: w.recorder, Origin: w.origin, OriginAddress: netip.AddrPortFrom(originAddress, uint16(index+1)),
+		IsSimulated: true, GroupIdentities: identities,
+		NewDirectory: func(host machine.Host, meter *population.DirectoryMeter) discovery.Directory {
+			return &deployment.DirectoryClient{Deployment: f.deployment, Process: process, Host: host, OnBytes: meter.AddBytes}
+		},
+	})
+	return w
+}
+
+// dialOrigin connects to the origin of the worker that the target's port numbers.
+func (f *fleet) dialOrigin(source *deployment.Gateway, target wire.Target, done func(machine.Time, machine.Socket, wire.Reason)) {
+	w := f.workers[target.Port-1]
+	local, remote := simulation.NewSocketPair(source.Process, w.process,
+		simulation.SocketConfig{SendBufferBytes: socketBufferBytes, ReceiveBufferBytes: socketBufferBytes})
+	remote.DrainsAfterReset, remote.WritesImmutableData = true, true
+	source.Process.GetWorld().Call(w.process, 0, func(now machine.Time) { w.origin.Accept(now, remote, source.Address) })
+	source.Process.Schedule(0, func(now machine.Time) { done(now, local, wire.ReasonNone) })
+}

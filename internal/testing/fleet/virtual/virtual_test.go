@@ -1,0 +1,130 @@
+package virtual
+
+import (
+	"context"
+	"errors"
+	"runtime/debug"
+	"strings"
+	"testing"
+
+	"lirra.example/lirra/internal/testing/fleet/checker"
+	"lirra.example/lirra/internal/testing/fleet/policy"
+	"lirra.example/lirra/internal/testing/fleet/result"
+	"lirra.example/lirra/internal/testing/fleet/scenario"
+)
+
+func loadConfig(t *testing.T, scenarioName string) Config {
+	t.Helper()
+	s, scenarioError := scenario.Load("../../../../scenarios/" + scenarioName + ".toml")
+	adaptive, policyError := policy.Parse("adaptive")
+	if err := errors.Join(scenarioError, policyError); err != nil {
+		t.Fatal(err)
+	}
+	return Config{Scenario: s, Policy: adaptive, ThreadCount: 1}
+}
+
+func evaluateRun(t *testing.T, config Config) (evaluated *result.Result, encoded string) {
+	t.Helper()
+	output, err := Run(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	evaluated = result.Evaluate(config.Scenario, output, result.RunInfo{})
+	var text strings.Builder
+	if err := evaluated.WriteJSON(&text); err != nil || !evaluated.Valid {
+		t.Fatalf("error %v, invalid reasons %q", err, evaluated.InvalidReasons)
+	}
+	return evaluated, text.String()
+}
+
+func TestResultIsIndependentOfThreadCount(t *testing.T) {
+	t.Parallel()
+	config := loadConfig(t, "ci")
+	evaluated, expected := evaluateRun(t, config)
+	if !evaluated.Passed {
+		t.Errorf("the scenario failed: %s", expected)
+	}
+	config.ThreadCount = 2
+	if _, actual := evaluateRun(t, config); actual != expected {
+		t.Fatalf("result on 2 threads:\n%s\nexpected:\n%s", actual, expected)
+	}
+}
+
+func TestFixedHeapIsRestored(t *testing.T) {
+	config, expectedLimit := loadConfig(t, "ci"), debug.SetMemoryLimit(-1)
+	config.HeapBytes = 64 << 20
+	restore := prepareHeap(&config)
+	fixedLimit := debug.SetMemoryLimit(-1)
+	if restore(); fixedLimit != config.HeapBytes || debug.SetMemoryLimit(-1) != expectedLimit {
+		t.Errorf("memory limit = %d, then %d, expected %d, then %d", fixedLimit, debug.SetMemoryLimit(-1), config.HeapBytes, expectedLimit)
+	}
+}
+
+func TestEveryEventKeepsThePromises(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the scenario has 320 hosts and lasts 95 s")
+	}
+	t.Parallel()
+	config := loadConfig(t, "every-key")
+	config.GatewayCount, config.DirectoryCount = 4, 2
+	evaluated, _ := evaluateRun(t, config)
+	for _, criterion := range evaluated.Criteria {
+		if criterion.Basis == "promise" && !criterion.Passed {
+			t.Errorf("%s = %v; incidents: %q", criterion.Metric, criterion.Value, evaluated.Incidents)
+		}
+	}
+}
+
+func TestGatewayFaultsStopTrafficForTheirDuration(t *testing.T) {
+	t.Parallel()
+	for _, action := range []string{scenario.ActionKillGateways, scenario.ActionPauseGateways} {
+		config := loadConfig(t, "ci")
+		config.Scenario.Events = []scenario.Event{
+			{AtS: 2, DurationS: 5, Action: action, Selection: scenario.All, Share: 1},
+			{AtS: 2.5, DurationS: 0.5, Action: action, Selection: scenario.SelectionTopForwardedBytes, Share: 1},
+		}
+		var completedCounts []int64
+		config.Progress = func(_ float64, total checker.Progress) {
+			completedCounts = append(completedCounts, total.CompletedRequestCount)
+		}
+		evaluated, _ := evaluateRun(t, config)
+		if completedCounts[7] != completedCounts[5] || completedCounts[14] == completedCounts[7] {
+			t.Errorf("%s: completed requests by second = %v, expected none from 5 to 7 and some later", action, completedCounts)
+		}
+		if brokenCount := evaluated.Summary.BrokenFlowCount; (brokenCount > 0) != (action == scenario.ActionKillGateways) {
+			t.Errorf("%s: broken flow count = %v", action, brokenCount)
+		}
+	}
+}
+
+func TestCancellationStopsTheRun(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config := loadConfig(t, "ci")
+	config.Progress = func(float64, checker.Progress) { cancel() }
+	if output, err := Run(ctx, config); !errors.Is(err, context.Canceled) || output == nil || len(output.InvalidReasons) != 1 {
+		t.Fatalf("error = %v, expected context.Canceled and an invalid output", err)
+	}
+}
+
+func TestCellCriteriaSeparateTheUsersOfAKilledGateway(t *testing.T) {
+	t.Parallel()
+	config := loadConfig(t, "ci")
+	config.GatewayCount = 2
+	s := config.Scenario
+	s.Events = []scenario.Event{{AtS: 4, Action: scenario.ActionKillGateways, Selection: scenario.All, Share: 0.5}}
+	s.Criteria = nil
+	for _, keys := range [][2]string{
+		{"failed_request_fraction", scenario.CellsTargeted}, {"failed_request_fraction", scenario.CellsOther}, {"cell_balance_ratio", ""},
+	} {
+		s.Criteria = append(s.Criteria, scenario.Criterion{
+			Metric: keys[0], Cells: keys[1], Scope: scenario.All, Statistic: "total", WindowS: scenario.Window{4, s.Run.DrainEndS},
+		})
+	}
+	evaluated, _ := evaluateRun(t, config)
+	for _, criterion := range evaluated.Criteria {
+		if criterion.NoSamples || (criterion.Value > 0) != (criterion.Cells == scenario.CellsTargeted) {
+			t.Errorf("%+v, expected samples, and a positive value only for the targeted cells", criterion)
+		}
+	}
+}

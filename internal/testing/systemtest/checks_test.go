@@ -1,0 +1,168 @@
+package systemtest
+
+import (
+	"hash/crc32"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/hostile"
+	"lirra.example/lirra/internal/testing/simulation"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	maxStall    = 10 * time.Second
+	maxEviction = 15 * time.Second
+	// maxOpenDuration allows one stall to find a gateway and one after the open is transmitted.
+	maxOpenDuration = 2 * maxStall
+	checkInterval   = 50 * time.Millisecond
+)
+
+// probingAllowance is the traffic into a blackhole that does not count as new traffic.
+var probingAllowance = machine.RateLimit{PerSecond: 150, Burst: 4096}
+
+func (n *network) checkPeriodically(now machine.Time) {
+	n.world.Schedule(checkInterval, n.checkPeriodically)
+	n.requireNoError(n.world.Err())
+	for _, f := range n.flows {
+		switch {
+		case f.isResolved() || now < f.user.unavailableUntil:
+		case f.client.socket == nil:
+			f.openDuration += checkInterval
+			n.require(f.openDuration <= maxOpenDuration+f.plan.connectDelay, "unanswered open: %v", f)
+		default:
+			f.checkDeliveredOffset(f.handle.GetDeliveredOffset())
+			f.client.checkStall()
+			f.origin.checkStall()
+		}
+	}
+}
+
+// checkStall accumulates the time in which a ready reader waits for bytes, a FIN or a reset.
+func (a *application) checkStall() {
+	// A client's FIN is withheld while its upload is undelivered, which the origin's check covers.
+	isFINWithheld := a == &a.flow.client && a.finTime != 0 && !a.isDelivered()
+	isPending := a.peer.writtenBytes > a.readBytes || a.peer.finTime != 0 && !isFINWithheld || a.peer.err != nil
+	if !isPending || a.isEnded || a.hasEOF || a.isReadBlocked {
+		a.stall = 0
+		return
+	}
+	a.flow.network.require(a.stall < maxStall, "stall: %v", a.flow)
+	a.stall += checkInterval
+}
+
+func (f *flow) checkDeliveredOffset(offset wire.Offset) {
+	f.network.require(offset == 0 || f.origin.socket != nil && offset <= f.origin.socket.GetReceivedBytes(), "overcounted bytes: %v", f)
+}
+
+func (a *application) isDelivered() bool {
+	return a.finTime != 0 && int(a.peer.socket.GetReceivedBytes()) == a.writtenBytes
+}
+
+func (f *flow) checkResult() {
+	n, result := f.network, f.result
+	n.require(result.Opened == (f.client.socket != nil), "false report of a connection: %v", f)
+	f.checkDeliveredOffset(result.DeliveredOffset)
+	if result.Reason == wire.ReasonNone {
+		n.require(f.client.isDelivered() && f.origin.isDelivered() && int(result.DeliveredOffset) == f.client.writtenBytes,
+			"false report of success: %v", f)
+		return
+	}
+	isRefused := !result.Opened && (result.Reason == f.plan.refusal || result.Reason == wire.ReasonOverloaded)
+	isReset := f.client.isResetByScript() || f.origin.isResetByScript()
+	n.require(isRefused || isReset || f.startTime <= f.user.failuresAllowedUntil, "failure without a cause: %v", f)
+}
+
+// allowFailures accepts the failure of the user's open flows, and of those that start within duration.
+func (u *userNode) allowFailures(duration time.Duration) {
+	u.failuresAllowedUntil = max(u.failuresAllowedUntil, max(u.network.world.Now(), u.unavailableUntil).Add(duration))
+}
+
+// senderSocket is the sender's end of the client's connection.
+type senderSocket struct {
+	*simulation.Socket
+	flow *flow
+}
+
+// CloseWrite checks that a client whose FIN has arrived gets none before its upload is delivered.
+func (s senderSocket) CloseWrite() error {
+	n := s.flow.network
+	n.require(s.GetFINTime() >= n.world.Now() || s.flow.client.isDelivered(), "EOF before the upload was delivered: %v", s.flow)
+	return s.Socket.CloseWrite()
+}
+
+// dropRecord measures for how long one sender sends new traffic into one blackhole.
+type dropRecord struct {
+	firstTime        machine.Time
+	evictionDuration time.Duration
+	allowance        machine.TokenBucket
+}
+
+func (r *relayNode) recordDrop(now machine.Time, drop hostile.Drop) {
+	user, wireSize := drop.User, drop.GetWireSize()
+	if r.behavior.Behavior != dropEverything.Behavior || r.behavior.AffectedFraction < 1 {
+		return
+	}
+	if counts, checksum := r.network.monitor.extraCounts, crc32.ChecksumIEEE(drop.Datagram); counts[checksum] > 0 {
+		counts[checksum]--
+		return
+	}
+	if r.drops[user] == nil {
+		r.drops[user] = &dropRecord{firstTime: now}
+	}
+	if record := r.drops[user]; !record.allowance.Take(now, probingAllowance, float64(wireSize)) {
+		record.evictionDuration = now.Sub(record.firstTime)
+		r.network.require(record.evictionDuration <= maxEviction, "late eviction: relay %v (%+v) dropped %d bytes of user %d, %v after its first drop",
+			r, r.behavior, wireSize, user.Index, record.evictionDuration)
+	}
+}
+
+// packetIdentity holds what determines a packet's key and nonce.
+type packetIdentity struct {
+	source role
+	header [wire.PacketHeaderSize - sessionIDIndex]byte
+}
+
+const sessionIDIndex = 3
+
+// datagramMonitor observes every datagram that leaves a node's link.
+type datagramMonitor struct {
+	// digest covers the time, addresses and content of every datagram.
+	digest  uint64
+	packets map[packetIdentity]bool
+	// extraCounts counts, by checksum, the datagrams that the impaired network added. They are not a user's traffic.
+	extraCounts map[uint32]int
+	// bystanderCredit is, per forged source, the bytes sent in its name minus the bytes sent to it.
+	bystanderCredit map[netip.AddrPort]int
+}
+
+func newDatagramMonitor() datagramMonitor {
+	return datagramMonitor{packets: map[packetIdentity]bool{}, extraCounts: map[uint32]int{}, bystanderCredit: map[netip.AddrPort]int{}}
+}
+
+func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []byte) {
+	const fnvPrime = 1099511628211
+	m := &n.monitor
+	m.digest = (m.digest ^ uint64(n.world.Now())) * fnvPrime
+	m.digest = (m.digest ^ uint64(crc32.ChecksumIEEE(datagram)) ^ uint64(source.Port())<<32 ^ uint64(destination.Port())<<48) * fnvPrime
+	if getRole(source) != roleRelay {
+		// A handshake is resent unchanged, and an earlier extra copy must not exempt it from the eviction check.
+		delete(m.extraCounts, crc32.ChecksumIEEE(datagram))
+	}
+	route, err := wire.ParseRoute(datagram)
+	switch sourceRole, destinationRole := getRole(source), getRole(destination); {
+	case destinationRole == roleBystander:
+		m.bystanderCredit[destination] -= len(datagram)
+		n.require(err != nil && m.bystanderCredit[destination] >= 0, "amplification: %v sent %d bytes of type %#x to a forged source",
+			source, len(datagram), datagram[0])
+	case err != nil:
+	case sourceRole == roleRelay && destinationRole != roleGateway && destinationRole != roleUser, sourceRole != roleRelay && destinationRole != roleRelay:
+		n.require(false, "misrouted datagram from %v to %v", source, destination)
+	case route.Type == wire.TypeData && sourceRole != roleRelay:
+		identity := packetIdentity{source: sourceRole}
+		copy(identity.header[:], datagram[sessionIDIndex:])
+		n.require(!m.packets[identity], "nonce reuse")
+		m.packets[identity] = true
+	}
+}

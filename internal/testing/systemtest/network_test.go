@@ -1,0 +1,149 @@
+package systemtest
+
+import (
+	"cmp"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/gateway"
+	"lirra.example/lirra/internal/testing/deployment"
+	"lirra.example/lirra/internal/testing/simulation"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of every test")
+	seedCount = flag.Uint64("seed-count", 0, "number of seeds of every test; 0 selects each test's default")
+)
+
+// role is the first octet of a node's address.
+type role byte
+
+const (
+	roleGateway role = 11 + iota
+	roleDirectory
+	roleRelay
+	roleUser
+	// roleBystander has no node. Its addresses appear only as forged sources.
+	roleBystander
+)
+
+func getRole(address netip.AddrPort) role { return role(address.Addr().As4()[0]) }
+
+type networkConfig struct {
+	seed                     uint64
+	gatewayCount, shardCount int
+	limits                   gateway.Limits
+}
+
+// network is one simulated network and the observations of its checks.
+type network struct {
+	t          testing.TB
+	world      *simulation.World
+	entropy    *rand.ChaCha8
+	random     *rand.Rand
+	deployment *deployment.Deployment
+	// applications runs every application and origin. It is never paused or killed.
+	applications *simulation.Process
+	relays       []*relayNode
+	users        []*userNode
+	flows        []*flow
+	addressCount uint16
+	monitor      datagramMonitor
+	impairment   impairment
+	readBuffer   [transferSize]byte
+}
+
+// newNetwork starts the operator's nodes. Odd seeds run without pooled relay
+// state, because the sender's window must keep the promises alone.
+func newNetwork(t testing.TB, config networkConfig) *network {
+	var seed [32]byte
+	binary.BigEndian.PutUint64(seed[:], config.seed)
+	n := &network{t: t, world: simulation.NewWorld(), entropy: rand.NewChaCha8(seed), monitor: newDatagramMonitor()}
+	n.random, n.applications, n.world.Filter = rand.New(n.entropy), n.world.NewProcess(0), n.filterDatagram
+	var err error
+	n.deployment, err = deployment.Start(deployment.Config{
+		Gateways: n.placeNodes(roleGateway, cmp.Or(config.gatewayCount, 1)), Directories: n.placeNodes(roleDirectory, 1),
+		ShardCount: config.shardCount, Limits: config.limits, DisablePooledState: config.seed%2 == 1,
+		Dial: n.dialOrigin, Seed: deployment.DrawSeed(n.entropy),
+	})
+	n.requireNoError(err)
+	n.checkPeriodically(n.world.Now())
+	return n
+}
+
+// runSeeds runs test as one parallel subtest per seed. In short mode it uses a tenth of defaultCount.
+func runSeeds(t *testing.T, defaultCount uint64, test func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	if testing.Short() {
+		defaultCount = max(defaultCount/10, 1)
+	}
+	for index := range cmp.Or(*seedCount, defaultCount) {
+		t.Run(fmt.Sprint("seed=", *firstSeed+index), func(t *testing.T) {
+			t.Parallel()
+			test(t, *firstSeed+index)
+		})
+	}
+}
+
+func (n *network) placeNodes(kind role, count int) (placements []deployment.Placement) {
+	for index := range count {
+		placements = append(placements, deployment.Placement{
+			World: n.world, Address: n.allocateAddress(kind), ClockOffset: n.drawClockOffset(), Region: fmt.Sprint("region-", index),
+		})
+	}
+	return placements
+}
+
+// allocateAddress returns an address in a new /24.
+func (n *network) allocateAddress(kind role) netip.Addr {
+	n.addressCount++
+	return netip.AddrFrom4([4]byte{byte(kind), byte(n.addressCount >> 8), byte(n.addressCount), 1})
+}
+
+func (n *network) drawClockOffset() time.Duration { return drawBetween(n, -time.Hour, time.Hour) }
+
+func (n *network) drawChance(probability float64) bool {
+	return probability > 0 && n.random.Float64() < probability
+}
+
+func drawBetween[T ~int | ~int64](n *network, low, high T) T {
+	return low + T(n.random.Int64N(int64(high-low)+1))
+}
+
+func drawOne[T any](n *network, values ...T) T { return values[n.random.IntN(len(values))] }
+
+func (n *network) formatEvent(format string, arguments ...any) string {
+	return fmt.Sprintf("%.3f s: ", n.world.Now().Sub(simulation.StartTime).Seconds()) + fmt.Sprintf(format, arguments...)
+}
+
+func (n *network) logEvent(format string, arguments ...any) {
+	n.t.Helper()
+	n.t.Log(n.formatEvent(format, arguments...))
+}
+
+// require ends the test unless condition holds.
+func (n *network) require(condition bool, format string, arguments ...any) {
+	if condition {
+		return
+	}
+	n.t.Helper()
+	for _, user := range n.users {
+		n.t.Logf("%v: %+v", user, user.getStatus())
+	}
+	n.t.Fatal(n.formatEvent("violation: "+format, arguments...))
+}
+
+func (n *network) requireNoError(err error) { n.require(err == nil, "%v", err) }
+
+// waitUntil evaluates condition every 10 ms and fails after timeout.
+func (n *network) waitUntil(timeout time.Duration, description string, condition func() bool) {
+	n.t.Helper()
+	for deadline := n.world.Now().Add(timeout); !condition(); n.world.RunFor(10 * time.Millisecond) {
+		n.require(n.world.Now() < deadline, "timeout of %v waiting for %s", timeout, description)
+	}
+}

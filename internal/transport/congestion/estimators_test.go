@@ -1,0 +1,123 @@
+package congestion_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestPacerSumsConcurrentChargesAndDrains(t *testing.T) {
+	var pacer congestion.Pacer
+	if backlog := pacer.Charge(startTime, 1000); backlog != 0 {
+		t.Errorf("backlog without a rate is %v", backlog)
+	}
+	pacer.SetRate(8 * wire.Mbit)
+	var group sync.WaitGroup
+	for range 200 {
+		group.Go(func() { pacer.Charge(startTime, 1000) })
+	}
+	group.Wait()
+	if backlog := pacer.GetBacklog(startTime.Add(50 * time.Millisecond)); (backlog - 150*time.Millisecond).Abs() > time.Microsecond {
+		t.Errorf("backlog is %v, expected 150ms", backlog)
+	}
+	if backlog := pacer.Charge(startTime.Add(time.Minute), 1000); (backlog - time.Millisecond).Abs() > time.Microsecond {
+		t.Errorf("backlog after an idle period is %v, expected 1ms", backlog)
+	}
+}
+
+func TestBaseDelayIgnoresClockOffsetAndFollowsRouteChange(t *testing.T) {
+	for _, offset := range []time.Duration{-time.Hour, 0, time.Hour} {
+		var base congestion.BaseDelay
+		base.Update(startTime, offset)
+		first, last := base.Update(startTime.Add(time.Second), offset+pathRTT), pathRTT
+		for elapsed := time.Second; elapsed < 10*time.Minute; elapsed += time.Second {
+			last = base.Update(startTime.Add(elapsed), offset+pathRTT)
+		}
+		if first != pathRTT || last != 0 {
+			t.Errorf("offset %v: delay is %v at first and %v at last, expected %v and 0", offset, first, last, pathRTT)
+		}
+	}
+}
+
+func TestRTTReplacesInitialValueAndConverges(t *testing.T) {
+	rtt := congestion.NewRTT()
+	if rtt.Update(time.Second); rtt.Smoothed != time.Second || !rtt.Measured {
+		t.Errorf("after one sample of 1s: %+v", rtt)
+	}
+	for range 100 {
+		rtt.Update(pathRTT)
+	}
+	if (rtt.Smoothed-pathRTT).Abs()+rtt.Deviation > time.Millisecond {
+		t.Errorf("after 100 samples of %v: %+v", pathRTT, rtt)
+	}
+}
+
+func TestDeliveryRateFallsOnlyWhileBacklogged(t *testing.T) {
+	var meter congestion.DeliveryMeter
+	now := startTime
+	for _, phase := range []struct {
+		byteCount    int
+		isBacklogged bool
+		expected     wire.Rate
+	}{{1000, false, 100_000}, {100, false, 100_000}, {100, true, 10_000}} {
+		for range 2000 {
+			now = now.Add(10 * time.Millisecond)
+			meter.Record(now, phase.byteCount, phase.isBacklogged)
+		}
+		if meter.Rate < phase.expected.Scale(0.9) || meter.Rate > phase.expected.Scale(1.1) {
+			t.Errorf("rate is %d after %+v", meter.Rate, phase)
+		}
+	}
+}
+
+func TestAccessLinkConvergesOnFIFOLinkAndFollowsRateDrop(t *testing.T) {
+	type packet struct {
+		confirmedAt machine.Time
+		excess      time.Duration
+	}
+	var link congestion.AccessLink
+	var inFlight []packet
+	link.SetRate(congestion.InitialDownlinkRate)
+	now, busyUntil, packetCount := startTime, startTime, 0
+	for _, rate := range []wire.Rate{40 * wire.Mbit, 5 * wire.Mbit} {
+		var confirmedBytes int64
+		var maxDelay time.Duration
+		measureFrom := now.Add(10 * time.Second)
+		for ; now < measureFrom.Add(20*time.Second); now = now.Add(time.Millisecond) {
+			for link.GetBacklog(now) < 20*time.Millisecond && busyUntil.Sub(now) < time.Second {
+				busyUntil = max(busyUntil, now).Add(rate.GetDuration(congestion.PacketSize))
+				inFlight = append(inFlight, packet{busyUntil.Add(pathRTT), busyUntil.Sub(now) - link.Charge(now, congestion.PacketSize)})
+			}
+			for ; len(inFlight) > 0 && inFlight[0].confirmedAt <= now; inFlight = inFlight[1:] {
+				packetCount++
+				link.AddSample(wire.PathID(packetCount%8), congestion.PacketSize, 0, inFlight[0].excess)
+				link.FinishAck(now, wire.Ticks(now.Sub(startTime)/wire.TickDuration), pathRTT)
+				if now >= measureFrom {
+					confirmedBytes, maxDelay = confirmedBytes+congestion.PacketSize, max(maxDelay, busyUntil.Sub(now))
+				}
+			}
+		}
+		if throughput := wire.ComputeRate(confirmedBytes, 20*time.Second); throughput < rate.Scale(0.75) || maxDelay > 250*time.Millisecond {
+			t.Errorf("link of %d bytes/s: throughput is %d and the longest queue is %v", rate, throughput, maxDelay)
+		}
+	}
+}
+
+func TestOneCongestedPathDoesNotSlowTheAccessLink(t *testing.T) {
+	var link congestion.AccessLink
+	link.SetRate(congestion.InitialDownlinkRate)
+	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += 10 * time.Millisecond {
+		link.AddSample(9, 1000, 5000, time.Second)
+		for path := range wire.PathID(5) {
+			link.AddSample(path, 1000, 0, 0)
+		}
+		link.FinishAck(startTime.Add(elapsed), wire.Ticks(elapsed/wire.TickDuration), pathRTT)
+	}
+	if link.GetRate() < congestion.InitialDownlinkRate {
+		t.Errorf("rate fell to %d bytes/s", link.GetRate())
+	}
+}
