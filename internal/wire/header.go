@@ -29,8 +29,9 @@ const (
 // FirstRelayControlType is the lowest type of the datagrams between a relay and its gateway.
 const FirstRelayControlType Type = 0x20
 
-// IsForwarded reports whether relays forward datagrams of this type.
-func (t Type) IsForwarded() bool { return t >= TypeData && t <= TypeStatelessReset }
+// IsForwarded reports whether relays forward datagrams of this type. That includes
+// the unassigned types below the signals, which later session protocols may use.
+func (t Type) IsForwarded() bool { return t >= TypeData && t < TypeAttach }
 
 const (
 	// RouteSize is the encoded size of a Route.

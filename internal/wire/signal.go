@@ -5,6 +5,11 @@ import (
 	"net/netip"
 )
 
+// RelayProtocolVersion covers the signals, the Route and the datagrams of package relaywire: all
+// that a relay parses. It is independent of the session protocol, and a new optional field,
+// message kind or forwarded type does not change it.
+const RelayProtocolVersion = 2
+
 type (
 	// AttachToken is a secret that a sender draws for one attachment. Only that
 	// relay learns it, so it authenticates signals against off-path forgery.

@@ -43,7 +43,7 @@ func (r *Registry) handleHello(now machine.Time, source netip.AddrPort, hello re
 		return false
 	}
 	cookie := r.computeCookie(getCookieTime(now), handshakeKey{source, hello.Token})
-	sendPacket(r.host, source, relaywire.Packet{Type: relaywire.TypeCookie, Token: hello.Token, Version: wire.ProtocolVersion, Cookie: cookie})
+	sendPacket(r.host, source, relaywire.Packet{Type: relaywire.TypeCookie, Token: hello.Token, Version: wire.RelayProtocolVersion, Cookie: cookie})
 	return true
 }
 

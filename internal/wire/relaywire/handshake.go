@@ -33,29 +33,41 @@ type Registration struct {
 	Unavailable []wire.GatewayID
 }
 
+// The optional fields of a Registration. A released tag is never reused.
+const (
+	registrationRate   wire.OptionTag = 1
+	registrationTicket wire.OptionTag = 2
+)
+
 func (r Registration) append(buffer []byte) []byte {
 	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(r.Instance), 8), uint64(r.Time), 8)
-	buffer = append(wire.AppendShortBytes(appendRate(buffer, r.Rate), r.Ticket), byte(len(r.Unavailable)))
+	buffer = append(buffer, byte(len(r.Unavailable)))
 	for _, gateway := range r.Unavailable {
 		buffer = wire.AppendUint(buffer, uint64(gateway), 4)
 	}
+	buffer = wire.AppendUintOption(buffer, registrationRate, uint64(max(r.Rate, 0)))
+	buffer = wire.AppendBytesOption(buffer, registrationTicket, r.Ticket)
 	return buffer
 }
 
 func parseRegistration(payload []byte) (Registration, error) {
 	reader := wire.NewReader(payload)
-	r := Registration{
-		Instance: Token(reader.ReadUint(8)),
-		Time:     machine.Time(reader.ReadUint(8)),
-		Rate:     readRate(&reader),
-		Ticket:   reader.ReadShortBytes(),
-	}
+	r := Registration{Instance: Token(reader.ReadUint(8)), Time: machine.Time(reader.ReadUint(8))}
 	count := reader.ReadUint(1)
 	if count > MaxUnavailableCount {
 		return Registration{}, wire.ErrMalformed
 	}
 	for range count {
 		r.Unavailable = append(r.Unavailable, wire.GatewayID(reader.ReadUint(4)))
+	}
+	for tag, value := reader.ReadOption(); tag != 0; tag, value = reader.ReadOption() {
+		switch tag {
+		case registrationRate:
+			r.Rate = readRate(&value)
+		case registrationTicket:
+			r.Ticket = value.ReadRest()
+		default:
+		}
 	}
 	return r, reader.Err()
 }
@@ -66,7 +78,7 @@ func newHandshakeState(key identity.KeyPair, peer []byte, random io.Reader) (*no
 	return noise.NewHandshakeState(noise.Config{
 		CipherSuite:   noise.NewCipherSuite(noise.DH25519, noise.CipherChaChaPoly, noise.HashSHA256),
 		Pattern:       noise.HandshakeIK,
-		Prologue:      append([]byte("lirra relay registration"), wire.ProtocolVersion),
+		Prologue:      append([]byte("lirra relay registration"), wire.RelayProtocolVersion),
 		Initiator:     peer != nil,
 		StaticKeypair: noise.DHKey{Private: key.Private[:], Public: key.Public[:]},
 		PeerStatic:    peer,

@@ -43,7 +43,7 @@ type Packet struct {
 	// Token identifies the registration attempt, or the test in Probe and
 	// MappingTest. Unregistered has none.
 	Token Token
-	// Version (Hello, Cookie) is the transmitter's wire.ProtocolVersion.
+	// Version (Hello, Cookie) is the transmitter's wire.RelayProtocolVersion.
 	Version uint8
 	// Cookie (Cookie, Register) validates the relay's address.
 	Cookie Cookie

@@ -178,3 +178,15 @@ func TestChannelEndsAtTheIntegrityLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestUnknownOptionsAndKindsAreIgnored(t *testing.T) {
+	extend := func(encoded []byte) []byte { return wire.AppendBytesOption(encoded, 200, "future") }
+	for _, expected := range append([]Message{{Kind: 0xee}}, testMessages...) {
+		if actual, err := parseMessage(extend(expected.append(nil))); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("%+v with an unknown option parses as %+v, %v", expected, actual, err)
+		}
+	}
+	if actual, err := parseRegistration(extend(testRegistration.append(nil))); err != nil || !reflect.DeepEqual(actual, testRegistration) {
+		t.Errorf("a registration with an unknown option parses as %+v, %v", actual, err)
+	}
+}
