@@ -127,10 +127,10 @@ func buildShardDatagrams(shardCount int) [][]byte {
 	datagrams := [][]byte{{byte(wire.TypeData), 0}}
 	for session := range 24 {
 		route := wire.Route{Session: wire.SessionID(session * 1000)}
-		for _, route.Type = range []wire.Type{wire.TypeData, wire.TypeStatelessReset} {
+		for _, route.Type = range []wire.Type{wire.TypeData, wire.TypeStatelessReset, wire.TypeAttach - 1} {
 			datagrams = append(datagrams, append(route.Append(nil), byte(route.Session)%byte(shardCount)))
 		}
-		for _, route.Type = range []wire.Type{0, wire.TypeStatelessReset + 1} {
+		for _, route.Type = range []wire.Type{0, wire.TypeAttach} {
 			datagrams = append(datagrams, append(route.Append(nil), 0))
 		}
 	}
