@@ -18,8 +18,8 @@ const (
 	burstTolerance      = 500 * time.Millisecond
 	refusalRampDuration = time.Second
 	maxRefusalFraction  = 0.9
-	// maxQueueDelay leaves a client two thirds of its timeout. Without it, a long
-	// queue spends all CPU time on the handshakes of clients that have timed out.
+	// maxQueueDelay is the time after which a client also tries another replica. Without it,
+	// a long queue spends all CPU time on the handshakes of clients that have left. It does not include the link's delay.
 	maxQueueDelay = time.Second
 	// maxPendingPerCore bounds the accepted connections whose goroutines have not yet
 	// run, and with them the run queue in which the admitted ones wait for each later step.

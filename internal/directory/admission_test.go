@@ -45,17 +45,17 @@ func TestSaturatedReplicaRefusesHandshakesAndServesOpenConnections(t *testing.T)
 	entry := network.Manifest.Directories[0]
 	entry.Addresses = []netip.AddrPort{server.GetAddress()}
 	sendRequest := func(replica *discovery.Replica) error {
-		_, err := replica.Call(t.Context(), 20*time.Second, http.MethodPost, discovery.ManifestPath, nil)
+		_, err := replica.Call(t.Context(), http.MethodPost, discovery.ManifestPath, nil)
 		return err
 	}
-	connected := discovery.NewReplica(entry, "", nil, nil)
+	connected := discovery.NewReplica(entry, "", nil)
 	defer connected.Close()
 	var refusal *discovery.StatusError
 	for deadline := time.Now().Add(20 * time.Second); refusal == nil && time.Now().Before(deadline); time.Sleep(saturationSampleInterval) {
 		if err := sendRequest(connected); err != nil {
 			t.Fatalf("the open connection failed: %v", err)
 		}
-		replica := discovery.NewReplica(entry, "", nil, nil)
+		replica := discovery.NewReplica(entry, "", nil)
 		refusal, _ = errors.AsType[*discovery.StatusError](sendRequest(replica))
 		replica.Close()
 	}

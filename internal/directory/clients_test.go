@@ -102,9 +102,8 @@ func TestPublisherDeliversSummariesIntroductionsAndManifests(t *testing.T) {
 	}
 	c.publishManifest(0, c.SignManifest(3))
 	c.waitUntil("the gateway passes the manifest to the other replica", func() bool { return c.replicas[1].store.Get().Serial == 3 })
-	if _, err := lookUpCandidates(client); err != nil || senderStore.Get().Serial != 3 {
-		t.Errorf("after a lookup the sender has serial %d, expected 3; error %v", senderStore.Get().Serial, err)
-	}
+	identitytest.RequireValue(lookUpCandidates(client))
+	c.waitUntil("the sender has the manifest that the lookup announced", func() bool { return senderStore.Get().Serial == 3 })
 }
 
 func TestReplicaRestartedWithOldManifestCatchesUp(t *testing.T) {

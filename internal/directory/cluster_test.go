@@ -80,10 +80,10 @@ func (c *cluster) publishManifest(index int, signed []byte) {
 type requestFunc func(method, path string, body []byte) (discovery.StatusError, []byte)
 
 func (c *cluster) connectReplica(index int, authorization string) requestFunc {
-	replica := discovery.NewReplica(c.Manifest.Directories[index], authorization, nil, nil)
+	replica := discovery.NewReplica(c.Manifest.Directories[index], authorization, nil)
 	c.t.Cleanup(replica.Close)
 	return func(method, path string, body []byte) (discovery.StatusError, []byte) {
-		content, err := replica.Call(context.Background(), testTimeout, method, path, body)
+		content, err := replica.Call(context.Background(), method, path, body)
 		if refusal, isRefusal := errors.AsType[*discovery.StatusError](err); isRefusal {
 			return *refusal, nil
 		} else if err != nil {

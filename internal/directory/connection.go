@@ -20,12 +20,8 @@ import (
 )
 
 const (
-	// handshakeTimeout applies to the TLS handshake, and again to the first request's header.
-	handshakeTimeout = 3 * time.Second
-	// transferTimeout applies to the wait for each later header, and to each body with its response.
-	transferTimeout = 3 * discovery.IntroductionPollDuration
-	// lingerTimeout lets a client read its response before unread input resets the connection.
-	lingerTimeout = 500 * time.Millisecond
+	// lingerTimeout lets a client read its response before unread input resets the connection. It covers a round trip of 3 s.
+	lingerTimeout = 4 * time.Second
 	maxHeaderSize = 8 << 10
 	// maxDiscardSize is the largest unread request body after which a connection stays open.
 	maxDiscardSize = 256 << 10
@@ -70,7 +66,7 @@ func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
 		_ = c.stream.Close() // It fails if the client has closed the connection.
 		s.sockets.removeSocket(socket)
 	}()
-	if c.setTimeout(handshakeTimeout); !s.admission.admitConnection(socket.Conn) {
+	if c.setTimeout(discovery.StallTimeout); !s.admission.admitConnection(socket.Conn) {
 		s.metrics.refusals.Inc()
 		sendRefusal(socket.Conn)
 		return
@@ -80,8 +76,9 @@ func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
 	}
 	c.reader, c.headerLimiter.R = readerPool.Get().(*bufio.Reader), c.stream
 	c.reader.Reset(&c.headerLimiter)
-	for c.setTimeout(handshakeTimeout); s.serveRequest(ctx, c); {
-		c.setTimeout(transferTimeout)
+	c.setTimeout(discovery.StallTimeout)
+	for isOpen := true; isOpen; {
+		isOpen = s.serveRequest(ctx, c)
 	}
 	c.reader.Reset(nil)
 	readerPool.Put(c.reader)
@@ -105,10 +102,13 @@ func (s *Server) serveRequest(ctx context.Context, c *connection) bool {
 	if isLast && isInputConsumed {
 		corkSocket(c.socket.Conn)
 	}
+	// This timeout also covers the wait for the next request, which follows the response's arrival.
+	c.setTimeout(discovery.GetWriteTimeout(len(content)))
 	if writeResponse(c.stream, s.config.Store.Get().Serial, content, err, isLast) != nil {
 		return false
 	}
 	if !isInputConsumed {
+		_ = c.stream.CloseWrite() // It fails if the client has closed the connection.
 		c.setTimeout(lingerTimeout)
 		_, _ = io.Copy(io.Discard, c.socket.Conn) // The connection closes after any result.
 	}
@@ -128,7 +128,7 @@ func (c *connection) readRequest() (*apiRequest, error) {
 		return nil, errMalformedRequest
 	}
 	c.headerLimiter.N = math.MaxInt64
-	c.setTimeout(transferTimeout)
+	c.setTimeout(discovery.StallTimeout)
 	return &apiRequest{request, c, strings.EqualFold(request.Header.Get("Expect"), "100-continue")}, nil
 }
 
@@ -150,6 +150,6 @@ func (c *connection) watchDisconnection(ctx context.Context) (_ context.Context,
 		c.setTimeout(0)
 		group.Wait()
 		cancel()
-		c.setTimeout(transferTimeout)
+		c.setTimeout(discovery.StallTimeout)
 	}
 }

@@ -60,7 +60,7 @@ func (r *apiRequest) readBody(maxSize int64) ([]byte, error) {
 		r.isAwaitingContinue = false
 	}
 	body := make([]byte, r.ContentLength)
-	_, err := io.ReadFull(r.Body, body)
+	_, err := io.ReadFull(discovery.ProgressReader{Reader: r.Body, OnProgress: func() { r.connection.setTimeout(discovery.StallTimeout) }}, body)
 	return body, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
@@ -22,6 +23,7 @@ type Client struct {
 	store         *identity.ManifestStore
 	authorization string
 	dial          DialFunc
+	isDownloading atomic.Bool
 }
 
 // NewClient returns a sender's client, whose requests end with ctx. The store
@@ -31,23 +33,34 @@ func NewClient(ctx context.Context, host machine.Host, store *identity.ManifestS
 }
 
 // post sends a request to replicas in random order until one accepts it.
-func (c *Client) post(path string, body []byte) (content []byte, err error) {
+func (c *Client) post(path string, body []byte) ([]byte, error) {
 	directories := c.store.Get().Directories
-	err = errNoDirectory
-	for _, index := range rand.Perm(len(directories))[:min(len(directories), maxReplicaAttempts)] {
-		replica := NewReplica(directories[index], c.authorization, c.store, c.dial)
-		replica.transport.DisableKeepAlives = true // The replica then closes the connection in the response's last segment.
-		content, err = replica.Call(c.ctx, requestTimeout, http.MethodPost, path, body)
-		replica.Close()
-		if errors.Is(err, ErrHandshakeRefused) {
-			continue // An unauthenticated refusal must not prevent failover.
-		}
-		// Repeating a request that was refused for overload would multiply the load.
-		if refusal, isRefusal := errors.AsType[*StatusError](err); err == nil || isRefusal && refusal.Code != http.StatusNotFound {
-			break
-		}
+	if len(directories) == 0 {
+		return nil, errNoDirectory
 	}
-	return content, err
+	refusalCount := 0
+	return hedgeRequest(c.ctx, rand.Perm(len(directories)), func(ctx context.Context, index int) ([]byte, error) {
+		replica := NewReplica(directories[index], c.authorization, c.dial)
+		replica.transport.DisableKeepAlives = true // The replica then closes the connection in the response's last segment.
+		defer replica.Close()
+		content, err := replica.Call(ctx, http.MethodPost, path, body)
+		if err == nil && replica.serial.Load() > c.store.Get().Serial && c.isDownloading.CompareAndSwap(false, true) {
+			go func() {
+				defer c.isDownloading.Store(false)
+				_ = replica.fetchManifest(c.ctx, c.store) // The next response announces the manifest again.
+			}()
+		}
+		return content, err
+	}, func(err error) bool {
+		refusal, isRefusal := errors.AsType[*StatusError](err)
+		if !isRefusal {
+			return false
+		}
+		// Repeating a request that was refused for overload would multiply the load,
+		// but an unauthenticated refusal must not prevent failover.
+		refusalCount++
+		return refusalCount == maxReplicaAttempts || refusal != ErrHandshakeRefused && refusal.Code != http.StatusNotFound
+	})
 }
 
 // Lookup implements Directory.

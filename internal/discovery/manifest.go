@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
@@ -22,17 +23,18 @@ func FetchManifest(ctx context.Context, store *identity.ManifestStore, bootstrap
 	if manifest := store.Get(); manifest != nil {
 		known = manifest.Directories
 	}
-	err := errNoDirectory
-	for _, directories := range [][]identity.DirectoryEntry{known, bootstrap} {
-		for _, index := range rand.Perm(len(directories)) {
-			replica := NewReplica(directories[index], "", store, nil)
-			err = replica.fetchManifest(ctx)
-			replica.Close()
-			if err == nil {
-				return nil
-			}
-		}
+	directories, indexes := slices.Concat(known, bootstrap), rand.Perm(len(known))
+	for _, index := range rand.Perm(len(bootstrap)) {
+		indexes = append(indexes, len(known)+index)
 	}
+	if len(indexes) == 0 {
+		return errNoDirectory
+	}
+	_, err := hedgeRequest(ctx, indexes, func(ctx context.Context, index int) (struct{}, error) {
+		replica := NewReplica(directories[index], "", nil)
+		defer replica.Close()
+		return struct{}{}, replica.fetchManifest(ctx, store)
+	}, func(error) bool { return false })
 	return err
 }
 
@@ -55,9 +57,9 @@ func PollManifest(ctx context.Context, store *identity.ManifestStore, bootstrap 
 
 // PublishManifest uploads a signed manifest to one directory.
 func PublishManifest(ctx context.Context, directory identity.DirectoryEntry, signed []byte) error {
-	replica := NewReplica(directory, "", nil, nil)
+	replica := NewReplica(directory, "", nil)
 	defer replica.Close()
-	_, err := replica.Call(ctx, 5*requestTimeout, http.MethodPut, ManifestPath, signed)
+	_, err := replica.Call(ctx, http.MethodPut, ManifestPath, signed)
 	return err
 }
 

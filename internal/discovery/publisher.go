@@ -56,7 +56,7 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 	queues := make([]chan []byte, len(manifest.Directories))
 	for index, entry := range manifest.Directories {
 		queues[index] = make(chan []byte, 1)
-		replica := NewReplica(entry, BuildGatewayAuthorization(p.Gateway, p.Key.Signing, entry.SigningKey), p.Store, p.Dial)
+		replica := NewReplica(entry, BuildGatewayAuthorization(p.Gateway, p.Key.Signing, entry.SigningKey), p.Dial)
 		group.Go(func() { p.pushTables(ctx, replica, entry.Name, queues[index]) })
 		group.Go(func() { p.pollIntroductions(ctx, replica) })
 	}
@@ -79,6 +79,7 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string, tables <-chan []byte) {
 	defer replica.Close()
 	var view summaryView
+	push := repeatedCall{replica: replica}
 	for isFailing := false; ; {
 		var table []byte
 		select {
@@ -87,7 +88,10 @@ func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string
 		case table = <-tables:
 		}
 		path := TablePath + "?" + CursorParameter + "=" + strconv.FormatUint(view.cursor, 10)
-		content, err := replica.Call(ctx, requestTimeout, http.MethodPost, path, table)
+		content, err := push.send(ctx, http.MethodPost, path, table)
+		if replica.serial.Load() > p.Store.Get().Serial {
+			_ = replica.fetchManifest(ctx, p.Store) // The next response announces the manifest again.
+		}
 		if err == nil {
 			err = view.applyUpdate(content)
 		}
@@ -103,16 +107,17 @@ func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string
 		// A replica that was down or has an old disk may have missed a manifest.
 		_, isRefusal := errors.AsType[*StatusError](err)
 		if signed := p.Store.GetSigned(); (err == nil || isRefusal) && signed != nil && replica.serial.Load() < p.Store.Get().Serial {
-			_, _ = replica.Call(ctx, requestTimeout, http.MethodPut, ManifestPath, signed) // The next push repeats it.
+			_, _ = replica.Call(ctx, http.MethodPut, ManifestPath, signed) // The next push repeats it.
 		}
 	}
 }
 
 func (p Publisher) pollIntroductions(ctx context.Context, replica *Replica) {
 	defer replica.Close()
+	poll := repeatedCall{replica: replica, holdDuration: IntroductionPollDuration}
 	for {
 		var introductions []Introduction
-		content, err := replica.Call(ctx, IntroductionPollDuration+requestTimeout, http.MethodGet, IntroductionsPath, nil)
+		content, err := poll.send(ctx, http.MethodGet, IntroductionsPath, nil)
 		if err == nil && json.Unmarshal(content, &introductions) == nil {
 			p.HandleIntroductions(introductions)
 		} else if !sleep(ctx, PushInterval) {

@@ -10,17 +10,13 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
 )
-
-const requestTimeout = 3 * time.Second
-
-// DialFunc opens a TCP connection to a directory, as net.Dialer.DialContext does.
-type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
 // StatusError is a directory's refusal of a request.
 type StatusError struct {
@@ -47,30 +43,33 @@ func IsHandshakeRefusal(err error) bool {
 type Replica struct {
 	transport     *http.Transport
 	authorization string
-	store         *identity.ManifestStore
 	// serial is that of the directory's manifest at its last response.
 	serial atomic.Uint64
 }
 
-// NewReplica returns a client that sends authorization with each request, and
-// fetches newer manifests into store unless that is nil. A nil dial uses package net.
-func NewReplica(entry identity.DirectoryEntry, authorization string, store *identity.ManifestStore, dial DialFunc) *Replica {
+// callContextKey passes a call's context to its dial. http.Transport would let the dial outlive a canceled call.
+type callContextKey struct{}
+
+// NewReplica returns a client that sends authorization with each request. A nil dial uses package net.
+func NewReplica(entry identity.DirectoryEntry, authorization string, dial DialFunc) *Replica {
 	if dial == nil {
-		dial = (&net.Dialer{Timeout: requestTimeout / time.Duration(max(len(entry.Addresses), 1))}).DialContext
+		dial = new(net.Dialer).DialContext
 	}
-	return &Replica{authorization: authorization, store: store, transport: &http.Transport{
+	return &Replica{authorization: authorization, transport: &http.Transport{
 		DisableCompression: true,
-		DialContext: func(ctx context.Context, network, _ string) (connection net.Conn, err error) {
-			err = errors.New("directory has no address")
-			for _, address := range entry.Addresses {
-				if connection, err = dial(ctx, network, address.String()); err == nil {
-					break
-				}
+		DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			ctx = ctx.Value(callContextKey{}).(context.Context)
+			socket, err := dialAddresses(ctx, dial, entry.Addresses)
+			if err != nil {
+				return nil, err
 			}
-			return connection, err
+			stream := tls.Client(socket, NewPinnedTLSConfig(entry.SigningKey))
+			if err := stream.HandshakeContext(ctx); err != nil {
+				_ = socket.Close() // A canceled handshake has closed it.
+				return nil, err
+			}
+			return stream, nil
 		},
-		TLSHandshakeTimeout: requestTimeout,
-		TLSClientConfig:     NewPinnedTLSConfig(entry.SigningKey),
 	}}
 }
 
@@ -94,9 +93,14 @@ func NewPinnedTLSConfig(key ed25519.PublicKey) *tls.Config {
 func (r *Replica) Close() { r.transport.CloseIdleConnections() }
 
 // Call sends one request and returns the response's body. A refusal is a *StatusError.
-func (r *Replica) Call(ctx context.Context, timeout time.Duration, method, path string, body []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+// It fails after StallTimeout without progress, and has no limit on its total duration.
+func (r *Replica) Call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(StallTimeout, func() { cancel(errStalled) })
+	defer watchdog.Stop()
+	trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { watchdog.Reset(GetWriteTimeout(len(body))) }}
+	ctx = httptrace.WithClientTrace(context.WithValue(ctx, callContextKey{}, ctx), trace)
 	request, err := http.NewRequestWithContext(ctx, method, "https://directory"+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
@@ -109,15 +113,12 @@ func (r *Replica) Call(ctx context.Context, timeout time.Duration, method, path 
 	if err != nil {
 		return nil, fmt.Errorf("contact directory: %w", stripLocalAddress(err))
 	}
-	content, err := io.ReadAll(io.LimitReader(response.Body, identity.MaxManifestSize))
+	content, err := io.ReadAll(ProgressReader{io.LimitReader(response.Body, identity.MaxManifestSize), func() { watchdog.Reset(StallTimeout) }})
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return nil, fmt.Errorf("read directory response: %w", stripLocalAddress(err))
 	}
 	serial, _ := strconv.ParseUint(response.Header.Get(SerialHeader), 10, 64)
 	r.serial.Store(serial)
-	if path != ManifestPath && r.store != nil && (r.store.Get() == nil || serial > r.store.Get().Serial) {
-		_ = r.fetchManifest(ctx) // The next response announces the manifest again.
-	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
 		return nil, &StatusError{response.StatusCode, string(bytes.TrimSpace(content[:min(len(content), 200)])), time.Duration(min(max(seconds, 0), 60)) * time.Second}
@@ -134,14 +135,14 @@ func stripLocalAddress(err error) error {
 }
 
 // fetchManifest sends the store's serial, and stores the manifest if the directory has a newer one.
-func (r *Replica) fetchManifest(ctx context.Context) error {
+func (r *Replica) fetchManifest(ctx context.Context, store *identity.ManifestStore) error {
 	var knownSerial []byte
-	if manifest := r.store.Get(); manifest != nil {
+	if manifest := store.Get(); manifest != nil {
 		knownSerial = strconv.AppendUint(nil, manifest.Serial, 10)
 	}
-	signed, err := r.Call(ctx, 5*requestTimeout, http.MethodPost, ManifestPath, knownSerial)
+	signed, err := r.Call(ctx, http.MethodPost, ManifestPath, knownSerial)
 	if err != nil || len(signed) == 0 {
 		return err
 	}
-	return r.store.Update(signed)
+	return store.Update(signed)
 }

@@ -1,0 +1,51 @@
+package discovery
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"time"
+)
+
+// addressAttemptDelay is the Connection Attempt Delay of RFC 8305.
+const addressAttemptDelay = 250 * time.Millisecond
+
+// DialFunc opens a TCP connection to a directory, as net.Dialer.DialContext does.
+type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
+
+// dialAddresses returns the first connection to one of addresses. It dials the next
+// address after a failure or after addressAttemptDelay, and keeps the earlier attempts.
+func dialAddresses(ctx context.Context, dial DialFunc, addresses []netip.AddrPort) (net.Conn, error) {
+	type dialResult struct {
+		connection net.Conn
+		err        error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, last := make(chan dialResult), dialResult{err: errors.New("directory has no address")}
+	for pendingCount := 0; last.err != nil && len(addresses)+pendingCount > 0; {
+		var nextAttempt <-chan time.Time
+		if len(addresses) > 0 {
+			go func(address netip.AddrPort) {
+				connection, err := dial(ctx, "tcp", address.String())
+				select {
+				case results <- dialResult{connection, err}:
+				case <-ctx.Done():
+					if err == nil {
+						_ = connection.Close() // It has carried no data.
+					}
+				}
+			}(addresses[0])
+			addresses, pendingCount, nextAttempt = addresses[1:], pendingCount+1, time.After(addressAttemptDelay)
+		}
+		select {
+		case last = <-results:
+			pendingCount--
+		case <-nextAttempt:
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		}
+	}
+	return last.connection, last.err
+}
