@@ -113,15 +113,17 @@ func (s *shard) runHandshake(pending *pendingHandshake) {
 	} else if gateway.sessionCount.Load() >= int64(gateway.config.Limits.MaxSessionCount) {
 		refusal = wire.ReasonOverloaded
 	}
-	id, seed := s.drawSessionID(), drawSeed(s.entropy)
+	id, seed := s.drawSessionID(), s.entropy.DrawSeed()
 	var acceptance handshake.Acceptance
 	var err error
 	s.host.Offload(func() {
 		acceptance, err = handshake.Respond(gateway.config.Key.Exchange, gateway.manifest.Load(), []byte(pending.request), id, refusal, seed)
+		clear(seed[:])
 	}, func(now machine.Time) {
 		queue := &s.handshakes
 		queue.runningCount--
 		defer s.startHandshakes()
+		defer acceptance.Keys.Erase()
 		if err != nil || s.sessionsByID[id] != nil {
 			s.totals.Transport.RejectedPackets++
 			delete(queue.byRequest, pending.request)

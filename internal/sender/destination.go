@@ -230,6 +230,7 @@ func (d *destination) finishHandshake(now machine.Time, response []byte) bool {
 	if err != nil {
 		return false
 	}
+	d.initiator.Erase()
 	sender := d.sender
 	if outcome.Reason != wire.ReasonNone && outcome.Reason != d.refusal {
 		sender.config.Logger.Error("gateway refused the session", "gateway", d.gateway.Name, "reason", outcome.Reason.String(),
@@ -241,7 +242,7 @@ func (d *destination) finishHandshake(now machine.Time, response []byte) bool {
 		return true
 	}
 	d.session = transport.NewSession(now, transport.Config{
-		ID: outcome.Session, SendKey: outcome.Keys.Send, ReceiveKey: outcome.Keys.Receive, Host: sender.host,
+		ID: outcome.Session, SendKey: new(outcome.Keys.Send), ReceiveKey: new(outcome.Keys.Receive), Host: sender.host,
 		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: d,
 	})
 	d.session.SetInitialRTT(d.getExpectedRTT(now))

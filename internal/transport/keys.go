@@ -14,6 +14,9 @@ const maxCachedCipherCount = 2 * MaxPathCount
 type Secret interface {
 	// DeriveCipher returns a cipher whose key depends only on the secret and epoch.
 	DeriveCipher(epoch wire.KeyEpoch) cipher.AEAD
+	// EraseCipher overwrites a result of DeriveCipher, and Erase the secret itself.
+	EraseCipher(aead cipher.AEAD)
+	Erase()
 }
 
 type cachedCipher struct {
@@ -31,7 +34,7 @@ func (c *cipherCache) getCipher(secret Secret, epoch wire.KeyEpoch) cipher.AEAD 
 		}
 	}
 	if len(*c) == maxCachedCipherCount {
-		*c = nil
+		c.erase(secret)
 	}
 	aead := secret.DeriveCipher(epoch)
 	*c = append(*c, cachedCipher{epoch, aead})
@@ -39,8 +42,23 @@ func (c *cipherCache) getCipher(secret Secret, epoch wire.KeyEpoch) cipher.AEAD 
 }
 
 // releaseOldEpochs empties a cache with several entries. Those still in use are derived again.
-func (c *cipherCache) releaseOldEpochs() {
+func (c *cipherCache) releaseOldEpochs(secret Secret) {
 	if len(*c) > 1 {
-		*c = nil
+		c.erase(secret)
 	}
+}
+
+func (c *cipherCache) erase(secret Secret) {
+	for _, entry := range *c {
+		secret.EraseCipher(entry.aead)
+	}
+	*c = nil
+}
+
+// eraseKeys overwrites the key material of a closed session.
+func (s *Session) eraseKeys() {
+	s.sendCiphers.erase(s.SendKey)
+	s.receiveCiphers.erase(s.ReceiveKey)
+	s.SendKey.Erase()
+	s.ReceiveKey.Erase()
 }

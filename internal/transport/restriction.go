@@ -122,8 +122,6 @@ type closingPath struct {
 // getUnprovenSince returns the send time of the oldest unproven packet, or machine.Never.
 func (p *Path) getUnprovenSince() machine.Time {
 	switch {
-	case p.preference.IsTrusted():
-		return machine.Never
 	case p.state == pathHealthy:
 		return cmp.Or(p.untrackedSince, machine.Never)
 	default:
@@ -212,7 +210,7 @@ func (s *Session) hasDataLease(now machine.Time) bool {
 
 func (p *Path) appendNotice(now machine.Time, notices []wire.Notice) []wire.Notice {
 	since := p.getUnprovenSince()
-	if pendingSince := p.getPendingSince(); pendingSince <= now.Add(-maxUnprovenAge) && !p.preference.IsTrusted() {
+	if pendingSince := p.getPendingSince(); pendingSince <= now.Add(-maxUnprovenAge) {
 		// After a pause, echoes precede the overdue timer that makes the path suspect.
 		since = min(since, pendingSince)
 	}

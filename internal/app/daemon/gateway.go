@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -130,7 +129,6 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		ProbeHost: probeEndpoint, ProbePort: probeEndpoint.GetLocalAddress().Port(),
 		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
 	}
-	_, _ = rand.Read(config.Seed[:]) // crypto/rand.Read never fails.
 	policy := egress.Config{Source: s.config.EgressSource, Allow: s.config.EgressAllow, Logger: s.logger}
 	for _, publicAddress := range s.entry.Addresses {
 		policy.OwnAddresses = append(policy.OwnAddresses, publicAddress.Addr())

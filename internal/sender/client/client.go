@@ -4,7 +4,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -66,7 +65,6 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		Credential: invitation.Credential, Manifest: store.Get(), Routes: config.Routes, Logger: cmp.Or(config.Logger, discardLogger),
 		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, nil),
 	}
-	_, _ = rand.Read(senderConfig.Seed[:]) // crypto/rand.Read never fails.
 	wrapper := fallback.NewSenderWrapper(endpoint, loop, senderConfig.Logger)
 	client := &Client{Opener: &Opener{loop, sender.New(wrapper, senderConfig), senderConfig.Logger}, stop: stop, done: make(chan struct{})}
 	wrapper.SetMachine(client.sender)

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -17,6 +19,9 @@ type Size struct {
 
 // Observation is what a sender knows of one member of its window.
 type Observation struct {
+	Time      machine.Time
+	Session   *transport.Session
+	Path      *transport.Path
 	Candidate discovery.Candidate
 	Age       time.Duration
 	// HasFailed reports that the relay confirmed no probe while the session was delivering.
@@ -30,8 +35,7 @@ type Observation struct {
 // Decision is a Policy's judgment of one member.
 type Decision struct {
 	// Verdict evicts the relay unless it is VerdictNone.
-	Verdict    wire.Verdict
-	Preference wire.Preference
+	Verdict wire.Verdict
 	// NeedsReceipt asks for a receipt although the path is healthy.
 	NeedsReceipt bool
 }

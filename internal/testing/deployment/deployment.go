@@ -33,11 +33,12 @@ type DialFunc func(source *Gateway, target wire.Target, done func(machine.Time, 
 type Config struct {
 	Gateways, Directories []Placement
 	// ShardCount is the number of event loops of each gateway, and defaults to 1.
-	ShardCount         int
-	Limits             gateway.Limits
-	DisablePooledState bool
-	Dial               DialFunc
-	Seed               [32]byte
+	ShardCount           int
+	Limits               gateway.Limits
+	DisablePooledState   bool
+	HandleUnknownMessage gateway.MessageHandler
+	Dial                 DialFunc
+	Seed                 [32]byte
 }
 
 // Deployment is the operator's part of a network.

@@ -52,6 +52,7 @@ func (g *Gateway) Start() {
 	g.Machine = gateway.New(gateway.Config{
 		ID: g.ID, Key: g.key, Manifest: g.deployment.Manifest, Shards: shards, ProbeHost: probeEndpoint, ProbePort: probePort,
 		DisablePooledState: config.DisablePooledState, AwaitsDirectory: true, Limits: config.Limits, Seed: DrawSeed(g.entropy),
+		HandleUnknownMessage: config.HandleUnknownMessage,
 	})
 	for index, endpoint := range endpoints {
 		endpoint.Start(g.Machine.GetShard(index))

@@ -61,6 +61,9 @@ func (f *forger) newInitiator() *handshake.Initiator {
 // DeriveCipher ignores the epoch, because no forger leaves the first one.
 func (f *forger) DeriveCipher(wire.KeyEpoch) cipher.AEAD { return f }
 
+func (*forger) EraseCipher(cipher.AEAD) {}
+func (*forger) Erase()                  {}
+
 func (f *forger) Seal(header, nonce, frames, additionalData []byte) []byte {
 	if f.editFrames != nil {
 		frames = f.editFrames(frames)
@@ -83,7 +86,7 @@ func (f *forger) HandleDatagram(now machine.Time, source netip.AddrPort, datagra
 		f.network.requireNoError(err)
 		f.AEAD = outcome.Keys.Send.DeriveCipher(wire.KeyEpoch{})
 		f.session = transport.NewSession(now, transport.Config{
-			ID: outcome.Session, SendKey: f, ReceiveKey: outcome.Keys.Receive, Host: f.host,
+			ID: outcome.Session, SendKey: f, ReceiveKey: &outcome.Keys.Receive, Host: f.host,
 			Resources: transport.NewResources(1 << 30), Counters: &f.counters, Random: f.network.random, Owner: f,
 		})
 		f.window.SetSession(now, f.session)

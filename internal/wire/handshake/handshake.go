@@ -2,9 +2,9 @@
 package handshake
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io"
-	"math/rand/v2"
 
 	"github.com/flynn/noise"
 
@@ -14,9 +14,17 @@ import (
 
 var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
 
+// ephemeralKey is an io.Reader that yields one X25519 private key and erases its own copy.
+type ephemeralKey [32]byte
+
+func (k *ephemeralKey) Read(buffer []byte) (int, error) {
+	defer clear(k[:])
+	return copy(buffer, k[:]), nil
+}
+
 func newState(key identity.KeyPair, gateway []byte, seed [32]byte) (*noise.HandshakeState, error) {
 	return noise.NewHandshakeState(noise.Config{
-		CipherSuite: cipherSuite, Pattern: noise.HandshakeIK, Prologue: []byte("lirra session"), Random: rand.NewChaCha8(seed),
+		CipherSuite: cipherSuite, Pattern: noise.HandshakeIK, Prologue: []byte("lirra session"), Random: new(ephemeralKey(sha256.Sum256(seed[:]))),
 		Initiator: gateway != nil, StaticKeypair: noise.DHKey{Private: key.Private[:], Public: key.Public[:]}, PeerStatic: gateway,
 	})
 }
@@ -68,7 +76,8 @@ func (i *Initiator) Finish(response []byte) (Outcome, error) {
 			return Outcome{}, err
 		}
 	}
-	payload, send, receive, err := i.state.ReadMessage(nil, response)
+	state := i.state
+	payload, send, receive, err := state.ReadMessage(nil, response)
 	i.state = nil // A failed read can leave the state modified.
 	if err != nil {
 		return Outcome{}, fmt.Errorf("read handshake response: %w", err)
@@ -78,9 +87,12 @@ func (i *Initiator) Finish(response []byte) (Outcome, error) {
 	if reader.Err() != nil {
 		return Outcome{}, reader.Err()
 	}
-	outcome.Keys = exportKeys(send, receive)
+	outcome.Keys = exportKeys(state, send, receive)
 	return outcome, nil
 }
+
+// Erase overwrites the seed of the ephemeral key. The Initiator must not be used afterward.
+func (i *Initiator) Erase() { clear(i.seed[:]) }
 
 // Acceptance is the gateway's result of a handshake. Unless Reason is ReasonNone, Response is a refusal.
 type Acceptance struct {
@@ -115,6 +127,6 @@ func Respond(key identity.KeyPair, manifest *identity.Manifest, request []byte, 
 		return Acceptance{}, fmt.Errorf("write handshake response: %w", err)
 	}
 	acceptance.Response = response
-	acceptance.Keys = exportKeys(send, receive)
+	acceptance.Keys = exportKeys(state, send, receive)
 	return acceptance, nil
 }

@@ -38,6 +38,6 @@ func TestPacketKeysMatchTheDocumentedDerivation(t *testing.T) {
 func BenchmarkDeriveCipher(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
-		handshake.Secret{}.DeriveCipher(wire.KeyEpoch{Packet: 1})
+		new(handshake.Secret).DeriveCipher(wire.KeyEpoch{Packet: 1})
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/sender/window"
+	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -20,7 +22,7 @@ const (
 	Adaptive Policy = "adaptive"
 	// Single uses one relay at a time.
 	Single Policy = "single"
-	// Uniform draws and schedules relays without weights.
+	// Uniform draws relays without weights.
 	Uniform Policy = "uniform"
 	// RelayAck weights and evicts relays by what they say themselves.
 	RelayAck Policy = "relay-ack"
@@ -78,12 +80,6 @@ func (uniform) PrepareLookup(request discovery.LookupRequest) discovery.LookupRe
 	return request
 }
 
-func (u uniform) Review(observation window.Observation) window.Decision {
-	decision := u.Adaptive.Review(observation)
-	decision.Preference = wire.NewPreference(1, false)
-	return decision
-}
-
 type relayAck struct{ fixedSize }
 
 // receiptTimeout matches the time in which the adaptive policy evicts a dead relay.
@@ -98,10 +94,22 @@ func (relayAck) Review(observation window.Observation) window.Decision {
 	if observation.ReceiptAge > receiptTimeout {
 		return window.Decision{Verdict: wire.VerdictDead}
 	}
-	weight := max(observation.ReceiptRate, observation.Candidate.Capacity) / (100 * wire.Kbit)
-	// A relay that has missed a receipt is not trusted, which is this policy's suspect state.
-	isTrusted := observation.ReceiptAge < receiptTimeout/2
-	return window.Decision{Preference: wire.NewPreference(uint32(1+weight), isTrusted), NeedsReceipt: true}
+	if observation.ReceiptAge < receiptTimeout/2 {
+		// The receipt counts as a confirmation, at both ends.
+		observation.Session.ResetPath(observation.Time, observation.Path)
+		observation.Session.SendMessage(observation.Time, wire.Message{Kind: messageReceipt, Subject: uint64(observation.Path.ID)})
+	}
+	return window.Decision{NeedsReceipt: true}
+}
+
+// messageReceipt reports a receipt for the path Subject. A production gateway ignores it.
+const messageReceipt wire.MessageKind = 0xff
+
+// HandleGatewayMessage is the gateway's part of RelayAck, for gateway.Config.HandleUnknownMessage.
+func HandleGatewayMessage(now machine.Time, session *transport.Session, message wire.Message) {
+	if path := session.FindPath(wire.PathID(message.Subject)); message.Kind == messageReceipt && path != nil {
+		session.ResetPath(now, path)
+	}
 }
 
 // colluder never reports its group's relays, and falsely reports every other relay after a while.

@@ -114,8 +114,8 @@ func startFleet(config Config) (*fleet, error) {
 	var err error
 	f.deployment, err = deployment.Start(deployment.Config{
 		Gateways: f.placeNodes(gatewayNetwork, config.GatewayCount), Directories: f.placeNodes(directoryNetwork, config.DirectoryCount),
-		DisablePooledState: config.DisablePooledState || !config.Policy.UsesPooledState(),
-		Dial:               f.dialOrigin, Seed: population.DeriveSeed(s, "operator"),
+		DisablePooledState: config.DisablePooledState || !config.Policy.UsesPooledState(), HandleUnknownMessage: policy.HandleGatewayMessage,
+		Dial: f.dialOrigin, Seed: population.DeriveSeed(s, "operator"),
 	})
 	if err != nil {
 		return nil, err
