@@ -17,7 +17,7 @@ func TestMovedUserReturnsToItsOldSessionAfterTheHoldDown(t *testing.T) {
 	r.active = home
 	for index, step := range []struct {
 		elapsed          time.Duration
-		source, expected *destination
+		source, expected *gatewayConnection
 		target, holdDown uint64
 	}{
 		{0, home, other, 2, 300},
@@ -28,7 +28,7 @@ func TestMovedUserReturnsToItsOldSessionAfterTheHoldDown(t *testing.T) {
 		now := start.Add(step.elapsed)
 		step.source.HandleMessage(now, wire.Message{Kind: wire.MessageRedirect, Subject: step.target, Value: step.holdDown})
 		if r.standby != step.expected || step.source.isDraining {
-			t.Fatalf("step %d: standby = %p, expected %p; source.isDraining = %v", index, r.standby, step.expected, step.source.isDraining)
+			t.Fatalf("step %c: standby = %p, expected %p; source.isDraining = %v", index, r.standby, step.expected, step.source.isDraining)
 		}
 		if r.standby != nil {
 			r.promoteStandby()

@@ -17,7 +17,7 @@ type Status struct {
 	Connected    bool                `json:"connected"`
 	Reachability string              `json:"reachability"`
 	LastError    string              `json:"last_error,omitempty"`
-	Destinations []DestinationStatus `json:"destinations"`
+	Destinations []DestinationStatus `json:"connections"`
 	BrokenFlows  []BrokenFlow        `json:"broken_flows"`
 	Counters     Counters            `json:"counters"`
 }
@@ -53,11 +53,11 @@ func (s *Sender) GetSessionLookupCount() uint64 {
 // GetStatus returns a snapshot of the sender.
 func (s *Sender) GetStatus(now machine.Time) Status {
 	status := Status{Reachability: s.nat.GetReachability().String(), BrokenFlows: slices.Clone(s.brokenFlows), Counters: s.counters}
-	for _, destination := range s.destinations {
-		relays, evictions := destination.window.GetStatus(now)
+	for _, connection := range s.connections {
+		relays, evictions := connection.window.GetStatus(now)
 		status.Destinations = append(status.Destinations, DestinationStatus{
-			Gateway: destination.gateway.Name, Region: destination.gateway.Region, Connected: destination.window.IsDelivering(),
-			FlowCount: destination.getFlowCount(), Relays: relays, Evictions: evictions,
+			Gateway: connection.gateway.Name, Region: connection.gateway.Region, Connected: connection.window.IsDelivering(),
+			FlowCount: connection.getFlowCount(), Relays: relays, Evictions: evictions,
 		})
 	}
 	switch home := s.regions[0].active; {
@@ -75,20 +75,4 @@ func (s *Sender) GetStatus(now machine.Time) Status {
 		status.LastError = "no relay delivers"
 	}
 	return status
-}
-
-// recordingObserver adds broken flows to the sender's status.
-type recordingObserver struct {
-	transport.FlowObserver
-	sender *Sender
-}
-
-func (o *recordingObserver) HandleFlowClosed(now machine.Time, result transport.FlowResult) {
-	if sender := o.sender; result.Opened && result.Reason != wire.ReasonNone {
-		if len(sender.brokenFlows) == maxBrokenFlowCount {
-			sender.brokenFlows = slices.Delete(sender.brokenFlows, 0, 1)
-		}
-		sender.brokenFlows = append(sender.brokenFlows, BrokenFlow{now, result.Reason.String(), result.DeliveredOffset})
-	}
-	o.FlowObserver.HandleFlowClosed(now, result)
 }

@@ -84,7 +84,7 @@ type Flow struct {
 	result transport.FlowResult
 
 	// These fields are accessed only on the loop.
-	transport         *transport.Flow
+	transport         *sender.Flow
 	pipe              *netio.PipeSocket
 	cancelOrphanTimer func()
 }

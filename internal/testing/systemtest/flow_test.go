@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/deployment"
 	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/transport"
@@ -42,7 +43,7 @@ type flow struct {
 	plan           flowPlan
 	client, origin application
 	senderProcess  *simulation.Process
-	handle         *transport.Flow
+	handle         *sender.Flow
 	gateway        *deployment.Gateway
 
 	startTime, endTime machine.Time

@@ -7,6 +7,7 @@ import (
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/window"
 	"lirra.example/lirra/internal/testing/deployment"
 	"lirra.example/lirra/internal/testing/link"
@@ -116,8 +117,8 @@ func (f *forger) HandlePathFailed(now machine.Time, path *transport.Path) {
 
 func (f *forger) openDownload(now machine.Time, byteCount int) {
 	opened := f.addFlow(planDownload(byteCount))
-	opened.handle = transport.NewFlow(f.process.Now(), opened.getTarget(), opened, &f.counters)
-	f.session.AddFlow(now, opened.handle)
+	opened.handle = &sender.Flow{Flow: transport.NewFlow(f.process.Now(), opened.getTarget(), opened, &f.counters)}
+	f.session.AddFlow(now, opened.handle.Flow)
 }
 
 func (f *forger) repeatAction(interval time.Duration, action func(now machine.Time)) {

@@ -2,13 +2,14 @@ package workload
 
 import (
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
 // Sender is the part of *sender.Sender that applications use.
 type Sender interface {
-	Open(now machine.Time, target wire.Target, observer transport.FlowObserver) *transport.Flow
+	Open(now machine.Time, target wire.Target, observer transport.FlowObserver) *sender.Flow
 }
 
 // NewSenderDialer returns a dialer that attaches applications directly to the flows of a sender on the same loop.
@@ -25,7 +26,7 @@ func (d senderDialer) Open(now machine.Time, target wire.Target, application *So
 type senderConnection struct {
 	application *Socket
 	// flow is nil after its end, when result is valid.
-	flow   *transport.Flow
+	flow   *sender.Flow
 	result transport.FlowResult
 }
 

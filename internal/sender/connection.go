@@ -1,0 +1,290 @@
+package sender
+
+import (
+	"cmp"
+	"net/netip"
+	"time"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/sender/window"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/handshake"
+)
+
+const (
+	handshakeCopyCount   = 3
+	minHandshakeInterval = 350 * time.Millisecond
+	maxHandshakeInterval = 2 * time.Second
+	refusalRetryInterval = 5 * time.Second
+
+	// gatewayTimeout ends a session that confirms nothing while the local link works.
+	// A response may already have waited 1.2 s in the gateway's scheduler, and the sum must stay below 10 s.
+	gatewayTimeout = 8500 * time.Millisecond
+	// gatewayOutageTimeout does the same from the start of the outage. A busy session notices
+	// an outage within 1.5 s, and its responses are the ones that have waited longest.
+	gatewayOutageTimeout = 6500 * time.Millisecond
+	// sessionTimeout ends a session whatever the cause of its silence. It exceeds
+	// a 60 s outage by a keepalive interval and the time to notice the link's return.
+	sessionTimeout = 65 * time.Second
+	// suspendDelay is the time without flows after which a sender sends nothing.
+	suspendDelay = 5 * time.Minute
+)
+
+// gatewayConnection is the sender's session and relay window for one gateway.
+type gatewayConnection struct {
+	sender  *Sender
+	gateway *identity.GatewayEntry
+	window  *window.Window
+	session *transport.Session
+
+	initiator    *handshake.Initiator
+	handshakeTag wire.SessionID
+	handshakeAt  machine.Time
+	// handshakeSince is the first transmission of the unanswered handshake, or zero.
+	handshakeSince    machine.Time
+	handshakeInterval time.Duration
+	// refusal is the gateway's answer to the last handshake.
+	refusal wire.Reason
+
+	// localLinkAt is the first sign of a working local link in the current outage, or zero.
+	localLinkAt machine.Time
+	usedAt      machine.Time
+	// isDraining is set while the gateway takes no new users, or after the manifest has dropped it.
+	isDraining   bool
+	isSuspended  bool
+	hasConnected bool
+	// isAdvancing suppresses wake requests, because advance computes the next deadline anyway.
+	isAdvancing bool
+}
+
+func newGatewayConnection(sender *Sender, gateway *identity.GatewayEntry) *gatewayConnection {
+	return &gatewayConnection{sender: sender, gateway: gateway, window: window.New(sender.windowConfig, gateway.ID)}
+}
+
+func (c *gatewayConnection) getFlowCount() int {
+	if c.session == nil {
+		return 0
+	}
+	return c.session.GetFlowCount()
+}
+
+func (c *gatewayConnection) isPreferable() bool { return !c.isDraining && c.window.IsDelivering() }
+
+func (c *gatewayConnection) hasFailed(now machine.Time) bool {
+	if c.hasConnected || c.refusal != wire.ReasonNone {
+		return c.window.GetRescueDuration(now) > c.getFailoverDelay(now) && (c.session == nil || c.localLinkAt != 0)
+	}
+	return c.window.GetRescueDuration(now) > max(connectDelay, window.ConnectRoundTripCount*c.sender.signalRTT.Get(now))
+}
+
+// needsEarlyFailover reports an outage at a round-trip time that allows neither failoverDelay nor a test of the local link.
+func (c *gatewayConnection) needsEarlyFailover(now machine.Time) bool {
+	if c.session == nil || c.session.GetOutageStart() == 0 || now < c.session.GetOutageStart() {
+		return false
+	}
+	rtt := max(c.session.GetMinRTT(), c.session.GetCongestedRTT(now), c.sender.signalRTT.Get(now))
+	return rtt > slowLinkRTT && rtt <= maxFailoverRTT
+}
+
+// getFailoverDelay backs off only at a round-trip time at which no failover can finish within the promised 10 s.
+func (c *gatewayConnection) getFailoverDelay(now machine.Time) time.Duration {
+	if rtt := c.sender.signalRTT.Get(now); rtt > maxFailoverRTT {
+		return window.ConnectRoundTripCount / 2 * rtt
+	}
+	return failoverDelay
+}
+
+// getExpectedRTT estimates the round trip to the gateway, which has twice the hops of a signal's.
+func (c *gatewayConnection) getExpectedRTT(now machine.Time) time.Duration {
+	return 2 * c.sender.signalRTT.Get(now)
+}
+
+func (c *gatewayConnection) isHandshakeOverdue(now machine.Time, timeout time.Duration) bool {
+	return now.Sub(cmp.Or(c.handshakeSince, now)) > max(timeout, 2*c.getExpectedRTT(now))
+}
+
+func (c *gatewayConnection) markUsed(now machine.Time) {
+	if c.getFlowCount() > 0 && now.Sub(c.session.GetLastReceiveTime()) > sessionTimeout {
+		// The process was paused, and a transmitted open could not move to the next session.
+		c.session.Close(now, wire.ReasonSessionLost, true)
+	}
+	if c.isSuspended {
+		c.isSuspended, c.hasConnected = false, false
+		c.window.SetSuspended(now, false)
+	}
+	c.usedAt = now
+}
+
+func (c *gatewayConnection) advance(now machine.Time) machine.Time {
+	if c.getFlowCount() > 0 {
+		c.usedAt = now
+	} else if now.Sub(c.usedAt) >= suspendDelay {
+		c.isSuspended = true
+		c.window.SetSuspended(now, true)
+	}
+	if c.isSuspended {
+		return machine.Never
+	}
+	c.isAdvancing = true
+	defer func() { c.isAdvancing = false }()
+	c.window.Advance(now)
+	deadline := machine.Never
+	if c.session != nil {
+		deadline = min(c.checkTimeouts(now), c.session.Advance(now), c.window.TestLink(now))
+		if reason := c.session.GetCloseReason(); reason != wire.ReasonNone {
+			c.sender.config.Logger.Warn("session ended", "gateway", c.gateway.Name, "reason", reason.String())
+			c.session, c.isDraining = nil, false
+			c.window.SetSession(now, nil)
+		}
+	}
+	if c.session == nil {
+		deadline = c.advanceHandshake(now)
+	}
+	return min(deadline, c.window.GetDeadline(now))
+}
+
+// checkTimeouts breaks flows when the gateway has confirmed nothing for too long.
+// Any flow might have a push pending, unless the fault is the user's own link.
+func (c *gatewayConnection) checkTimeouts(now machine.Time) machine.Time {
+	outageStart := c.session.GetOutageStart()
+	if outageStart == 0 {
+		c.localLinkAt = 0
+		return machine.Never
+	}
+	confirmedAt := c.session.GetLastConfirmTime()
+	if c.session.GetFlowCount() == 0 {
+		confirmedAt = outageStart
+	}
+	deadline := confirmedAt.Add(gatewayTimeout)
+	if c.localLinkAt != 0 {
+		deadline = min(deadline, max(outageStart.Add(gatewayOutageTimeout), c.localLinkAt.Add(transport.RecoveryDelay)))
+	}
+	if now < deadline {
+		return deadline
+	}
+	c.session.FailIncompleteFlows(now, wire.ReasonStalled)
+	deadline = confirmedAt.Add(sessionTimeout)
+	if c.localLinkAt != 0 {
+		deadline = c.localLinkAt.Add(transport.RecoveryDelay)
+	}
+	if now >= deadline || c.window.HasRunOut() {
+		c.session.Close(now, wire.ReasonGatewayUnreachable, false)
+	}
+	return deadline
+}
+
+func (c *gatewayConnection) recordLocalLink(now machine.Time) {
+	if c.session == nil {
+		return
+	}
+	c.session.RecordLocalLink(now)
+	if c.localLinkAt == 0 && c.session.GetOutageStart() != 0 {
+		c.localLinkAt = now
+	}
+}
+
+func (c *gatewayConnection) advanceHandshake(now machine.Time) machine.Time {
+	if now < c.handshakeAt {
+		return c.handshakeAt
+	}
+	config := &c.sender.windowConfig
+	if c.initiator == nil {
+		initiator, err := handshake.NewInitiator(c.sender.config.Credential, c.gateway.ExchangeKey, config.Entropy)
+		if err != nil {
+			c.sender.config.Logger.Error("cannot start a handshake", "gateway", c.gateway.Name, "error", err)
+			c.handshakeAt = now.Add(refusalRetryInterval)
+			return c.handshakeAt
+		}
+		c.initiator, c.handshakeTag, c.handshakeInterval = initiator, wire.SessionID(config.Random.Uint32()), minHandshakeInterval
+	}
+	if c.window.SendHandshake(now, c.handshakeTag, c.initiator.GetRequest(), handshakeCopyCount) == 0 {
+		return machine.Never
+	}
+	c.handshakeAt, c.handshakeSince = now.Add(max(c.handshakeInterval, c.getExpectedRTT(now))), cmp.Or(c.handshakeSince, now)
+	c.handshakeInterval = min(c.handshakeInterval*3/2, maxHandshakeInterval)
+	return c.handshakeAt
+}
+
+// handleForwarded processes an end-to-end datagram and reports whether it was meant for this connection.
+func (c *gatewayConnection) handleForwarded(now machine.Time, source netip.AddrPort, route wire.Route, datagram []byte) bool {
+	switch {
+	case route.Type == wire.TypeHandshakeResponse:
+		return route.Session == c.handshakeTag && (c.initiator == nil || c.finishHandshake(now, datagram[wire.RouteSize:]))
+	case c.session == nil || route.Session != c.session.ID:
+		return false
+	case route.Type == wire.TypeData:
+		c.session.HandlePacket(now, source, route, datagram)
+		return true
+	case route.Type == wire.TypeStatelessReset && wire.VerifyStatelessReset(datagram, route.Session, c.gateway.SigningKey, c.session.IsOutstanding):
+		c.session.Close(now, wire.ReasonSessionLost, false)
+		return true
+	default:
+		return false
+	}
+}
+
+func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) bool {
+	outcome, err := c.initiator.Finish(response)
+	if err != nil {
+		return false
+	}
+	c.initiator.Erase()
+	sender := c.sender
+	if outcome.Reason != wire.ReasonNone && outcome.Reason != c.refusal {
+		sender.config.Logger.Error("gateway refused the session", "gateway", c.gateway.Name, "reason", outcome.Reason.String(),
+			"local_protocol_version", wire.ProtocolVersion, "gateway_protocol_version", outcome.PeerVersion)
+	}
+	c.initiator, c.refusal, c.handshakeAt, c.handshakeSince = nil, outcome.Reason, 0, 0
+	if outcome.Reason != wire.ReasonNone {
+		c.handshakeAt = now.Add(refusalRetryInterval)
+		return true
+	}
+	c.session = transport.NewSession(now, transport.Config{
+		ID: outcome.Session, SendKey: new(outcome.Keys.Send), ReceiveKey: new(outcome.Keys.Receive), Host: sender.host,
+		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: c,
+	})
+	c.session.SetInitialRTT(c.getExpectedRTT(now))
+	c.hasConnected = true
+	c.window.SetSession(now, c.session)
+	sender.config.Logger.Info("session established", "gateway", c.gateway.Name)
+	return true
+}
+
+func (c *gatewayConnection) close(now machine.Time) {
+	if c.session != nil {
+		c.session.Close(now, wire.ReasonShutdown, true)
+		c.session.Advance(now)
+		c.window.SetSession(now, nil)
+	}
+	c.window.SetSuspended(now, true)
+}
+
+// Wake implements transport.Owner.
+func (c *gatewayConnection) Wake() {
+	if !c.isAdvancing {
+		c.sender.host.Wake()
+	}
+}
+
+// HandleMessage implements transport.Owner.
+func (c *gatewayConnection) HandleMessage(now machine.Time, message wire.Message) {
+	if message.Kind == wire.MessageRedirect {
+		manifest, target := c.sender.config.Manifest, wire.GatewayID(message.Subject)
+		if !c.isDraining && (len(manifest.Gateways) == 1 || target != 0 && manifest.FindGateway(target) == nil) {
+			c.window.RefreshManifest(now)
+		}
+		if target == 0 {
+			c.isDraining = true
+		} else {
+			c.sender.startMove(now, c, target, time.Duration(min(message.Value, maxHoldDownSeconds))*time.Second)
+		}
+	}
+	c.window.HandleMessage(now, message)
+}
+
+// HandlePathFailed implements transport.Owner.
+func (c *gatewayConnection) HandlePathFailed(now machine.Time, path *transport.Path) {
+	c.window.HandlePathFailed(now, path)
+}

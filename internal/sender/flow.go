@@ -1,0 +1,64 @@
+package sender
+
+import (
+	"slices"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Flow is the caller's handle of one open. The embedded flow is the current attempt, which a
+// failover replaces while the open is unanswered, so callers must not retain it before HandleFlowOpened.
+type Flow struct {
+	*transport.Flow
+	sender    *Sender
+	target    wire.Target
+	observer  transport.FlowObserver
+	createdAt machine.Time
+	// isPinned forbids another attempt: the open is answered, or application bytes may have gone with it.
+	isPinned bool
+}
+
+// Attach gives the flow its socket.
+func (f *Flow) Attach(now machine.Time, socket machine.Socket) {
+	f.isPinned = true
+	f.Flow.Attach(now, socket)
+}
+
+// Abort resets the flow on behalf of the application.
+func (f *Flow) Abort(now machine.Time) {
+	f.isPinned = true
+	f.Flow.Abort(now)
+}
+
+func (f *Flow) startAttempt() {
+	attempt := &openAttempt{handle: f}
+	attempt.flow = transport.NewFlow(f.createdAt, f.target, attempt, &f.sender.counters.Transport)
+	f.Flow = attempt.flow
+}
+
+// openAttempt passes the events of one transport flow to the handle's observer.
+type openAttempt struct {
+	handle *Flow
+	flow   *transport.Flow
+}
+
+// HandleFlowOpened implements transport.FlowObserver.
+func (a *openAttempt) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
+	a.handle.isPinned = true
+	a.handle.observer.HandleFlowOpened(now, flow)
+}
+
+// HandleFlowClosed implements transport.FlowObserver.
+func (a *openAttempt) HandleFlowClosed(now machine.Time, result transport.FlowResult) {
+	sender := a.handle.sender
+	if result.Opened && result.Reason != wire.ReasonNone {
+		if len(sender.brokenFlows) == maxBrokenFlowCount {
+			sender.brokenFlows = slices.Delete(sender.brokenFlows, 0, 1)
+		}
+		sender.brokenFlows = append(sender.brokenFlows, BrokenFlow{now, result.Reason.String(), result.DeliveredOffset})
+	}
+	a.handle.isPinned = true
+	a.handle.observer.HandleFlowClosed(now, result)
+}
