@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/netip"
 
+	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/relay/usage"
 	"lirra.example/lirra/internal/wire"
@@ -77,7 +78,5 @@ func (c *Config) applyDefaults() {
 	if !c.ListenAddress.IsValid() {
 		c.ListenAddress = netip.AddrPortFrom(netip.IPv6Unspecified(), c.ListenAddress.Port())
 	}
-	if c.Logger == nil {
-		c.Logger = slog.New(slog.DiscardHandler)
-	}
+	c.Logger = logqueue.WrapLogger(c.Logger)
 }

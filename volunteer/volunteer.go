@@ -23,6 +23,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/fallback"
@@ -110,6 +111,7 @@ func (r *Relay) runLoop(ctx context.Context) {
 	r.stop()
 	r.tasks.Wait()
 	r.err = errors.Join(err, r.closeLedger(), r.state.close())
+	logqueue.FlushLogger(r.config.Logger)
 }
 
 // callOnLoop runs callback on the event loop and reports whether the loop was still running.

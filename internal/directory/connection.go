@@ -67,7 +67,7 @@ func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
 		s.sockets.removeSocket(socket)
 	}()
 	if c.setTimeout(discovery.StallTimeout); !s.admission.admitConnection(socket.Conn) {
-		s.metrics.refusals.Inc()
+		s.metrics.refusals.Add(1)
 		sendRefusal(socket.Conn)
 		return
 	}

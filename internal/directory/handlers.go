@@ -46,10 +46,10 @@ func (s *Server) admitUser(request *apiRequest) error {
 	case !isValid:
 		return errUnauthorized
 	case !isWithinLimit:
-		s.metrics.refusals.Inc()
+		s.metrics.refusals.Add(1)
 		return &discovery.StatusError{Code: http.StatusTooManyRequests, Message: "the user's request rate is too high", RetryAfter: overloadRetryDelay}
 	case !s.limiter.admitRequest():
-		s.metrics.refusals.Inc()
+		s.metrics.refusals.Add(1)
 		return &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "the directory is overloaded", RetryAfter: overloadRetryDelay}
 	default:
 		return nil
@@ -102,7 +102,7 @@ func (s *Server) queueIntroductions(request *apiRequest) ([]byte, error) {
 		if !cell.introductions.addIntroduction(introduction) {
 			return nil, &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "the introduction queue is full", RetryAfter: time.Second}
 		}
-		s.metrics.introductions.Inc()
+		s.metrics.introductions.Add(1)
 	}
 	return nil, nil
 }

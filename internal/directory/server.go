@@ -80,7 +80,6 @@ func Listen(config Config) (*Server, error) {
 		cells:       cellCache{feed: discovery.NewSummaryFeed()},
 		uploadBytes: semaphore.NewWeighted(maxUploadBytes),
 	}
-	server.metrics = newMetrics(server)
 	template := &x509.Certificate{NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, server.publicKey, config.Key.Signing)
 	if err != nil {
@@ -143,7 +142,7 @@ func (s *Server) acceptConnections(ctx context.Context, group *sync.WaitGroup) {
 		}
 		socket := &trackedSocket{Conn: accepted}
 		if evicted := s.sockets.addSocket(socket, getAddressKey(accepted.RemoteAddr().(*net.TCPAddr).AddrPort().Addr())); evicted != nil {
-			s.metrics.evictions.Inc()
+			s.metrics.evictions.Add(1)
 			_ = evicted.Close() // Its goroutine may have closed it.
 		}
 		pending <- struct{}{}

@@ -1,27 +1,39 @@
 package admin
 
-import "github.com/prometheus/client_golang/prometheus"
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
 
-// Samples receives the metrics of one scrape.
+var (
+	helpEscaper  = strings.NewReplacer(`\`, `\\`, "\n", `\n`)
+	labelEscaper = strings.NewReplacer(`\`, `\\`, "\n", `\n`, `"`, `\"`)
+)
+
+// Samples writes the metrics of one scrape in the Prometheus text format.
 type Samples struct {
 	prefix string
-	output chan<- prometheus.Metric
+	output io.Writer
 }
 
-// NewCollector returns a collector that calls collect once per scrape, so that
-// all values come from one snapshot. It prepends prefix to the metric names.
-func NewCollector(prefix string, collect func(Samples)) prometheus.Collector {
-	return prometheus.CollectorFunc(func(output chan<- prometheus.Metric) { collect(Samples{prefix, output}) })
+// WithPrefix returns Samples that prepend a further prefix to the metric names.
+func (s Samples) WithPrefix(prefix string) Samples { return Samples{s.prefix + prefix, s.output} }
+
+func (s Samples) addSample(name, metricType, labels string, value any, help string) {
+	fmt.Fprintf(s.output, "# HELP %[1]s %[2]s\n# TYPE %[1]s %[3]s\n%[1]s%[4]s %[5]v\n", s.prefix+name, helpEscaper.Replace(help), metricType, labels, value)
 }
 
 // AddCounter adds a counter, and appends "_total" to its name.
 func (s Samples) AddCounter(name string, value uint64, help string) {
-	s.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(s.prefix+name+"_total", help, nil, nil), prometheus.CounterValue, float64(value))
+	s.addSample(name+"_total", "counter", "", value, help)
 }
 
 // AddGauge adds a gauge.
 func (s Samples) AddGauge(name string, value int64, help string) {
-	s.output <- prometheus.MustNewConstMetric(prometheus.NewDesc(s.prefix+name, help, nil, nil), prometheus.GaugeValue, float64(value))
+	s.addSample(name, "gauge", "", value, help)
 }
 
 // AddBoolean adds a gauge that is 1 or 0.
@@ -31,4 +43,13 @@ func (s Samples) AddBoolean(name string, isTrue bool, help string) {
 		value = 1
 	}
 	s.AddGauge(name, value, help)
+}
+
+// AddInfo adds a gauge that is always 1 and carries labels.
+func (s Samples) AddInfo(name string, labels map[string]string, help string) {
+	var pairs []string
+	for _, key := range slices.Sorted(maps.Keys(labels)) {
+		pairs = append(pairs, key+`="`+labelEscaper.Replace(labels[key])+`"`)
+	}
+	s.addSample(name, "gauge", "{"+strings.Join(pairs, ",")+"}", 1, help)
 }

@@ -9,14 +9,9 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
-	"net/url"
-	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
+	"github.com/VictoriaMetrics/metrics"
 )
 
 // Paths that every node serves.
@@ -27,7 +22,7 @@ const (
 	ReadinessPath = "/readyz"
 )
 
-const maxConnectionCount = 64
+const profilePath = "/debug/pprof/"
 
 // Content is what a node exposes. Its functions must be safe for concurrent use.
 type Content struct {
@@ -35,7 +30,10 @@ type Content struct {
 	GetStatus func() any
 	// CheckReadiness returns the reason for which the node cannot serve, or nil.
 	CheckReadiness func() error
-	Collectors     []prometheus.Collector
+	// CollectMetrics is called once per scrape.
+	CollectMetrics func(Samples)
+	// HostNames are the public DNS names under which clients may address the port.
+	HostNames []string
 	// Handlers maps http.ServeMux patterns to the endpoints of one role.
 	Handlers map[string]http.Handler
 }
@@ -52,7 +50,9 @@ func Listen(address netip.AddrPort) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{listener: listener, server: http.Server{ReadHeaderTimeout: 5 * time.Second, IdleTimeout: time.Minute}}, nil
+	return &Server{listener: listener, server: http.Server{
+		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute, ConnState: new(connectionLimiter).handleStateChange,
+	}}, nil
 }
 
 // GetAddress returns the bound address.
@@ -60,12 +60,9 @@ func (s *Server) GetAddress() netip.AddrPort { return s.listener.Addr().(*net.TC
 
 // Start serves content in the background until Close.
 func (s *Server) Start(content Content) {
-	s.server.Handler = http.NewCrossOriginProtection().Handler(buildHandler(content))
-	if s.GetAddress().Addr().IsLoopback() {
-		s.server.Handler = rejectHostNames(s.server.Handler)
-	}
+	s.server.Handler = restrictAccess(buildHandler(content), content.HostNames)
 	// Serve retries temporary errors, so it returns only after Close.
-	go func() { _ = s.server.Serve(netutil.LimitListener(s.listener, maxConnectionCount)) }()
+	go func() { _ = s.server.Serve(s.listener) }()
 }
 
 // Close releases the port and closes all connections.
@@ -75,13 +72,13 @@ func (s *Server) Close() {
 }
 
 func buildHandler(content Content) http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	registry.MustRegister(content.Collectors...)
-
 	mux := http.NewServeMux()
-	// A gzip writer allocates 0.8 MiB, which is 4% of a relay's memory.
-	mux.Handle("GET "+MetricsPath, promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}))
+	mux.HandleFunc("GET "+MetricsPath, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "text/plain; version=0.0.4; charset=utf-8")
+		metrics.WriteProcessMetrics(writer)
+		metrics.WriteFDMetrics(writer)
+		content.CollectMetrics(Samples{output: writer})
+	})
 	mux.HandleFunc("GET "+StatusPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(writer).Encode(content.GetStatus()) // It fails only if the client has disconnected.
@@ -98,23 +95,11 @@ func buildHandler(content Content) http.Handler {
 		fmt.Fprintln(writer, "ready")
 	})
 	// pprof.Cmdline is omitted because the command line may hold an invitation or a password.
-	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("GET "+profilePath, pprof.Index)
+	mux.HandleFunc("GET "+profilePath+"profile", pprof.Profile)
+	mux.HandleFunc("GET "+profilePath+"trace", pprof.Trace)
 	for pattern, handler := range content.Handlers {
 		mux.Handle(pattern, handler)
 	}
 	return mux
-}
-
-// rejectHostNames prevents DNS rebinding, by which a web page would make same-origin requests to a loopback port.
-func rejectHostNames(next http.Handler) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		host := (&url.URL{Host: request.Host}).Hostname()
-		if _, err := netip.ParseAddr(host); err != nil && !strings.EqualFold(host, "localhost") {
-			http.Error(writer, "the Host header must be localhost or an IP address", http.StatusForbidden)
-			return
-		}
-		next.ServeHTTP(writer, request)
-	})
 }

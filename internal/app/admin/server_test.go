@@ -3,13 +3,13 @@ package admin
 import (
 	"cmp"
 	"errors"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"strings"
 	"testing"
-
-	"github.com/prometheus/client_golang/prometheus"
 )
 
 func startServer(t *testing.T) netip.AddrPort {
@@ -22,10 +22,13 @@ func startServer(t *testing.T) netip.AddrPort {
 		GetStatus:      func() any { return map[string]int{"flow_count": 3} },
 		CheckReadiness: func() error { return errors.New("draining") },
 		Handlers:       map[string]http.Handler{"POST /pause": http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})},
-		Collectors: []prometheus.Collector{NewCollector("test_", func(samples Samples) {
+		HostNames:      []string{"Node.example"},
+		CollectMetrics: func(samples Samples) {
+			samples = samples.WithPrefix("test_")
+			samples.AddInfo("info", map[string]string{"version": "a\"b\n", "role": "c"}, "Build.")
 			samples.AddCounter("bytes", 7, "Bytes.")
 			samples.AddBoolean("draining", true, "Drain.")
-		})},
+		},
 	})
 	return server.GetAddress()
 }
@@ -35,6 +38,7 @@ func TestEndpoints(t *testing.T) {
 	for _, test := range []struct{ path, expected string }{
 		{StatusPath, `{"flow_count":3}`}, {HealthPath, "ok"}, {"/debug/pprof/goroutine?debug=1", "goroutine profile"},
 		{MetricsPath, "counter\ntest_bytes_total 7"}, {MetricsPath, "gauge\ntest_draining 1"}, {MetricsPath, "go_memstats_mallocs_total"},
+		{MetricsPath, `test_info{role="c",version="a\"b\n"} 1`},
 	} {
 		if body, err := SendRequest(t.Context(), http.MethodGet, address, test.path); err != nil || !strings.Contains(string(body), test.expected) {
 			t.Errorf("%s gave %.100q, %v; expected %q", test.path, body, err, test.expected)
@@ -48,7 +52,7 @@ func TestEndpoints(t *testing.T) {
 func TestMetricsAreNotCompressed(t *testing.T) {
 	request, response := httptest.NewRequest(http.MethodGet, MetricsPath, nil), httptest.NewRecorder()
 	request.Header.Set("Accept-Encoding", "gzip")
-	buildHandler(Content{}).ServeHTTP(response, request)
+	buildHandler(Content{CollectMetrics: func(Samples) {}}).ServeHTTP(response, request)
 	if encoding := response.Header().Get("Content-Encoding"); encoding != "" {
 		t.Errorf("Content-Encoding is %q, expected none", encoding)
 	}
@@ -66,6 +70,14 @@ func TestRequestsFromOtherSitesAreRefused(t *testing.T) {
 		{"POST", "/pause", "", http.Header{"Origin": {"https://site.example"}}, http.StatusForbidden},
 		{"POST", "/pause", "", http.Header{"Sec-Fetch-Site": {"cross-site"}}, http.StatusForbidden},
 		{"GET", StatusPath, "site.example:7481", http.Header{}, http.StatusForbidden},
+		{"GET", StatusPath, "node.example.:7481", http.Header{}, http.StatusOK},
+		{"GET", MetricsPath, "gateway-1:7481", http.Header{}, http.StatusOK},
+		{"GET", StatusPath, "localhost.site.example", http.Header{}, http.StatusForbidden},
+		{"GET", StatusPath, "", http.Header{"Sec-Fetch-Site": {"same-origin"}}, http.StatusOK},
+		{"GET", StatusPath, "", http.Header{"Sec-Fetch-Site": {"same-site"}}, http.StatusForbidden},
+		{"GET", StatusPath, "", http.Header{"Referer": {"http://site.example/"}}, http.StatusForbidden},
+		{"GET", "/debug/pprof/trace", "", http.Header{"Sec-Fetch-Site": {"cross-site"}}, http.StatusForbidden},
+		{"GET", "/debug/pprof/trace", "", http.Header{"User-Agent": {"Mozilla/5.0"}}, http.StatusForbidden},
 		{"GET", "/debug/pprof/cmdline", "", http.Header{}, http.StatusNotFound},
 	} {
 		request, err := http.NewRequestWithContext(t.Context(), test.method, "http://"+address.String()+test.path, nil)
@@ -79,6 +91,24 @@ func TestRequestsFromOtherSitesAreRefused(t *testing.T) {
 		}
 		if response.Body.Close(); response.StatusCode != test.expectedStatus {
 			t.Errorf("%+v gave status %d", test, response.StatusCode)
+		}
+	}
+}
+
+func TestStalledClientsDoNotBlockHealthChecks(t *testing.T) {
+	address := startServer(t)
+	const head = "GET /healthz HTTP/1.1\r\nHost: localhost\r\n"
+	for _, request := range []string{"", head, head + "\r\n", head + "Content-Length: 1\r\n\r\n"} {
+		for range maxConnectionCount {
+			conn, err := net.Dial("tcp", address.String())
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer conn.Close()
+			_, _ = io.WriteString(conn, request)
+		}
+		if _, err := SendRequest(t.Context(), http.MethodGet, address, HealthPath); err != nil {
+			t.Errorf("after clients that sent %q: %v", request, err)
 		}
 	}
 }

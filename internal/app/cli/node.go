@@ -33,5 +33,6 @@ func (p *program) bindNode(command *cobra.Command, role daemon.RoleConfig, defau
 	addStateDirectoryFlag(command.PersistentFlags(), &node.StateDirectory, command.Use, "the node's durable state")
 	command.Flags().Var(newAddressValue(&node.ListenAddress, defaultListenAddress), "listen", listenUsage)
 	command.Flags().Var(newAddressValue(&node.AdminAddress, defaultAdminAddresses[role.GetRole()]), "admin", "HTTP address for status, metrics and health checks; it has no authentication")
+	command.Flags().Var(config.NewList(&node.AdminHostNames, "NAME,...", config.ParseHostName), "admin-host", "public DNS names under which clients may address the admin port")
 	return node
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"lirra.example/lirra/internal/app/config"
+	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -33,13 +34,15 @@ type program struct {
 	configPath string
 	logLevel   slog.Level
 	logsJSON   bool
+	// logger is nil until newLogger.
+	logger *slog.Logger
 	// isConfigured separates usage errors from the failures of a running command.
 	isConfigured bool
 }
 
 // Run executes the process's command line and returns its exit status. An empty version selects the module's.
 func Run(version string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), listStopSignals()...)
 	defer stop()
 	// After the first signal, a second one has its default effect.
 	context.AfterFunc(ctx, stop)
@@ -48,16 +51,25 @@ func Run(version string) int {
 	}
 	p := &program{version: version}
 	command, err := p.newRootCommand().ExecuteContextC(ctx)
+	logqueue.FlushLogger(p.logger)
 	switch {
 	case err == nil:
 		return 0
 	case p.isConfigured:
-		fmt.Fprintf(os.Stderr, "%s: %v\n", command.CommandPath(), err)
+		printFailure(fmt.Sprintf("%s: %v", command.CommandPath(), err))
 		return exitFailure
 	default:
-		fmt.Fprintf(os.Stderr, "%s: %v\nRun '%[1]s --help' for usage.\n", command.CommandPath(), err)
+		printFailure(fmt.Sprintf("%s: %v\nRun '%[1]s --help' for usage.", command.CommandPath(), err))
 		return exitUsage
 	}
+}
+
+// listStopSignals includes SIGHUP, which ssh sends to its ProxyCommand, unless nohup has disabled it.
+func listStopSignals() []os.Signal {
+	if signal.Ignored(syscall.SIGHUP) {
+		return []os.Signal{os.Interrupt, syscall.SIGTERM}
+	}
+	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 }
 
 func (p *program) newRootCommand() *cobra.Command {
@@ -117,21 +129,6 @@ func collectFileKeys(command *cobra.Command) *pflag.FlagSet {
 		})
 	}
 	return keys
-}
-
-func parseLogLevel(text string) (level slog.Level, err error) {
-	if level.UnmarshalText([]byte(text)) != nil {
-		return 0, errors.New("expected debug, info, warn or error")
-	}
-	return level, nil
-}
-
-func (p *program) newLogger(command *cobra.Command) *slog.Logger {
-	options := &slog.HandlerOptions{Level: p.logLevel}
-	if p.logsJSON {
-		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options))
-	}
-	return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options))
 }
 
 // getDefaultStateDirectory returns lirra/name in the user's configuration

@@ -62,3 +62,11 @@ func ParsePrefix(text string) (netip.Prefix, error) {
 	}
 	return prefix.Masked(), nil
 }
+
+// ParseHostName parses a DNS name without a scheme, port or wildcard.
+func ParseHostName(text string) (string, error) {
+	if strings.ContainsAny(text, ":/* ") {
+		return "", errors.New("expected a DNS name without a scheme, port or wildcard, such as gateway-1.example.org")
+	}
+	return text, nil
+}

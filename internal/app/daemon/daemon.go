@@ -13,9 +13,8 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"lirra.example/lirra/internal/app/admin"
+	"lirra.example/lirra/internal/logqueue"
 )
 
 // Role is a node's function and the name of its command.
@@ -34,10 +33,11 @@ type NodeConfig struct {
 	StateDirectory string
 	// ListenAddress is a sender's proxy address, and the public address of any
 	// other role. For a gateway or directory, zero selects its port in the manifest.
-	ListenAddress netip.AddrPort
-	AdminAddress  netip.AddrPort
-	Version       string
-	Logger        *slog.Logger
+	ListenAddress  netip.AddrPort
+	AdminAddress   netip.AddrPort
+	AdminHostNames []string
+	Version        string
+	Logger         *slog.Logger
 }
 
 // RoleConfig is a *SenderConfig, *RelayConfig, *GatewayConfig or *DirectoryConfig.
@@ -54,7 +54,6 @@ type service struct {
 	// fillStatus sets the role's field and NotReadyReason.
 	fillStatus func(status *Status)
 	address    string
-	collectors []prometheus.Collector
 	handlers   map[string]http.Handler
 }
 
@@ -83,6 +82,7 @@ func Run(ctx context.Context, node NodeConfig, role RoleConfig) error {
 	startTime := time.Now()
 	getStatus := func() Status {
 		status := Status{Role: role.GetRole(), Version: node.Version, StartTime: startTime, ListenAddress: started.address}
+		status.DroppedLogRecords = logqueue.GetDroppedCount(node.Logger)
 		started.fillStatus(&status)
 		status.Ready = status.NotReadyReason == ""
 		return status
@@ -95,8 +95,9 @@ func Run(ctx context.Context, node NodeConfig, role RoleConfig) error {
 			}
 			return nil
 		},
-		Collectors: append(newStatusCollectors(role.GetRole(), node.Version, getStatus), started.collectors...),
-		Handlers:   started.handlers,
+		CollectMetrics: func(samples admin.Samples) { collectMetrics(samples, getStatus()) },
+		HostNames:      node.AdminHostNames,
+		Handlers:       started.handlers,
 	})
 	node.Logger.Info("node started", "role", role.GetRole(), "version", node.Version, "listen", started.address, "admin", server.GetAddress())
 	defer node.Logger.Info("node stopped")

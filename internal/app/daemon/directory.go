@@ -40,7 +40,7 @@ func (c *DirectoryConfig) startService(ctx context.Context, node NodeConfig) (*s
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
 	return &service{
-		run: server.Run, address: server.GetAddress().String(), collectors: server.GetCollectors(),
+		run: server.Run, address: server.GetAddress().String(),
 		handlers: map[string]http.Handler{"GET /{$}": dashboard.NewHandler(server, self.store)},
 		fillStatus: func(status *Status) {
 			if status.Directory = new(server.GetStatus()); status.Directory.CellCount == 0 {

@@ -3,9 +3,8 @@ package daemon
 import (
 	"strconv"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"lirra.example/lirra/internal/app/admin"
+	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/volunteer"
@@ -13,26 +12,34 @@ import (
 
 const manifestSerialHelp = "Serial of the manifest in use."
 
-// newStatusCollectors returns the metrics that derive from a node's Status. docs/metrics.md lists them.
-func newStatusCollectors(role Role, version string, getStatus func() Status) []prometheus.Collector {
-	buildInfo := prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "lirra_build_info", Help: "Always 1, with the labels role, version and protocol.",
-		ConstLabels: prometheus.Labels{"role": string(role), "version": version, "protocol": strconv.Itoa(wire.ProtocolVersion)},
-	}, func() float64 { return 1 })
-	return []prometheus.Collector{buildInfo, admin.NewCollector("lirra_"+string(role)+"_", func(samples admin.Samples) {
-		status := getStatus()
-		samples.AddBoolean("ready", status.Ready, "1 if /readyz succeeds.")
-		switch role {
-		case RoleSender:
-			collectSender(samples, status.Sender)
-		case RoleRelay:
-			collectRelay(samples, status.Relay)
-		case RoleGateway:
-			collectGateway(samples, status.Gateway)
-		case RoleDirectory:
-			samples.AddGauge("manifest_serial", int64(status.Directory.ManifestSerial), manifestSerialHelp)
-		}
-	})}
+// collectMetrics adds the metrics of a node. docs/metrics.md lists them.
+func collectMetrics(samples admin.Samples, status Status) {
+	labels := map[string]string{"role": string(status.Role), "version": status.Version, "protocol": strconv.Itoa(wire.ProtocolVersion)}
+	samples.AddInfo("lirra_build_info", labels, "Always 1, with the labels role, version and protocol.")
+	samples.AddCounter("lirra_dropped_log_records", status.DroppedLogRecords, "Log records lost because standard error was blocked or closed.")
+	samples = samples.WithPrefix("lirra_" + string(status.Role) + "_")
+	samples.AddBoolean("ready", status.Ready, "1 if /readyz succeeds.")
+	switch status.Role {
+	case RoleSender:
+		collectSender(samples, status.Sender)
+	case RoleRelay:
+		collectRelay(samples, status.Relay)
+	case RoleGateway:
+		collectGateway(samples, status.Gateway)
+	case RoleDirectory:
+		collectDirectory(samples, status.Directory)
+	}
+}
+
+func collectDirectory(s admin.Samples, status *directory.Status) {
+	s.AddGauge("manifest_serial", int64(status.ManifestSerial), manifestSerialHelp)
+	s.AddGauge("connections", int64(status.ConnectionCount), "Open TCP connections.")
+	s.AddGauge("cells", int64(status.CellCount), "Gateways that are pushing relay tables.")
+	s.AddGauge("relays", int64(status.Total.RelayCount), "Relays in the live cells.")
+	s.AddCounter("lookups", status.LookupCount, "Senders' candidate lookups.")
+	s.AddCounter("refusals", status.RefusalCount, "Senders' requests refused with a retry delay.")
+	s.AddCounter("introductions", status.IntroductionCount, "Introductions queued for gateways.")
+	s.AddCounter("evicted_connections", status.EvictedConnectionCount, "Connections closed at the connection limit.")
 }
 
 func collectTransport(s admin.Samples, counters transport.Counters) {

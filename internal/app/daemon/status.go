@@ -20,12 +20,13 @@ import (
 
 // Status is the document at admin.StatusPath. Of the four role fields, only that of Role is set.
 type Status struct {
-	Role           Role      `json:"role"`
-	Version        string    `json:"version"`
-	StartTime      time.Time `json:"start_time"`
-	ListenAddress  string    `json:"listen_address"`
-	Ready          bool      `json:"ready"`
-	NotReadyReason string    `json:"not_ready_reason,omitempty"`
+	Role              Role      `json:"role"`
+	Version           string    `json:"version"`
+	StartTime         time.Time `json:"start_time"`
+	ListenAddress     string    `json:"listen_address"`
+	Ready             bool      `json:"ready"`
+	NotReadyReason    string    `json:"not_ready_reason,omitempty"`
+	DroppedLogRecords uint64    `json:"dropped_log_records,omitempty"`
 
 	Sender    *SenderStatus     `json:"sender,omitempty"`
 	Relay     *volunteer.Status `json:"relay,omitempty"`

@@ -13,6 +13,7 @@ import (
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/fallback"
@@ -62,7 +63,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	}
 	lifetime, stop := context.WithCancel(context.Background())
 	senderConfig := sender.Config{
-		Credential: invitation.Credential, Manifest: store.Get(), Routes: config.Routes, Logger: cmp.Or(config.Logger, discardLogger),
+		Credential: invitation.Credential, Manifest: store.Get(), Routes: config.Routes, Logger: logqueue.WrapLogger(config.Logger),
 		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, nil),
 	}
 	wrapper := fallback.NewSenderWrapper(endpoint, loop, senderConfig.Logger)
@@ -120,5 +121,6 @@ func (c *Client) Close() error {
 	c.loop.Post(c.sender.Close)
 	c.stop()
 	c.running.Wait()
+	logqueue.FlushLogger(c.logger)
 	return c.loopError
 }
