@@ -15,8 +15,7 @@ func TestCalendarExpiresEachDeadlineExactlyOnce(t *testing.T) {
 	timers, hosts, expected := &calendar{horizon: now &^ (bucketWidth - 1)}, make([]*Host, 20), map[*Host]machine.Time{}
 	for index := range hosts {
 		host := &Host{deadline: machine.Never}
-		host.timer.Owner, host.uplink = host, newPipe(now, &host.config, 0, nil, nil)
-		hosts[index], host.downlink = host, host.uplink
+		hosts[index], host.timer.Owner = host, host
 	}
 	for range 20_000 {
 		host, deadline := hosts[random.IntN(len(hosts))], now.Add(drawDuration()-time.Microsecond)

@@ -1,6 +1,6 @@
 // Package link emulates the access link and the NAT of a host around a protocol
 // state machine. It depends only on package machine and on a Network, so the
-// same code runs on real sockets and in virtual time. It supports IPv4 only.
+// same code runs on real sockets and in virtual time.
 package link
 
 import (

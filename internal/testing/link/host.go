@@ -11,12 +11,15 @@ import (
 
 // Config describes the link of one host. Each direction has its own queue and loss process.
 type Config struct {
-	// Address is the external address, at which the host's mappings are bound.
+	// Address is the external IPv4 address, at which the host's mappings are bound.
 	Address netip.Addr
+	// IsDualStack adds GetIPv6Address(Address), which has no translation and filters like a cone NAT unless the host is public.
+	IsDualStack bool
 	// SharesAddress means that all hosts of a machine have Address, so a peer with another one is on another machine.
 	SharesAddress bool
-	// FirstPortPool, unless nil, supplies the port of the first mapping. All others are ephemeral.
+	// FirstPortPool, unless nil, supplies the port of the first mapping. All others are drawn from Ports.
 	FirstPortPool *PortPool
+	Ports         PortRange
 	// UplinkRate and DownlinkRate are the nominal rates. Zero means no limit.
 	UplinkRate, DownlinkRate wire.Rate
 	// QueueDuration is a queue's size at the nominal rate. A queue holds at least 3 packets.
@@ -29,13 +32,19 @@ type Config struct {
 	MTU      int
 	NAT      NATConfig
 	Collapse CollapseConfig
-	// OperatorDelay is added each way for the peers that IsOperator, unless nil, accepts.
-	OperatorDelay time.Duration
-	IsOperator    func(peer netip.AddrPort) bool
-	// Seed determines the jitter and the losses.
+	// LocatePeer, unless nil, is called for each packet with the peer's port and IPv4 address, also for an IPv6 packet.
+	LocatePeer func(peer netip.AddrPort) PeerLocation
+	// Seed determines the jitter, the losses and the ports.
 	Seed uint64
 	// OnInbound, unless nil, observes every datagram that passes the NAT.
-	OnInbound func(now machine.Time, datagram []byte)
+	OnInbound func(now machine.Time, datagram []byte, wireSize int)
+}
+
+// PeerLocation describes the path from a host's link to one peer.
+type PeerLocation struct {
+	// Delay is added each way.
+	Delay      time.Duration
+	IsOperator bool
 }
 
 // Counters are the cumulative totals of one host.
@@ -62,10 +71,13 @@ type Host struct {
 	emulator         *Emulator
 	config           Config
 	uplink, downlink pipe
-	nat              nat
-	randomSource     rand.PCG
-	random           rand.Rand
-	handlerMemory    [2][]byte
+	firstPort        localPort
+	// ports includes firstPort. Their expired mappings are removed at sweepTime.
+	ports                    []*localPort
+	sweepTime                machine.Time
+	randomSource, portSource rand.PCG
+	random                   rand.Rand
+	handlerMemory            [2][]byte
 
 	handler         machine.Machine
 	handlerDeadline machine.Time
@@ -73,7 +85,8 @@ type Host struct {
 	runTime                          machine.Time
 	isReady, needsAdvance, isStopped bool
 
-	operatorBytes, peerBytes, crossMachineBytes uint64
+	operatorBytes, peerBytes, crossMachineBytes      uint64
+	filteredPackets, evictedMappings, portPoolMisses uint64
 
 	rateFactor              float64
 	resumeTime, restoreTime machine.Time
@@ -87,11 +100,14 @@ type Host struct {
 func (e *Emulator) NewHost(config Config) *Host {
 	h := &Host{emulator: e, config: config, rateFactor: 1, handlerDeadline: machine.Never, deadline: machine.Never}
 	h.randomSource.Seed(config.Seed, 0)
+	h.portSource.Seed(config.Seed, 1)
 	h.random = *rand.New(&h.randomSource)
 	now, random := e.network.Now(), &h.random
-	h.uplink = newPipe(now, &h.config, config.UplinkRate, random, &e.pool)
-	h.downlink = newPipe(now, &h.config, config.DownlinkRate, random, &e.pool)
-	h.nat, h.timer.Owner, h.collapse.rotationTime = newNAT(h), h, machine.Never
+	h.uplink.initialize(now, &h.config, config.UplinkRate, random, &e.pool)
+	h.downlink.initialize(now, &h.config, config.DownlinkRate, random, &e.pool)
+	h.sweepTime, h.timer.Owner, h.collapse.rotationTime = machine.Never, h, machine.Never
+	h.firstPort.initialize(h)
+	h.ports, h.firstPort.ipv4.firstPortPool = []*localPort{&h.firstPort}, config.FirstPortPool
 	if config.Collapse.UserCount > 0 {
 		h.collapse = collapseDetector{
 			userLimit:   config.Collapse.UserCount,
@@ -126,6 +142,32 @@ func (h *Host) SetRateFactor(now machine.Time, factor float64) {
 	h.reschedulePipes(now)
 }
 
+// SetExtraDelay sets the time that each later crossing takes in addition to Config.Delay, without reordering.
+func (h *Host) SetExtraDelay(now machine.Time, delay time.Duration) {
+	for _, direction := range [...]*pipe{&h.uplink, &h.downlink} {
+		direction.advanceCrossTraffic(now)
+		direction.extraDelay = delay
+	}
+}
+
+// SetCrossTraffic sets the number of other programs' CUBIC transfers that share each direction's queue.
+// Their round trip is two crossings, and they are subject to the link's loss.
+func (h *Host) SetCrossTraffic(now machine.Time, uplinkFlowCount, downlinkFlowCount int) {
+	h.uplink.setCrossTraffic(now, uplinkFlowCount)
+	h.downlink.setCrossTraffic(now, downlinkFlowCount)
+}
+
+// GetCrossTrafficDelay returns the queueing delay that the competing transfers' packets add to a round trip.
+func (h *Host) GetCrossTrafficDelay(now machine.Time) time.Duration {
+	return h.uplink.getCrossTrafficDelay(now) + h.downlink.getCrossTrafficDelay(now)
+}
+
+// MapPort asks the NAT for a port mapping, and returns its external address if it is granted.
+// The mapping accepts every source and lasts until the address changes.
+func (h *Host) MapPort() (address netip.AddrPort, isGranted bool) {
+	return h.firstPort.ipv4.mapPort(h.emulator.network.Now())
+}
+
 // Pause suspends the machine and both queues for duration, unless a longer pause
 // is in progress. Inbound packets accumulate up to the downlink's queue limit.
 func (h *Host) Pause(now machine.Time, duration time.Duration) {
@@ -137,7 +179,7 @@ func (h *Host) Pause(now machine.Time, duration time.Duration) {
 // outage, and opens later mappings at address. The machine keeps running.
 func (h *Host) ChangeAddress(now machine.Time, address netip.Addr, outage time.Duration) {
 	h.disconnect(now)
-	h.nat.address, h.restoreTime = address, max(h.restoreTime, now.Add(outage))
+	h.config.Address, h.restoreTime = address, max(h.restoreTime, now.Add(outage))
 }
 
 // IsDown reports whether the outage of an address change is in progress.
@@ -149,7 +191,7 @@ func (h *Host) GetCounters(now machine.Time) Counters {
 	h.downlink.updateCounters(now)
 	counters := Counters{
 		Uplink: h.uplink.counters, Downlink: h.downlink.counters, CollapsedDuration: h.collapsedDuration,
-		FilteredPackets: h.nat.filteredPackets, EvictedMappings: h.nat.evictedMappings, PortPoolMisses: h.nat.portPoolMisses,
+		FilteredPackets: h.filteredPackets, EvictedMappings: h.evictedMappings, PortPoolMisses: h.portPoolMisses,
 		OperatorBytes: h.operatorBytes, PeerBytes: h.peerBytes, CrossMachineBytes: h.crossMachineBytes,
 	}
 	if h.isCollapsed {
@@ -163,13 +205,7 @@ func (h *Host) GetSendBuffer() []byte { return h.emulator.pool.peek().payload[:0
 
 // Send implements machine.Host.
 func (h *Host) Send(destination netip.AddrPort, datagram []byte) {
-	now := h.runTime
-	if now == 0 {
-		now = h.emulator.network.Now()
-	}
-	if destination.Addr().Is4() {
-		h.enqueue(now, &h.uplink, destination, datagram)
-	}
+	h.firstPort.Send(destination, datagram)
 }
 
 // Wake implements machine.Host.
@@ -203,23 +239,33 @@ func (h *Host) wrapCallback(callback func(now machine.Time)) func(now machine.Ti
 func (h *Host) disconnect(now machine.Time) {
 	h.uplink.discardPackets(now)
 	h.downlink.discardPackets(now)
-	h.nat.removeExpired(machine.Never)
+	h.removeExpiredMappings(machine.Never)
 }
 
-func (h *Host) enqueue(now machine.Time, direction *pipe, peer netip.AddrPort, datagram []byte) {
+func (h *Host) removeExpiredMappings(limit machine.Time) {
+	h.sweepTime = machine.Never
+	for _, port := range h.ports {
+		port.removeExpired(limit)
+	}
+}
+
+func (h *Host) enqueue(now machine.Time, direction *pipe, ends route, datagram []byte) {
 	if h.isStopped || h.IsDown(now) {
 		return
 	}
-	isOperator := h.config.IsOperator != nil && h.config.IsOperator(peer)
-	if wireSize := uint64(len(datagram) + wire.IPOverhead); isOperator {
+	peer, location := ends.peer, PeerLocation{}
+	if h.config.LocatePeer != nil {
+		location = h.config.LocatePeer(peer.getIPv4Address())
+	}
+	if wireSize := uint64(len(datagram) + peer.getHeaderSize()); location.IsOperator {
 		h.operatorBytes += wireSize
 	} else {
 		h.peerBytes += wireSize
-		if h.config.SharesAddress && peer.Addr() != h.nat.address {
+		if h.config.SharesAddress && peer.getIPv4Address().Addr() != h.config.Address {
 			h.crossMachineBytes += wireSize
 		}
 	}
-	deliveryTime := direction.enqueue(now, makePeerKey(peer), isOperator, datagram)
+	deliveryTime := direction.enqueue(now, ends, location.Delay, datagram)
 	if h.runTime == 0 {
 		h.emulator.scheduleHost(h, deliveryTime)
 	}
@@ -254,8 +300,8 @@ func (h *Host) run(now machine.Time) {
 	if h.isStopped {
 		return
 	}
-	if now >= h.nat.sweepTime {
-		h.nat.removeExpired(now)
+	if now >= h.sweepTime {
+		h.removeExpiredMappings(now)
 	}
 	if now >= h.collapse.rotationTime {
 		h.setCollapsed(now, h.collapse.rotateBuckets(now))
@@ -264,7 +310,7 @@ func (h *Host) run(now machine.Time) {
 	if now < h.resumeTime {
 		handlerDeadline = h.resumeTime
 	}
-	h.emulator.timers.setDeadline(h, min(handlerDeadline, h.uplink.getDeadline(), h.nat.sweepTime, h.collapse.rotationTime))
+	h.emulator.timers.setDeadline(h, min(handlerDeadline, h.uplink.getDeadline(), h.sweepTime, h.collapse.rotationTime))
 }
 
 // TransmitDue sends the packets that have crossed the uplink, and returns when the next one will have, or machine.Never.
@@ -272,7 +318,7 @@ func (h *Host) run(now machine.Time) {
 func (h *Host) TransmitDue(now machine.Time) machine.Time {
 	for due, deliveryTime := h.uplink.popDue(now); due != nil; due, deliveryTime = h.uplink.popDue(now) {
 		h.emulator.sampleLag(deliveryTime)
-		h.nat.send(now, due.peer, due.payload[:due.size])
+		due.port.transmit(now, due.peer, due.payload[:due.size])
 		if h.collapse.userLimit > 0 {
 			h.collapse.recordDatagram(due.payload[:due.size])
 		}
@@ -285,7 +331,7 @@ func (h *Host) deliverDue(now machine.Time) {
 	for due, deliveryTime := h.downlink.popDue(now); due != nil; due, deliveryTime = h.downlink.popDue(now) {
 		h.emulator.sampleLag(max(deliveryTime, h.resumeTime))
 		h.needsAdvance = true
-		h.handler.HandleDatagram(now, due.peer.getAddress(), due.payload[:due.size])
+		due.port.deliver(now, due.peer, due.payload[:due.size])
 		h.emulator.pool.release(due)
 	}
 }

@@ -36,8 +36,10 @@ func TestQueueDropsTail(t *testing.T) {
 
 func TestDelayJitterAndOrder(t *testing.T) {
 	f := newFixture(t, link.Config{
-		Delay: 20 * time.Millisecond, Jitter: 10 * time.Millisecond, OperatorDelay: 7 * time.Millisecond,
-		IsOperator: func(address netip.AddrPort) bool { return address.Port() == 1001 },
+		Delay: 20 * time.Millisecond, Jitter: 10 * time.Millisecond,
+		LocatePeer: func(peer netip.AddrPort) link.PeerLocation {
+			return link.PeerLocation{Delay: time.Duration(peer.Port()-1000) * 7 * time.Millisecond}
+		},
 	})
 	for index := range 4000 {
 		f.sendToPeer(index%2, 1, 100)

@@ -29,44 +29,44 @@ type NATConfig struct {
 	// IdleTimeout ends a mapping, and a peer's permission, that has carried no
 	// packet in either direction. Zero disables expiry.
 	IdleTimeout time.Duration
+	// GrantsPortMapping lets Host.MapPort succeed on a cone NAT.
+	GrantsPortMapping bool
 }
 
 // mapping is one external port of a host: a real socket.
 type mapping struct {
-	host     *Host
+	nat      *nat
 	endpoint Endpoint
 	// peer is zero unless the NAT has a mapping per peer.
 	peer                peerKey
 	useTime, expiryTime machine.Time
-	// portPool is nil for an ephemeral port.
+	// isMapped means that Host.MapPort has disabled filtering and expiry.
+	isMapped bool
+	// portPool is nil for a drawn port.
 	portPool *PortPool
 }
 
-// nat translates between a host and its mappings.
+// nat translates between a local port and its mappings of one address family.
 type nat struct {
 	host                               *Host
-	address                            netip.Addr
+	port                               *localPort
 	idleTimeout                        time.Duration
 	hasMappingPerPeer, isFilteringCone bool
+	// isIPv6 means no translation: the only mapping never expires, but its permissions do.
+	isIPv6 bool
 	// mappings is in order of creation, so that sockets close in a deterministic order.
 	mappings       []*mapping
 	mappingsByPeer flatmap.Map[peerKey, *mapping]
 	// lastMapping carried the last outbound packet. It can be nil or expired.
 	lastMapping *mapping
 	// permissions holds each peer's expiry time. It is empty unless isFilteringCone.
-	permissions     flatmap.Map[peerKey, machine.Time]
-	sweepTime       machine.Time
-	filteredPackets uint64
-	evictedMappings uint64
+	permissions flatmap.Map[peerKey, machine.Time]
 	// firstPortPool is nil once the first mapping has been opened.
-	firstPortPool  *PortPool
-	portPoolMisses uint64
+	firstPortPool *PortPool
 }
 
-func newNAT(host *Host) nat {
-	config := host.config.NAT
-	n := nat{host: host, address: host.config.Address, sweepTime: machine.Never}
-	n.firstPortPool = host.config.FirstPortPool
+func newNAT(port *localPort) nat {
+	n, config := nat{host: port.host, port: port}, port.host.config.NAT
 	switch config.Kind {
 	case wire.ReachabilityCone:
 		n.idleTimeout, n.isFilteringCone = config.IdleTimeout, config.Filtering
@@ -77,33 +77,54 @@ func newNAT(host *Host) nat {
 	return n
 }
 
+func newFirewall(port *localPort) *nat {
+	n := newNAT(port)
+	n.isIPv6, n.isFilteringCone, n.hasMappingPerPeer = true, n.isFilteringCone || n.hasMappingPerPeer, false
+	return &n
+}
+
 func (n *nat) send(now machine.Time, peer peerKey, datagram []byte) {
+	if used := n.getMapping(now, peer); used != nil {
+		n.refreshMapping(now, used, peer)
+		used.endpoint.Send(peer.getAddress(), datagram)
+	}
+}
+
+func (n *nat) mapPort(now machine.Time) (address netip.AddrPort, isGranted bool) {
+	if config := n.host.config.NAT; config.Kind != wire.ReachabilityCone || !config.GrantsPortMapping {
+		return address, false
+	}
+	mapped := n.getMapping(now, 0)
+	if mapped == nil {
+		return address, false
+	}
+	mapped.isMapped, mapped.expiryTime = true, machine.Never
+	return mapped.endpoint.GetLocalAddress(), true
+}
+
+// getMapping returns the unexpired mapping for packets to peer, which it opens if needed, or nil without a socket.
+func (n *nat) getMapping(now machine.Time, peer peerKey) *mapping {
 	var key peerKey
 	if n.hasMappingPerPeer {
 		key = peer
 	}
-	current := n.lastMapping
-	if current == nil || current.peer != key {
-		current = n.mappingsByPeer.Get(key)
+	if n.lastMapping == nil || n.lastMapping.peer != key {
+		n.lastMapping = n.mappingsByPeer.Get(key)
 	}
-	if current == nil || now >= current.expiryTime {
-		if current = n.openMapping(now, key); current == nil {
-			return
-		}
+	if n.lastMapping == nil || now >= n.lastMapping.expiryTime {
+		n.lastMapping = n.openMapping(now, key)
 	}
-	n.lastMapping = current
-	n.refreshMapping(now, current, peer)
-	current.endpoint.Send(peer.getAddress(), datagram)
+	return n.lastMapping
 }
 
 func (n *nat) openMapping(now machine.Time, key peerKey) *mapping {
 	emulator := n.host.emulator
 	if emulator.SocketLimit > 0 && emulator.socketCount >= emulator.SocketLimit && len(n.mappings) >= minEvictingMappingCount {
 		slices.MinFunc(n.mappings, func(a, b *mapping) int { return cmp.Compare(a.useTime, b.useTime) }).expiryTime = now
-		n.evictedMappings++
+		n.host.evictedMappings++
 		n.removeExpired(now)
 	}
-	opened := &mapping{host: n.host, peer: key}
+	opened := &mapping{nat: n, peer: key}
 	if err := n.bindMapping(opened); err != nil {
 		if emulator.socketError == nil {
 			emulator.socketError = fmt.Errorf("open a NAT mapping: %w", err)
@@ -114,33 +135,39 @@ func (n *nat) openMapping(now machine.Time, key peerKey) *mapping {
 	n.mappings = append(n.mappings, opened)
 	n.mappingsByPeer.Set(key, opened)
 	if n.idleTimeout > 0 {
-		n.sweepTime = min(n.sweepTime, now.Add(n.idleTimeout))
+		n.host.sweepTime = min(n.host.sweepTime, now.Add(n.idleTimeout))
 	}
 	opened.endpoint.Start(opened)
 	return opened
 }
 
 func (n *nat) bindMapping(opened *mapping) (err error) {
-	network := n.host.emulator.network
+	network, address := n.host.emulator.network, n.host.config.Address
+	if n.isIPv6 {
+		address = GetIPv6Address(address)
+	}
 	if pool := n.firstPortPool; pool != nil {
 		n.firstPortPool = nil
-		if opened.endpoint = pool.bindPort(network, n.address); opened.endpoint != nil {
+		if opened.endpoint = pool.bindPort(network, address); opened.endpoint != nil {
 			opened.portPool = pool
 			return nil
 		}
-		n.portPoolMisses++
+		n.host.portPoolMisses++
 	}
-	opened.endpoint, err = network.ListenUDP(netip.AddrPortFrom(n.address, 0))
+	opened.endpoint, err = n.host.config.Ports.bindRandomPort(network, address, &n.host.portSource)
 	return err
 }
 
 func (n *nat) refreshMapping(now machine.Time, used *mapping, peer peerKey) {
-	used.useTime, used.expiryTime = now, machine.Never
-	if n.idleTimeout > 0 {
-		used.expiryTime = now.Add(n.idleTimeout)
+	expiryTime := machine.Never
+	if n.idleTimeout > 0 && !used.isMapped {
+		expiryTime = now.Add(n.idleTimeout)
 	}
-	if n.isFilteringCone {
-		n.permissions.Set(peer, used.expiryTime)
+	if n.isFilteringCone && !used.isMapped {
+		n.permissions.Set(peer, expiryTime)
+	}
+	if used.useTime, used.expiryTime = now, expiryTime; n.isIPv6 {
+		used.expiryTime = machine.Never
 	}
 }
 
@@ -160,28 +187,26 @@ func (n *nat) removeExpired(limit machine.Time) {
 		n.host.emulator.socketCount--
 		return true
 	})
-	n.sweepTime = machine.Never
 	if len(n.mappings) > 0 {
-		n.sweepTime = limit.Add(natSweepInterval)
+		n.host.sweepTime = limit.Add(natSweepInterval)
 	}
 }
 
 // HandleDatagram implements machine.Machine: it filters an inbound datagram.
 func (m *mapping) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
-	n := &m.host.nat
-	if !source.Addr().Is4() {
+	n, peer := m.nat, makePeerKey(source)
+	if peer == 0 {
 		return
 	}
-	peer := makePeerKey(source)
-	if now >= m.expiryTime || n.hasMappingPerPeer && peer != m.peer || n.isFilteringCone && now >= n.permissions.Get(peer) {
-		n.filteredPackets++
+	if now >= m.expiryTime || n.hasMappingPerPeer && peer != m.peer || n.isFilteringCone && !m.isMapped && now >= n.permissions.Get(peer) {
+		n.host.filteredPackets++
 		return
 	}
 	n.refreshMapping(now, m, peer)
 	if observe := n.host.config.OnInbound; observe != nil {
-		observe(now, datagram)
+		observe(now, datagram, len(datagram)+peer.getHeaderSize())
 	}
-	n.host.enqueue(now, &n.host.downlink, source, datagram)
+	n.host.enqueue(now, &n.host.downlink, route{n.port, peer}, datagram)
 }
 
 // Advance implements machine.Machine. The emulator runs all timers.

@@ -17,19 +17,20 @@ func prefetchPacket(p *packet) {
 	}
 }
 
-func (h *Host) listLines() [4]*delayLine {
-	return [...]*delayLine{&h.uplink.direct, &h.uplink.operator, &h.downlink.direct, &h.downlink.operator}
+func (p *pipe) prefetchHeaders(limit machine.Time) {
+	for index := range p.lines {
+		if line := &p.lines[index]; line.deadline < limit {
+			prefetchPacket(line.packets.GetHead())
+		}
+	}
 }
 
 // prefetchDue loads the memory that h points to and that a run before limit reads.
 func (h *Host) prefetchDue(limit machine.Time) {
-	for _, line := range h.listLines() {
-		if line.deadline < limit {
-			prefetchPacket(line.packets.GetHead())
-		}
-	}
+	h.uplink.prefetchHeaders(limit)
+	h.downlink.prefetchHeaders(limit)
 	if h.uplink.getDeadline() < limit {
-		prefetch.LoadValue(h.nat.lastMapping)
+		prefetch.LoadValue(h.firstPort.ipv4.lastMapping)
 	}
 	if min(h.handlerDeadline, h.downlink.getDeadline()) < limit {
 		for _, memory := range h.handlerMemory {
@@ -41,21 +42,27 @@ func (h *Host) prefetchDue(limit machine.Time) {
 
 // prefetchIndirect loads the memory that the results of prefetchDue point to.
 func (h *Host) prefetchIndirect(limit machine.Time) {
-	for _, line := range h.listLines() {
-		if line.deadline >= limit {
-			continue
-		}
-		due := line.packets.GetHead()
-		prefetch.LoadElements(due.payload[:due.size])
-		prefetchPacket(due.next)
-		prefetchPacket(due.nextQueued)
-		if line == &h.uplink.direct || line == &h.uplink.operator {
-			h.nat.permissions.Prefetch(due.peer)
-			if used := h.nat.lastMapping; used != nil {
-				if endpoint, canPrefetch := used.endpoint.(interface{ Prefetch() }); canPrefetch {
-					endpoint.Prefetch()
-				}
+	for _, direction := range [...]*pipe{&h.uplink, &h.downlink} {
+		for _, line := range direction.lines {
+			if line.deadline >= limit {
+				continue
 			}
+			due := line.packets.GetHead()
+			prefetch.LoadElements(due.payload[:due.size])
+			prefetchPacket(due.next)
+			prefetchPacket(due.nextQueued)
+			if direction == &h.uplink {
+				h.firstPort.ipv4.prefetchMapping(due.peer)
+			}
+		}
+	}
+}
+
+func (n *nat) prefetchMapping(peer peerKey) {
+	n.permissions.Prefetch(peer)
+	if used := n.lastMapping; used != nil {
+		if endpoint, canPrefetch := used.endpoint.(interface{ Prefetch() }); canPrefetch {
+			endpoint.Prefetch()
 		}
 	}
 }

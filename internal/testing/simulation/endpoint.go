@@ -29,6 +29,8 @@ type Endpoint struct {
 	isReady, isClosed bool
 	advanceCount      int32
 	advanceTime       machine.Time
+	// ipv6Address is zero unless ListenIPv6 has been called.
+	ipv6Address netip.AddrPort
 }
 
 // NewEndpoint returns an endpoint without an address: it has only timers and callbacks.
@@ -56,6 +58,12 @@ func (p *Process) ListenUDP(address netip.AddrPort) (*Endpoint, error) {
 	return e, nil
 }
 
+// ListenIPv6 makes the endpoint dual-stack: it also receives at its port of address, and sends to IPv6 destinations from there.
+func (e *Endpoint) ListenIPv6(address netip.Addr) {
+	e.ipv6Address = netip.AddrPortFrom(address, e.address.Port())
+	e.process.world.network.endpoints[makeAddressKey(e.ipv6Address)] = e
+}
+
 // Start binds the machine that receives the endpoint's datagrams and timers.
 func (e *Endpoint) Start(handler machine.Machine) {
 	e.handler = handler
@@ -71,8 +79,10 @@ func (e *Endpoint) GetLocalAddress() netip.AddrPort { return e.address }
 // Close frees the address. The machine gets no further call.
 func (e *Endpoint) Close() {
 	w := e.process.world
-	if key := makeAddressKey(e.address); w.network.endpoints[key] == e {
-		delete(w.network.endpoints, key)
+	for _, address := range [...]netip.AddrPort{e.address, e.ipv6Address} {
+		if key := makeAddressKey(address); w.network.endpoints[key] == e {
+			delete(w.network.endpoints, key)
+		}
 	}
 	e.isClosed, e.handler = true, nil
 	w.timers.Cancel(&e.timer)
@@ -83,9 +93,12 @@ func (e *Endpoint) GetSendBuffer() []byte { return e.process.world.network.sendB
 
 // Send implements machine.Host.
 func (e *Endpoint) Send(destination netip.AddrPort, datagram []byte) {
-	w := e.process.world
-	if !e.isClosed && !e.process.isKilled && (w.Filter == nil || w.Filter(e.address, destination, datagram)) {
-		w.Inject(e.address, destination, datagram)
+	w, source := e.process.world, e.address
+	if destination.Addr().Is6() && e.ipv6Address.IsValid() {
+		source = e.ipv6Address
+	}
+	if !e.isClosed && !e.process.isKilled && source.Addr().Is6() == destination.Addr().Is6() && (w.Filter == nil || w.Filter(source, destination, datagram)) {
+		w.Inject(source, destination, datagram)
 	}
 }
 

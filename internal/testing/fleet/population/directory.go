@@ -60,7 +60,7 @@ func newDirectoryAccess(user *userSlot) *directoryAccess {
 
 // Send implements machine.Host. A sender's only datagrams to the operator are address requests to directories.
 func (a *directoryAccess) Send(destination netip.AddrPort, datagram []byte) {
-	if a.user.blockCount == 0 || !a.user.population.operatorAddresses.Contains(destination) {
+	if a.user.blockCount == 0 || !a.user.population.operatorAddresses.Get(destination) {
 		a.Host.Send(destination, datagram)
 	}
 }

@@ -76,7 +76,7 @@ type Population struct {
 	relaysByIndex, usersByIndex map[int]eventTarget
 
 	portPools         map[wire.GatewayID]*link.PortPool
-	operatorAddresses *link.AddressSet
+	operatorAddresses *link.AddressMap[bool]
 	// rankedTargets holds, per event that needs ranking, the indexes that match its target.
 	rankedTargets  [][]int
 	sampledSeconds float64
@@ -187,23 +187,29 @@ func (p *Population) makeLinkConfig(parameters *scenario.Link, crossingsPerRound
 		QueueDuration: parameters.Queue, Delay: parameters.RTT / crossingsPerRoundTrip, Jitter: parameters.Jitter,
 		LossFraction: parameters.LossFraction, LossBurstPackets: parameters.LossBurstPackets, MTU: run.MTUBytes,
 		NAT:           link.NATConfig{Kind: kinds[parameters.NAT], Filtering: run.NATFiltering, IdleTimeout: parameters.NATIdleTimeout},
-		OperatorDelay: scenario.ConvertMilliseconds(run.OperatorRTTMs) / 2,
-		IsOperator:    p.operatorAddresses.Contains,
+		LocatePeer:    p.locatePeer,
 		SharesAddress: sharesAddress,
 	}
 }
 
-func listOperatorAddresses(manifest *identity.Manifest) *link.AddressSet {
-	addresses := &link.AddressSet{}
+func listOperatorAddresses(manifest *identity.Manifest) *link.AddressMap[bool] {
+	addresses := &link.AddressMap[bool]{}
 	for _, gateway := range manifest.Gateways {
 		for _, address := range gateway.Addresses {
-			addresses.Add(address)
+			addresses.Set(address, true)
 		}
 	}
 	for _, directory := range manifest.Directories {
 		for _, address := range directory.Addresses {
-			addresses.Add(address)
+			addresses.Set(address, true)
 		}
 	}
 	return addresses
+}
+
+func (p *Population) locatePeer(peer netip.AddrPort) link.PeerLocation {
+	if p.operatorAddresses.Get(peer) {
+		return link.PeerLocation{Delay: scenario.ConvertMilliseconds(p.config.Scenario.Run.OperatorRTTMs) / 2, IsOperator: true}
+	}
+	return link.PeerLocation{}
 }
