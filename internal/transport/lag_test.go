@@ -125,9 +125,9 @@ func TestSendersOutageTimerBacksOffFullyOnlyInACongestedStart(t *testing.T) {
 	for age, expected := range map[time.Duration]time.Duration{0: 3*rtt + outageTimeout, congestedStartDuration: maxCongestedOutageDelay} {
 		sender := newTestPair(t).sender.session
 		now := sender.createdAt.Add(age)
-		sender.commonRTT = commonRTT{}
+		sender.rate.commonRTT = commonRTT{}
 		for path := range wire.PathID(2) {
-			sender.commonRTT.addSample(now, path+1, now.Add(-rtt), rtt)
+			sender.rate.commonRTT.addSample(now, path+1, now.Add(-rtt), rtt)
 		}
 		if actual := sender.getOutageTime(now, now.Add(rtt)).Sub(now); actual != expected {
 			t.Errorf("outage timeout = %v at a session age of %v, expected %v", actual, age, expected)

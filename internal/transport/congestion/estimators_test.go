@@ -74,28 +74,48 @@ func TestDeliveryRateFallsOnlyWhileBacklogged(t *testing.T) {
 	}
 }
 
+const testPathCount = 8
+
+type testLink struct {
+	congestion.AccessLink
+	paths [testPathCount]congestion.PathDelay
+}
+
+func convertToTicks(instant machine.Time) wire.Ticks {
+	return wire.Ticks(instant / machine.Time(wire.TickDuration))
+}
+
+func (l *testLink) confirmPacket(now machine.Time, path wire.PathID, rtt time.Duration, lostBytes int) {
+	sample := congestion.DelaySample{Path: path, CrossingTime: convertToTicks(now), SendTime: now.Add(-rtt), Delay: rtt, RTT: rtt}
+	parts := l.AddDelaySample(now, &l.paths[path], sample, testPathCount)
+	l.AddDelivery(congestion.Delivery{
+		Path: path, ConfirmedBytes: congestion.PacketSize, LimitedBytes: congestion.PacketSize, LostBytes: lostBytes, BaseRTT: rtt - parts.Common,
+	})
+}
+
 func TestAccessLinkConvergesOnFIFOLinkAndFollowsRateDrop(t *testing.T) {
 	type packet struct {
-		confirmedAt machine.Time
-		excess      time.Duration
+		sentAt, confirmedAt machine.Time
 	}
-	var link congestion.AccessLink
+	var link testLink
+	link.Init(congestion.InitialDownlinkRate)
 	var inFlight []packet
-	link.SetRate(congestion.InitialDownlinkRate)
 	now, busyUntil, packetCount := startTime, startTime, 0
 	for _, rate := range []wire.Rate{40 * wire.Mbit, 5 * wire.Mbit} {
 		var confirmedBytes int64
 		var maxDelay time.Duration
 		measureFrom := now.Add(10 * time.Second)
 		for ; now < measureFrom.Add(20*time.Second); now = now.Add(time.Millisecond) {
-			for link.GetBacklog(now) < 20*time.Millisecond && busyUntil.Sub(now) < time.Second {
+			for link.GetBacklog(now) < 20*time.Millisecond && busyUntil.Sub(now) < time.Second &&
+				!link.ContinueDrain(now, len(inFlight)*congestion.PacketSize) && len(inFlight)*congestion.PacketSize < link.GetInFlightLimit() {
 				busyUntil = max(busyUntil, now).Add(rate.GetDuration(congestion.PacketSize))
-				inFlight = append(inFlight, packet{busyUntil.Add(pathRTT), busyUntil.Sub(now) - link.Charge(now, congestion.PacketSize)})
+				inFlight = append(inFlight, packet{now, busyUntil.Add(pathRTT)})
+				link.Charge(now, congestion.PacketSize)
 			}
 			for ; len(inFlight) > 0 && inFlight[0].confirmedAt <= now; inFlight = inFlight[1:] {
 				packetCount++
-				link.AddSample(wire.PathID(packetCount%8), congestion.PacketSize, 0, inFlight[0].excess)
-				link.FinishAck(now, wire.Ticks(now.Sub(startTime)/wire.TickDuration), pathRTT)
+				link.confirmPacket(now, wire.PathID(packetCount%testPathCount), now.Sub(inFlight[0].sentAt), 0)
+				link.FinishAck(now, convertToTicks(now), testPathCount)
 				if now >= measureFrom {
 					confirmedBytes, maxDelay = confirmedBytes+congestion.PacketSize, max(maxDelay, busyUntil.Sub(now))
 				}
@@ -108,16 +128,31 @@ func TestAccessLinkConvergesOnFIFOLinkAndFollowsRateDrop(t *testing.T) {
 }
 
 func TestOneCongestedPathDoesNotSlowTheAccessLink(t *testing.T) {
-	var link congestion.AccessLink
-	link.SetRate(congestion.InitialDownlinkRate)
+	var link testLink
+	link.Init(congestion.InitialDownlinkRate)
 	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += 10 * time.Millisecond {
-		link.AddSample(9, 1000, 5000, time.Second)
+		now := startTime.Add(elapsed)
+		link.confirmPacket(now, 7, pathRTT+min(elapsed/2, time.Second), 5000)
 		for path := range wire.PathID(5) {
-			link.AddSample(path, 1000, 0, 0)
+			link.confirmPacket(now, path, pathRTT, 0)
 		}
-		link.FinishAck(startTime.Add(elapsed), wire.Ticks(elapsed/wire.TickDuration), pathRTT)
+		link.FinishAck(now, convertToTicks(now), testPathCount)
 	}
 	if link.GetRate() < congestion.InitialDownlinkRate {
 		t.Errorf("rate fell to %d bytes/s", link.GetRate())
+	}
+}
+
+func TestSpecificDelayOmitsSingleSpike(t *testing.T) {
+	var link testLink
+	link.Init(congestion.InitialDownlinkRate)
+	now := startTime
+	for index, delay := range []time.Duration{pathRTT, 5 * pathRTT, 5 * pathRTT} {
+		now = now.Add(10 * time.Millisecond)
+		link.confirmPacket(now, 1, pathRTT, 0)
+		sample := congestion.DelaySample{CrossingTime: convertToTicks(now), SendTime: now.Add(-delay), Delay: delay, RTT: delay}
+		if specific := link.AddDelaySample(now, &link.paths[0], sample, testPathCount).Specific; specific > pathRTT != (index == 2) {
+			t.Errorf("sample %d: Specific = %v, expected a queue only in the second delayed sample", index, specific)
+		}
 	}
 }

@@ -25,8 +25,6 @@ type Window struct {
 	limit int
 	// reducedUntil suppresses changes until a reduction has taken effect.
 	reducedUntil machine.Time
-	// previousExcess filters single delay spikes.
-	previousExcess time.Duration
 	// LossFraction is a moving average over about 64 packets.
 	LossFraction float32
 	// lossRoundCount counts the reductions for loss since LossFraction was last low.
@@ -43,7 +41,7 @@ func (w *Window) GetLimit() int { return w.limit }
 // Restart prepares an idle path for a burst. A known relay rate gives a limit
 // that fills the path at once; otherwise the old limit decays.
 func (w *Window) Restart(relayRate wire.Rate, rtt time.Duration) {
-	w.slowStart, w.previousExcess = true, 0
+	w.slowStart = true
 	if relayRate == 0 {
 		w.limit = max(w.limit/2, initialLimit)
 		return
@@ -73,15 +71,14 @@ type Feedback struct {
 	// LimitedBytes counts the confirmed bytes that were sent while the window was at least half full.
 	LimitedBytes int
 	HasLoss      bool
-	// Excess is the queueing delay that no Pacer predicted.
+	// Excess is DelayParts.Specific, which already omits single spikes.
 	Excess time.Duration
 	RTT    time.Duration
 }
 
 // Update grows or shrinks the limit.
 func (w *Window) Update(now machine.Time, feedback Feedback) {
-	excess := min(feedback.Excess, w.previousExcess)
-	w.previousExcess = feedback.Excess
+	excess := feedback.Excess
 	if w.LossFraction < congestionLoss/2 {
 		w.lossRoundCount = 0
 	}
