@@ -43,7 +43,7 @@ func PrefetchForPackets(now machine.Time, arrivals []Arrival) {
 		}
 	}
 	for _, arrival := range arrivals {
-		if arrival.path != nil {
+		if arrival.path != nil && arrival.path.isPooled() {
 			arrival.path.shared.PrefetchForCharge(now)
 		}
 	}
@@ -66,6 +66,7 @@ func (s *Session) prefetchPaths() {
 		prefetch.LoadField(path, unsafe.Offsetof(path.inFlightBytes))
 	}
 	for _, path := range s.paths {
-		prefetch.LoadField(path.shared.Relay, 0)
+		prefetch.LoadField(path.pacer, 0)
+		prefetch.LoadPointee(path.shared)
 	}
 }

@@ -43,6 +43,17 @@ func (r *Relay) Attach(user *User) Attachment {
 // Detach undoes Attach.
 func (a *Attachment) Detach() { a.attachmentCount.Add(-1) }
 
+// GetPacer returns the model of the relay's uplink.
+func (a *Attachment) GetPacer() *congestion.Pacer { return &a.Pacer }
+
+// RecordOutcome adds a data packet to Outcomes.
+func (a *Attachment) RecordOutcome(isConfirmed bool, backlog time.Duration) {
+	a.Outcomes.Add(isConfirmed, backlog)
+}
+
+// RecordExcessDelay sets Outcomes.Excess.
+func (a *Attachment) RecordExcessDelay(delay time.Duration) { a.Outcomes.Excess = delay }
+
 // IsAdmitted reports whether the relay is not suspect and its limit on active users lets this user send data.
 func (a *Attachment) IsAdmitted(now machine.Time) bool {
 	return !a.isSuspect() && (!a.crowded.Load() || a.activeSlot > getActivitySlot(now)-activitySlotCount)

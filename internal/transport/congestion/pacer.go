@@ -62,3 +62,6 @@ func (p *Pacer) enqueue(now machine.Time, duration, limit time.Duration) time.Du
 		}
 	}
 }
+
+// MaxQueueLimit is the queue that a link is assumed to hold until loss shows otherwise.
+const MaxQueueLimit = 175 * time.Millisecond

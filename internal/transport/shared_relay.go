@@ -1,0 +1,127 @@
+package transport
+
+import (
+	"cmp"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/wire"
+)
+
+// SharedRelay connects one path to a gateway's measurements of the relay, which all sessions share.
+type SharedRelay interface {
+	// GetPacer returns the model of the relay's uplink.
+	GetPacer() *congestion.Pacer
+	// Charge accounts for byteCount bytes on that uplink, and returns their predicted queueing delay.
+	Charge(now machine.Time, byteCount int) time.Duration
+	PrefetchForCharge(now machine.Time)
+	GetQueueLimit() time.Duration
+	GetLossFraction() float32
+	GetProvenPacketCount() int
+	GetRateHint(now machine.Time) wire.Rate
+
+	IsSilent(now machine.Time) bool
+	IsAdmitted(now machine.Time) bool
+	GetVerdict(now machine.Time) wire.Verdict
+
+	MarkActive(now machine.Time)
+	// RecordOutcome counts a data packet that waited for backlog at the relay's pacer.
+	RecordOutcome(isConfirmed bool, backlog time.Duration)
+	// RecordExcessDelay stores the queueing delay that no pacer predicted.
+	RecordExcessDelay(delay time.Duration)
+	ReportOutcomes(now machine.Time)
+	ReportConfirmation()
+	ReportTimeout(now machine.Time)
+	RecordUpload(missingCount int) bool
+	GetUploadLoss() (loss float32, isMeasured bool)
+	ReportUploads(now machine.Time, baselineLoss float32)
+
+	// Detach is called once, when the path closes.
+	Detach()
+}
+
+// unpooledState is the part of a path that a gateway with pooled state does not need.
+type unpooledState struct {
+	// pacer and queueLimit follow the rate hints, if any arrive.
+	pacer                    congestion.Pacer
+	queueLimit               time.Duration
+	sentBytes, receivedBytes uint64
+	// delivery measures confirmations, and reception the arriving bytes.
+	delivery, reception congestion.DeliveryMeter
+	// retiringUntil is the time up to which the gateway may still act on RequestRetirement.
+	retiringUntil machine.Time
+}
+
+func (p *Path) isPooled() bool { return p.shared != nil }
+
+// setSharedRelay selects the pooled state of the relay, or unpooled state if shared is nil.
+func (p *Path) setSharedRelay(shared SharedRelay) {
+	if p.shared = shared; p.isPooled() {
+		p.pacer = shared.GetPacer()
+	} else {
+		p.unpooled = &unpooledState{}
+		p.pacer = &p.unpooled.pacer
+	}
+}
+
+func (p *Path) getPacer() *congestion.Pacer { return p.pacer }
+
+func (p *Path) getQueueLimit() time.Duration {
+	if p.isPooled() {
+		return p.shared.GetQueueLimit()
+	}
+	return cmp.Or(p.unpooled.queueLimit, unknownQueueLimit)
+}
+
+// chargeRelay accounts for a datagram on the relay's uplink and returns its predicted queueing delay.
+func (p *Path) chargeRelay(now machine.Time, byteCount int) time.Duration {
+	if p.isPooled() {
+		return p.shared.Charge(now, byteCount)
+	}
+	return p.unpooled.pacer.Charge(now, byteCount)
+}
+
+// recordUpload pools the gap in packet numbers before a data packet of size bytes on a pooled path.
+func (s *Session) recordUpload(now machine.Time, path *Path, number wire.PacketNumber, size int) {
+	highest := path.received.ranges[0].Last
+	if size < wire.MaxDatagramSize/2 || number <= highest || !path.shared.RecordUpload(int(number-highest-1)) {
+		return
+	}
+	var lossSum, pathCount float32
+	for _, other := range s.paths {
+		if other == path || !other.isPooled() {
+			continue
+		}
+		if loss, isMeasured := other.shared.GetUploadLoss(); isMeasured {
+			lossSum += loss
+			pathCount++
+		}
+	}
+	baselineLoss := float32(1) // Without other paths, any loss may be that of the user's uplink.
+	if pathCount > 0 {
+		baselineLoss = lossSum / pathCount
+	}
+	path.shared.ReportUploads(now, baselineLoss)
+}
+
+// updateRateHint reports whether the user's share of the relay has changed enough to tell the sender.
+func (p *Path) updateRateHint(now machine.Time) bool {
+	if !p.isPooled() || now.Sub(p.hintedAt) < rateHintInterval {
+		return false
+	}
+	p.hintedAt = now
+	share := p.shared.GetRateHint(now)
+	if p.state == pathHealthy && share > p.hintedRate.Scale(0.95) && share < p.hintedRate.Scale(1.05) {
+		return false
+	}
+	p.hintedRate = share
+	return true
+}
+
+// recordOutcome adds the outcome of a data packet to the relay's pooled loss.
+func (p *Path) recordOutcome(packet *sentPacket, isConfirmed bool) {
+	if p.isPooled() {
+		p.shared.RecordOutcome(isConfirmed, packet.relayBacklog)
+	}
+}
