@@ -34,6 +34,8 @@ type Host interface {
 	Send(destination netip.AddrPort, datagram []byte)
 	// Wake requests a call of Advance before the event loop blocks again.
 	Wake()
+	// GetLastPause returns the event loop's most recent pause. It is updated before any input that follows the pause.
+	GetLastPause() Pause
 	// Post runs callback on the machine's event loop, in order of posting.
 	Post(callback func(now Time))
 	// Offload runs work outside the event loop, then done on it. The caller

@@ -17,11 +17,6 @@ import (
 // pauseThreshold is the smallest unexpected clock jump that counts as a process pause.
 const pauseThreshold = 20 * time.Millisecond
 
-var clockOrigin = time.Now()
-
-// Now returns the monotonic time of this process.
-func Now() machine.Time { return machine.Time(clockOrigin.UnixNano()).Add(time.Since(clockOrigin)) }
-
 // ReserveProcessors raises GOMAXPROCS above loopCount. A busy Loop bypasses the
 // Go scheduler while it waits only if that leaves a processor for other goroutines.
 func ReserveProcessors(loopCount int) {
@@ -67,7 +62,9 @@ type Loop struct {
 	counters Counters
 	timers   machine.TimerQueue[func(now machine.Time)]
 	now      machine.Time
-	// resumeTime is the end of the latest process pause.
+	suspends suspendDetector
+	pause    machine.Pause
+	// resumeTime is the end of the latest delay of at least pauseThreshold.
 	resumeTime machine.Time
 	drainTime  machine.Time
 
@@ -153,6 +150,9 @@ func (l *Loop) Schedule(delay time.Duration, callback func(now machine.Time)) (c
 // connections accepted. It advances once per iteration. The portable implementation returns 0.
 func (l *Loop) GetDrainTime() machine.Time { return l.drainTime }
 
+// GetLastPause implements machine.Host.
+func (e *Endpoint) GetLastPause() machine.Pause { return e.loop.pause }
+
 // GetCounters returns the loop's counters.
 func (l *Loop) GetCounters() Counters { return l.counters }
 
@@ -188,6 +188,7 @@ func (l *Loop) waitForEvents() error {
 	err := l.poller.wait(deadline)
 	if blocking {
 		l.setWaiting(false)
+		l.suspends.checkClocks()
 	}
 	// Time up to the deadline was spent waiting and is no evidence of a pause.
 	l.now = deadline
@@ -200,6 +201,7 @@ func (l *Loop) readClock() machine.Time {
 	now := Now()
 	if now.Sub(l.now) > pauseThreshold {
 		l.resumeTime = now
+		l.pause.Record(l.now, now)
 	}
 	l.now = now
 	return now

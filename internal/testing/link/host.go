@@ -227,6 +227,9 @@ func (h *Host) Offload(work func(), done func(now machine.Time)) {
 	h.emulator.endpoint.Offload(work, h.wrapCallback(done))
 }
 
+// GetLastPause implements machine.Host.
+func (h *Host) GetLastPause() machine.Pause { return h.emulator.endpoint.GetLastPause() }
+
 func (h *Host) wrapCallback(callback func(now machine.Time)) func(now machine.Time) {
 	return func(now machine.Time) {
 		if !h.isStopped {

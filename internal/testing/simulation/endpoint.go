@@ -121,6 +121,9 @@ func (e *Endpoint) Offload(work func(), done func(now machine.Time)) {
 	})
 }
 
+// GetLastPause implements machine.Host.
+func (e *Endpoint) GetLastPause() machine.Pause { return e.process.pause }
+
 // Schedule is Post after delay.
 func (e *Endpoint) Schedule(delay time.Duration, callback func(now machine.Time)) {
 	e.process.Schedule(delay, func(now machine.Time) {

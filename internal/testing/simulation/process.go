@@ -16,7 +16,9 @@ type Process struct {
 	// worldIndex is the index of world in its Group. Reading it from another world's memory would miss the cache.
 	worldIndex  int
 	clockOffset time.Duration
+	pauseTime   machine.Time
 	resumeTime  machine.Time
+	pause       machine.Pause
 	isPaused    bool
 	isKilled    bool
 	backlog     []*event
@@ -84,11 +86,15 @@ func (p *Process) dispatch(due *event) {
 // Pause stops the process for duration, like SIGSTOP. Its clock keeps running,
 // and its sockets keep receiving up to their buffer sizes.
 func (p *Process) Pause(duration time.Duration) {
+	if !p.isPaused {
+		p.pauseTime = p.Now()
+	}
 	p.isPaused, p.resumeTime = true, max(p.resumeTime, p.world.now.Add(duration))
 	p.world.Schedule(duration, func(now machine.Time) {
 		if now < p.resumeTime {
 			return
 		}
+		p.pause.Record(p.pauseTime, p.Now())
 		backlog := p.backlog
 		p.isPaused, p.backlog = false, nil
 		for _, due := range backlog {
