@@ -28,7 +28,7 @@ type SocketHandler interface {
 
 // Socket is a non-blocking byte stream to an application or an origin. One
 // event loop makes all calls. The first fatal error is sticky: every later call
-// returns it, so Read never returns io.EOF after a reset.
+// returns it. Read first returns the bytes that arrived before it, and never io.EOF.
 type Socket interface {
 	// SetHandler starts event delivery. The caller assumes that the socket is
 	// writable; data or EOF that has already arrived produces an event.

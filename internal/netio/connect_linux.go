@@ -40,53 +40,12 @@ func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
 	if err != nil {
 		return nil, err
 	}
+	socket.initializeBuffers()
 	// A write by the previous owner may have consumed a reset, which read would report as EOF.
 	if _, err := unix.Getpeername(duplicate); err != nil {
 		socket.err = unix.ECONNRESET
 	}
 	return socket, nil
-}
-
-// startConnect calls finish on the loop when the connection is established or has failed.
-func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish func(machine.Socket, error)) (abort func(), err error) {
-	fd, family, err := openSocket(address.Addr(), unix.SOCK_STREAM)
-	if err != nil {
-		return nil, err
-	}
-	if err := connectSocket(fd, family, address, source); err != nil {
-		_ = unix.Close(fd)
-		return nil, err
-	}
-	socket, err := l.registerTCP(fd)
-	if err != nil {
-		return nil, err
-	}
-	socket.finishDial = func(err error) {
-		socket.finishDial = nil
-		if err != nil {
-			finish(nil, err)
-		} else {
-			finish(socket, nil)
-		}
-	}
-	return socket.Reset, nil
-}
-
-func connectSocket(fd, family int, address netip.AddrPort, source netip.Addr) error {
-	if err := configureTCP(fd); err != nil {
-		return err
-	}
-	if source.IsValid() {
-		// Selecting the port at connect lets connections to different destinations share it.
-		_ = setOption(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, int32(1))
-		if errno := callWithAddress(unix.SYS_BIND, fd, family, netip.AddrPortFrom(source, 0)); errno != 0 {
-			return os.NewSyscallError("bind", errno)
-		}
-	}
-	if errno := callWithAddress(unix.SYS_CONNECT, fd, family, address); errno != unix.EINPROGRESS {
-		return convertErrno("connect", errno)
-	}
-	return nil
 }
 
 // tcpListener is a level-triggered listening socket. Accepted sockets inherit its options.
@@ -102,6 +61,7 @@ func (l *Loop) startListener(address netip.AddrPort, accept acceptFunc) (*Listen
 	if err != nil {
 		return nil, err
 	}
+	limitSegmentSize(uintptr(fd))
 	if err = errors.Join(configureTCP(fd), setOption(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, int32(1))); err == nil {
 		address, err = bindSocket(fd, family, address)
 	}
@@ -134,6 +94,7 @@ func (t *tcpListener) acceptConnections(maxCount int) {
 		switch errno {
 		case 0:
 			if socket, err := t.loop.registerTCP(int(fd)); err == nil {
+				socket.initializeBuffers()
 				t.accept(t.loop.now, socket, remote.decode())
 			}
 		case unix.ECONNABORTED, unix.EINTR:

@@ -26,7 +26,7 @@ func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish fu
 	if l.poller.isClosed() {
 		return nil, net.ErrClosed
 	}
-	dialer := &net.Dialer{KeepAlive: -1, Control: setZeroLinger}
+	dialer := &net.Dialer{KeepAlive: -1, Control: configureDialedSocket}
 	if source.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
 	}
@@ -84,11 +84,11 @@ func (l *Loop) acceptConns(listener *net.TCPListener, accept acceptFunc) {
 	}
 }
 
-// setZeroLinger is a net.Dialer.Control function that makes close send a reset.
-func setZeroLinger(_, _ string, rawConn syscall.RawConn) error {
+// configureDialedSocket is a net.Dialer.Control function. A linger time of zero makes close send a reset.
+func configureDialedSocket(_, _ string, rawConn syscall.RawConn) error {
 	var err error
 	controlError := rawConn.Control(func(fd uintptr) { err = applyZeroLinger(syscall.SetsockoptLinger, fd) })
-	return errors.Join(controlError, err)
+	return errors.Join(controlError, err, rawConn.Control(limitSegmentSize))
 }
 
 // applyZeroLinger is generic because a descriptor is an int on Unix and a Handle on Windows.

@@ -5,6 +5,7 @@ import (
 	"net"
 	"sync"
 	"syscall"
+	"time"
 
 	"lirra.example/lirra/internal/machine"
 )
@@ -20,6 +21,8 @@ type pipe struct {
 	readable, writable     sync.Cond
 	toSocket, toConn       byteQueue
 	toSocketEOF, toConnEOF bool
+	// window limits toSocket.
+	window readWindow
 	// socketError and connError are the sticky errors of the two ends.
 	socketError, connError error
 	// resetError becomes connError on Reset.
@@ -33,10 +36,10 @@ type pipe struct {
 }
 
 // NewPipe returns the two ends of an in-memory stream. post runs a callback on the
-// socket's loop, like Loop.Post. Each direction buffers up to 256 KiB, and holds
-// no buffer while it is empty.
+// socket's loop, like Loop.Post. Each direction buffers up to 256 KiB, less toward
+// a socket that is read slowly, and holds no buffer while it is empty.
 func NewPipe(post func(func(machine.Time)) bool) (*PipeSocket, *PipeConn) {
-	shared := &pipe{post: post, resetError: syscall.ECONNRESET}
+	shared := &pipe{post: post, resetError: syscall.ECONNRESET, window: readWindow{size: initialReadWindow}}
 	shared.dispatch = shared.dispatchEvents
 	shared.readable.L, shared.writable.L = &shared.mutex, &shared.mutex
 	return &PipeSocket{shared}, &PipeConn{pipe: shared}
@@ -67,10 +70,10 @@ func (p *pipe) dispatchEvents(now machine.Time) {
 	}
 }
 
-// failSocket makes the socket's calls return err. The caller holds the mutex.
+// failSocket makes the socket's calls return err, and Read once it has drained toSocket. The caller holds the mutex.
 func (p *pipe) failSocket(err error) {
 	if p.socketError == nil {
-		p.socketError, p.toSocket = err, byteQueue{}
+		p.socketError = err
 		p.events |= machine.Failed
 	}
 }
@@ -78,7 +81,7 @@ func (p *pipe) failSocket(err error) {
 // releaseSocket closes the socket's end. The caller holds the mutex.
 func (p *pipe) releaseSocket(connError error) {
 	p.failSocket(net.ErrClosed)
-	p.handler = nil
+	p.handler, p.toSocket = nil, byteQueue{}
 	if p.connError == nil {
 		p.connError = connError
 	}
@@ -123,7 +126,7 @@ func (s *PipeSocket) Read(buffers [][]byte) (int, error) {
 	p := s.pipe
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.socketError != nil {
+	if p.toSocket.size == 0 && p.socketError != nil {
 		return 0, p.socketError
 	}
 	if p.toSocket.size == 0 && p.toSocketEOF {
@@ -136,7 +139,8 @@ func (s *PipeSocket) Read(buffers [][]byte) (int, error) {
 	if count == 0 {
 		return 0, machine.ErrWouldBlock
 	}
-	if p.toSocket.size <= pipeCapacity/2 {
+	p.window.size = min(p.window.recordRead(Now(), count, p.toSocket.size == 0, func() time.Duration { return 0 }), pipeCapacity)
+	if p.toSocket.size <= p.window.size/2 {
 		p.writable.Broadcast()
 	}
 	return count, nil

@@ -111,11 +111,12 @@ func (c *PipeConn) writePart(data []byte) (int, error) {
 			return 0, syscall.EPIPE
 		case c.writeDeadline.isExpired():
 			return 0, os.ErrDeadlineExceeded
-		case p.toSocket.size < pipeCapacity:
+		case p.toSocket.size < p.window.size:
 			if p.toSocket.size == 0 {
 				p.events |= machine.Readable
+				p.window.markReadable(Now())
 			}
-			return p.toSocket.write(data), nil
+			return p.toSocket.write(data[:min(len(data), p.window.size-p.toSocket.size)]), nil
 		}
 	}
 }
@@ -143,11 +144,11 @@ func (c *PipeConn) sendEOF() {
 	}
 }
 
-// Close implements net.Conn. As with TCP, the socket reads EOF after the written
-// bytes, but sees a reset if c has unread bytes or receives more.
+// Close implements net.Conn. As with TCP, the socket reads the written bytes and
+// then EOF, or a reset if c has unread bytes or receives more.
 func (c *PipeConn) Close() error { return c.closeWithError(nil) }
 
-// Abort closes c and makes the socket see a reset.
+// Abort closes c and makes the socket see a reset after the written bytes.
 func (c *PipeConn) Abort() { _ = c.closeWithError(syscall.ECONNRESET) }
 
 func (c *PipeConn) closeWithError(socketError error) error {

@@ -3,7 +3,9 @@
 package netio
 
 import (
+	"cmp"
 	"fmt"
+	"net/netip"
 	"os"
 
 	"golang.org/x/sys/unix"
@@ -41,12 +43,18 @@ type poller struct {
 	vectors []unix.Iovec
 	// backloggedListeners holds the listeners that may have left connections in their queues.
 	backloggedListeners map[*tcpListener]bool
+	windowBudget        windowBudget
+	ports               portRange
+	// connectQueues is used while ports is zero. The head of each queue is in its connect call.
+	connectQueues map[netip.AddrPort][]*connectAttempt
 }
 
 func (p *poller) open(loop *Loop) error {
 	p.sendQueue = newSendQueue(&loop.counters)
 	p.receiveBatch = newReceiveBatch(loop.config)
 	p.backloggedListeners = map[*tcpListener]bool{}
+	p.windowBudget.freeBytes = cmp.Or(loop.config.ReadWindowBytes, defaultReadWindowBytes)
+	p.ports, p.connectQueues = getPortRange(), map[netip.AddrPort][]*connectAttempt{}
 	if err := p.waiter.open(loop); err != nil {
 		p.waiter.close()
 		return fmt.Errorf("create event loop: %w", err)

@@ -256,3 +256,18 @@ func BenchmarkEcho(b *testing.B) {
 		})
 	}
 }
+
+func TestBytesBeforeResetAreReadable(t *testing.T) {
+	runForEachSocketKind(t, func(t *testing.T, pair socketPair) {
+		requireValue(pair.peer.Write([]byte("413")))
+		pair.peer.Abort()
+		pair.waitForEvents(t, machine.Failed)
+		callOnLoop(t, pair.loop, func() {
+			buffer := make([]byte, 10)
+			if count, err := pair.socket.Read([][]byte{buffer}); string(buffer[:count]) != "413" {
+				t.Errorf("read returned %q and %v, expected the bytes before the reset", buffer[:count], err)
+			}
+			pair.checkCallsFail(t)
+		})
+	})
+}

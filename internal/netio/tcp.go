@@ -12,10 +12,21 @@ import (
 	"lirra.example/lirra/internal/machine"
 )
 
-// acceptRetryDelay is the pause after accept fails for lack of descriptors or memory.
-const acceptRetryDelay = 50 * time.Millisecond
+const (
+	// acceptRetryDelay is the pause after accept fails for lack of descriptors or memory.
+	acceptRetryDelay = 50 * time.Millisecond
+	// Keepalive probes preserve an idle connection's firewall state, and end it after 60 s without an answer.
+	keepaliveIdle     = 15 * time.Second
+	keepaliveInterval = 5 * time.Second
+	keepaliveCount    = 9
+)
 
 type acceptFunc = func(now machine.Time, socket machine.Socket, remote netip.AddrPort)
+
+// ConfigureListener is the net.ListenConfig.Control function of a listener whose connections go to AdoptTCP.
+func ConfigureListener(_, _ string, rawConn syscall.RawConn) error {
+	return rawConn.Control(limitSegmentSize)
+}
 
 // AdoptTCP moves conn to the loop. It takes ownership of conn, and resets it on failure.
 func (l *Loop) AdoptTCP(conn *net.TCPConn) (machine.Socket, error) {

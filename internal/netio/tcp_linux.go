@@ -3,6 +3,7 @@
 package netio
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -15,8 +16,6 @@ import (
 )
 
 const (
-	// maxUnsentBytes bounds the bytes that the kernel buffers before it can transmit them.
-	maxUnsentBytes = 128 << 10
 	// maxVectorCount is the kernel's limit on the buffers of one call, UIO_MAXIOV.
 	maxVectorCount = 1024
 	tcpEventMask   = unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLPRI | unix.EPOLLRDHUP | unix.EPOLLET
@@ -30,8 +29,9 @@ type tcpSocket struct {
 	// pendingEvents occurred while there was no handler.
 	pendingEvents machine.SocketEvents
 	// err is the first fatal error. The kernel reports a reset only once, and read
-	// returns EOF afterward, so no call may reach the kernel once err is set.
-	err error
+	// returns EOF afterward, which err then replaces.
+	err     error
+	buffers kernelBuffers
 	// finishDial is not nil until connect has completed.
 	finishDial func(err error)
 	// hasUrgentData means that a read can stop at an urgent mark with data remaining.
@@ -45,6 +45,7 @@ type tcpSocket struct {
 func configureTCP(fd int) error {
 	_ = setOption(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, int32(1))
 	_ = setOption(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, int32(maxUnsentBytes))
+	enableKeepalive(fd)
 	// Without SO_OOBINLINE the kernel removes an urgent byte from the stream.
 	_ = setOption(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, int32(1))
 	return setOption(fd, unix.SOL_SOCKET, unix.SO_LINGER, unix.Linger{Onoff: 1})
@@ -52,7 +53,7 @@ func configureTCP(fd int) error {
 
 // registerTCP takes ownership of fd.
 func (l *Loop) registerTCP(fd int) (*tcpSocket, error) {
-	socket := &tcpSocket{loop: l}
+	socket := &tcpSocket{loop: l, buffers: kernelBuffers{window: readWindow{size: initialReadWindow}, unsentLimit: maxUnsentBytes}}
 	var err error
 	socket.descriptor, err = l.poller.register(fd, tcpEventMask, socket)
 	return socket, err
@@ -69,6 +70,7 @@ func (s *tcpSocket) handleEvents(mask uint32) {
 	var events machine.SocketEvents
 	if mask&(unix.EPOLLIN|unix.EPOLLPRI) != 0 {
 		events |= machine.Readable
+		s.buffers.window.markReadable(s.loop.now)
 	}
 	if mask&unix.EPOLLOUT != 0 {
 		events |= machine.Writable
@@ -120,9 +122,6 @@ func (s *tcpSocket) SetHandler(handler machine.SocketHandler) {
 // transfer calls recvmsg or sendmsg, which unlike readv and writev bypass the file
 // layer and raise no SIGPIPE. retryEvent is posted if buffers exceed one call.
 func (s *tcpSocket) transfer(number uintptr, name string, buffers [][]byte, retryEvent machine.SocketEvents) (int, error) {
-	if s.err != nil {
-		return 0, s.err
-	}
 	vectors := s.loop.poller.vectors[:0]
 	for _, buffer := range buffers {
 		if len(vectors) == maxVectorCount {
@@ -148,7 +147,7 @@ func (s *tcpSocket) transfer(number uintptr, name string, buffers [][]byte, retr
 			return 0, machine.ErrWouldBlock
 		case unix.EINTR:
 		default:
-			s.err = os.NewSyscallError(name, errno)
+			s.err = cmp.Or(s.err, os.NewSyscallError(name, errno))
 			return 0, s.err
 		}
 	}
@@ -156,29 +155,36 @@ func (s *tcpSocket) transfer(number uintptr, name string, buffers [][]byte, retr
 
 // Read implements machine.Socket.
 func (s *tcpSocket) Read(buffers [][]byte) (int, error) {
-	count, err := s.transfer(unix.SYS_RECVMSG, "recvmsg", buffers, machine.Readable)
-	if err == nil && count == 0 {
-		return 0, io.EOF
+	if s.closed {
+		return 0, s.err
 	}
-	if count > 0 && s.hasUrgentData {
+	count, err := s.transfer(unix.SYS_RECVMSG, "recvmsg", buffers, machine.Readable)
+	if count == 0 {
+		return 0, cmp.Or(s.err, err, io.EOF)
+	}
+	s.recordRead(count, count < countBytes(buffers))
+	if s.hasUrgentData {
 		s.postEvents(machine.Readable)
 	}
-	return count, err
+	return count, nil
 }
 
-// ReadResidualBytes reads bytes that the kernel acknowledged before a reset, which the
-// sticky error hides from Read. It returns 0 if none is left, and never reports EOF.
-func (s *tcpSocket) ReadResidualBytes(buffer []byte) int {
-	if s.closed {
-		return 0
+func countBytes(buffers [][]byte) (count int) {
+	for _, buffer := range buffers {
+		count += len(buffer)
 	}
-	count, _, _ := unix.Recvfrom(s.fd, buffer, unix.MSG_DONTWAIT)
-	return max(count, 0)
+	return count
 }
 
 // Write implements machine.Socket.
 func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
+	if s.err != nil {
+		return 0, s.err
+	}
 	count, err := s.transfer(unix.SYS_SENDMSG, "sendmsg", buffers, machine.Writable)
+	if count > 0 {
+		s.recordWrite(count < countBytes(buffers))
+	}
 	if count >= maxUnsentBytes {
 		// Coalescing would limit this connection to one socket buffer per interval.
 		s.loop.poller.backlogged = true
@@ -202,7 +208,9 @@ func (s *tcpSocket) GetUnacknowledgedBytes() (int, error) {
 		return 0, s.err
 	}
 	var count int
-	count, s.err = getKernelSendQueueBytes(uintptr(s.fd), s.writeClosed)
+	if count, s.err = getKernelSendQueueBytes(uintptr(s.fd), s.writeClosed); count > 0 {
+		s.err = checkPeerTimeout(s.fd)
+	}
 	return count, s.err
 }
 
@@ -223,6 +231,7 @@ func (s *tcpSocket) Reset() {
 	if s.err == nil {
 		s.err = net.ErrClosed
 	}
+	s.loop.poller.windowBudget.resizeWindow(s.buffers.window.size, 0)
 	s.loop.poller.closeDescriptor(s.descriptor)
 }
 

@@ -20,6 +20,10 @@ const (
 	closeTimeout = time.Minute
 	// resetPollInterval is the period of the check for a reset that follows the peer's FIN.
 	resetPollInterval = 250 * time.Millisecond
+	// residualReadTimeout is the time that the reader gets for the bytes before a reset which a write has found.
+	residualReadTimeout = 100 * time.Millisecond
+	// remoteRoundTrip is assumed for a peer on another host, because there is no portable query.
+	remoteRoundTrip = 100 * time.Millisecond
 )
 
 // tcpSocket implements machine.Socket with a pipe, and one goroutine per direction
@@ -31,9 +35,9 @@ type tcpSocket struct {
 	conn     *net.TCPConn
 	rawConn  syscall.RawConn
 	// unwrittenBytes were accepted by Write and have not yet reached the kernel.
-	unwrittenBytes atomic.Int64
-	writeClosed    atomic.Bool
-	writerDone     chan struct{}
+	unwrittenBytes         atomic.Int64
+	writeClosed            atomic.Bool
+	readerDone, writerDone chan struct{}
 	// writeMutex is held during each write to conn, and guards writeError.
 	writeMutex sync.Mutex
 	writeError error
@@ -50,7 +54,9 @@ func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
 		return nil, removeAddresses(err)
 	}
 	_ = conn.SetDeadline(time.Time{})
-	socket := &tcpSocket{loop: l, conn: conn, rawConn: rawConn, writerDone: make(chan struct{})}
+	_ = conn.SetReadBuffer(initialReadWindow)
+	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepaliveIdle, Interval: keepaliveInterval, Count: keepaliveCount})
+	socket := &tcpSocket{loop: l, conn: conn, rawConn: rawConn, readerDone: make(chan struct{}), writerDone: make(chan struct{})}
 	socket.PipeSocket, socket.pipeConn = NewPipe(l.Post)
 	l.poller.releasers[socket] = socket.Reset
 	go socket.copyFromConn()
@@ -61,24 +67,44 @@ func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
 func (s *tcpSocket) fail(err error) { _ = s.pipeConn.closeWithError(removeAddresses(err)) }
 
 func (s *tcpSocket) copyFromConn() {
-	buffer := make([]byte, chunkSize)
-	for {
-		count, err := s.conn.Read(buffer)
-		if errors.Is(err, io.EOF) {
-			if err = s.getWriteError(); err == nil {
-				_ = s.pipeConn.CloseWrite()
-				s.watchForReset()
-				return
-			}
-		}
-		if err != nil {
-			s.fail(err)
-			return
-		}
-		if _, err := s.pipeConn.Write(buffer[:count]); err != nil {
-			return
+	err := s.copyUntilReadError()
+	close(s.readerDone)
+	if errors.Is(err, io.EOF) {
+		if err = s.getWriteError(); err == nil {
+			_ = s.pipeConn.CloseWrite()
+			s.watchForReset()
 		}
 	}
+	if err != nil {
+		s.fail(err)
+	}
+}
+
+// copyUntilReadError returns nil if the pipe fails first.
+func (s *tcpSocket) copyUntilReadError() error {
+	window := readWindow{size: initialReadWindow}
+	for buffer := make([]byte, chunkSize); ; {
+		count, err := s.conn.Read(buffer)
+		if err != nil {
+			return err
+		}
+		// The time until the pipe has taken the bytes counts as backlog.
+		window.markReadable(Now())
+		if written, _ := s.pipeConn.Write(buffer[:count]); written < count {
+			return nil
+		}
+		if size := window.recordRead(Now(), count, true, s.getRoundTrip); size != window.size {
+			window.size = size
+			_ = s.conn.SetReadBuffer(size)
+		}
+	}
+}
+
+func (s *tcpSocket) getRoundTrip() time.Duration {
+	if remote, isKnown := s.conn.RemoteAddr().(*net.TCPAddr); isKnown && remote.IP.IsLoopback() {
+		return 0
+	}
+	return remoteRoundTrip
 }
 
 // getWriteError waits for a concurrent write, which it interrupts, and returns the
@@ -121,6 +147,10 @@ func (s *tcpSocket) copyToConn() {
 		s.writeMutex.Unlock()
 	}
 	if err != nil {
+		select {
+		case <-s.readerDone:
+		case <-time.After(residualReadTimeout):
+		}
 		s.fail(err)
 	}
 }

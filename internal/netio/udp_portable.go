@@ -6,19 +6,14 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"time"
-)
-
-const (
-	// drainInterval is the time that reader goroutines get to catch up after a pause.
-	drainInterval = 5 * time.Millisecond
-	maxDrainCount = 20
 )
 
 // udpSocket is an endpoint's reference to a connection, which all shards share.
 type udpSocket struct {
 	endpoint *Endpoint
 	conn     *net.UDPConn
+	// markers reports a drainMarker that conn has sent to itself.
+	markers chan struct{}
 }
 
 // getNetworkName keeps package net from opening a dual-stack socket for 0.0.0.0.
@@ -45,11 +40,12 @@ func bindUDPSockets(endpoints []*Endpoint, address netip.AddrPort, config Listen
 	}
 	_ = conn.SetReadBuffer(config.getBufferBytes())
 	_ = conn.SetWriteBuffer(config.getBufferBytes())
+	markers := make(chan struct{}, 1)
 	for _, endpoint := range endpoints {
 		if endpoint.loop.poller.isClosed() {
 			return errors.Join(net.ErrClosed, conn.Close())
 		}
-		endpoint.socket = &udpSocket{endpoint, conn}
+		endpoint.socket = &udpSocket{endpoint, conn, markers}
 		endpoint.localAddress = unmapAddress(conn.LocalAddr().(*net.UDPAddr).AddrPort())
 		endpoint.loop.poller.releasers[endpoint.socket] = endpoint.Close
 	}
@@ -62,7 +58,9 @@ func (s *udpSocket) readDatagrams() {
 	for {
 		// Other errors concern one datagram, such as an ICMP report on Windows.
 		size, source, err := s.conn.ReadFromUDPAddrPort(buffer)
-		if err == nil {
+		if err == nil && string(buffer[:size]) == drainMarker && source.Port() == s.endpoint.localAddress.Port() {
+			s.reportMarker()
+		} else if err == nil {
 			s.endpoint.findShard(buffer[:size]).enqueueDatagram(unmapAddress(source), buffer[:size])
 		} else if errors.Is(err, net.ErrClosed) {
 			return
@@ -78,16 +76,6 @@ func (s *udpSocket) send(destination netip.AddrPort, datagram []byte) {
 	}
 	counters.SentMessages++
 	counters.SentDatagrams++
-}
-
-// drain delivers datagrams until the reader has produced none for drainInterval.
-func (s *udpSocket) drain() {
-	time.Sleep(s.endpoint.loop.resumeTime.Add(drainInterval).Sub(Now()))
-	for count := 0; count < maxDrainCount && s.endpoint.drainInbox() > 0; count++ {
-		time.Sleep(drainInterval)
-	}
-	// The time spent here is not another pause.
-	s.endpoint.loop.now = Now()
 }
 
 func (s *udpSocket) close() {

@@ -28,8 +28,8 @@ type SocketConfig struct {
 // Socket is one end of a lossless virtual TCP connection. It implements machine.Socket.
 type Socket struct {
 	event
-	// DrainsAfterReset lets Read return the bytes and the FIN that arrived before a
-	// reset, as Linux does. Applications and origins set it.
+	// DrainsAfterReset lets Read return not only the bytes but also the FIN that arrived
+	// before a reset, as Linux does. Applications and origins set it.
 	DrainsAfterReset bool
 	// WritesImmutableData lets Write keep a single buffer instead of a copy.
 	WritesImmutableData bool
@@ -101,7 +101,7 @@ func (s *Socket) SetHandler(handler machine.SocketHandler) {
 
 // Read implements machine.Socket.
 func (s *Socket) Read(buffers [][]byte) (int, error) {
-	if s.err != nil && (!s.DrainsAfterReset || s.isReleased) {
+	if s.err != nil && (!s.DrainsAfterReset && len(s.unread) == 0 || s.isReleased) {
 		return 0, s.err
 	}
 	total := 0

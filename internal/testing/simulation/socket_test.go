@@ -63,9 +63,9 @@ func TestKillResetsOpenSocket(t *testing.T) {
 	_, writer, reader := newLoadedPair(t)
 	_ = writer.CloseWrite()
 	writer.process.Kill()
+	expectRead(t, reader, "abcd", nil)
 	expectRead(t, reader, "", ErrConnectionReset)
 	reader.DrainsAfterReset = true
-	expectRead(t, reader, "abcd", nil)
 	expectRead(t, reader, "", ErrConnectionReset)
 }
 

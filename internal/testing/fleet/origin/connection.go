@@ -67,17 +67,11 @@ func (c *connection) releaseSocket(release func()) {
 	}
 }
 
-// residualReader is a socket that can return the bytes that its TCP
-// acknowledged before a reset, which the sticky error hides from Read.
-type residualReader interface {
-	ReadResidualBytes(buffer []byte) int
-}
-
-// readResidualBytes yields the residual bytes of a failed socket as successive prefixes of buffer.
+// readResidualBytes yields the bytes that a failed socket received before its reset, as successive prefixes of buffer.
 func readResidualBytes(socket machine.Socket, buffer []byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for reader, canRead := socket.(residualReader); canRead; {
-			count := reader.ReadResidualBytes(buffer)
+		for canRead := true; canRead; {
+			count, _ := socket.Read([][]byte{buffer})
 			canRead = count > 0 && yield(buffer[:count])
 		}
 	}

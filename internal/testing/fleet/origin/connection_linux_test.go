@@ -39,7 +39,7 @@ func checkResetConnectionIsRead(t *testing.T, runOrigin func(context.Context, *n
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	listener, err := loop.ListenTCP(netip.MustParseAddrPort("127.0.0.1:0"), func(now machine.Time, socket machine.Socket, remote netip.AddrPort) {
-		server.Accept(now, resetObserver{socket, socket.(residualReader), cancel}, remote)
+		server.Accept(now, resetObserver{socket, cancel}, remote)
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -63,7 +63,6 @@ func checkResetConnectionIsRead(t *testing.T, runOrigin func(context.Context, *n
 
 type resetObserver struct {
 	machine.Socket
-	residualReader
 	onReset func()
 }
 

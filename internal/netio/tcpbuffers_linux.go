@@ -1,0 +1,94 @@
+//go:build !portable
+
+package netio
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+const (
+	defaultReadWindowBytes = 1 << 30
+	// The bytes that the kernel buffers before it can transmit them are limited to between these sizes.
+	minUnsentBytes = 16 << 10
+	maxUnsentBytes = 128 << 10
+	// The limit halves if a write had to wait for slowWriteDelay, and doubles below fastWriteDelay.
+	slowWriteDelay = time.Second
+	fastWriteDelay = 100 * time.Millisecond
+)
+
+// kernelBuffers holds the limits of a TCP socket's kernel buffers.
+type kernelBuffers struct {
+	window      readWindow
+	unsentLimit int32
+	// writeBlockedAt is the time of the last write if that was short, else zero.
+	writeBlockedAt machine.Time
+}
+
+// initializeBuffers replaces the kernel's automatic tuning, which takes each large read for a high
+// rate. It must follow the handshake, because the buffer size at that time limits the window scale.
+func (s *tcpSocket) initializeBuffers() {
+	s.applyReadWindow(initialReadWindow)
+}
+
+func (s *tcpSocket) applyReadWindow(size int) {
+	_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, int32(size))
+	_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, int32(size))
+	if size <= initialReadWindow {
+		return
+	}
+	// The kernel doubles the value, after limiting it to net.core.rmem_max. Only automatic tuning exceeds that limit.
+	if actual, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF); actual < 2*size {
+		_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(0))
+	}
+}
+
+func (s *tcpSocket) getRoundTrip() time.Duration {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+}
+
+func (s *tcpSocket) recordRead(byteCount int, isDrained bool) {
+	window := &s.buffers.window
+	size := window.recordRead(s.loop.now, byteCount, isDrained, s.getRoundTrip)
+	if size = s.loop.poller.windowBudget.resizeWindow(window.size, size); size != window.size {
+		window.size = size
+		s.applyReadWindow(size)
+	}
+}
+
+func (s *tcpSocket) recordWrite(isShort bool) {
+	buffers, limit := &s.buffers, s.buffers.unsentLimit
+	switch delay := s.loop.now.Sub(buffers.writeBlockedAt); {
+	case buffers.writeBlockedAt == 0:
+	case delay > slowWriteDelay:
+		limit = max(limit/2, minUnsentBytes)
+	case delay < fastWriteDelay:
+		limit = min(limit*2, maxUnsentBytes)
+	}
+	if buffers.writeBlockedAt = 0; isShort {
+		buffers.writeBlockedAt = s.loop.now
+	}
+	if limit != buffers.unsentLimit {
+		buffers.unsentLimit = limit
+		_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
+	}
+}
+
+// windowBudget bounds the sum of a loop's read windows beyond initialReadWindow each.
+type windowBudget struct{ freeBytes int64 }
+
+// resizeWindow returns the size up to requested that a window of the current size gets. No window
+// gets more than remains afterwards, so every socket finds a part of the budget.
+func (b *windowBudget) resizeWindow(current, requested int) int {
+	b.freeBytes += int64(max(current-initialReadWindow, 0))
+	granted := int(min(int64(requested), max(int64(current), initialReadWindow+b.freeBytes/2)))
+	b.freeBytes -= int64(max(granted-initialReadWindow, 0))
+	return granted
+}
