@@ -1,78 +1,120 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/wire"
 )
 
-// limiterQuantum is the time's worth of a user's rate that one socket gets per turn.
-const limiterQuantum = 20 * time.Millisecond
+const (
+	// A turn transfers the bytes of limiterQuantum or one segment, and the turns of all waiting sockets at most those of limiterRound.
+	limiterQuantum = 20 * time.Millisecond
+	limiterRound   = time.Second
+)
 
-// limitedSocket applies a user's rate limit to an origin's socket. Flow control
-// passes the backpressure on to both the origin and the sender.
+// rateLimiter applies a user's rate limit to the origin sockets of one session. It charges
+// the bytes transferred. Flow control passes the backpressure on to the origin and the sender.
+type rateLimiter struct {
+	shard *shard
+	// pacer is shared by the user's sessions, and serves them in the order of their charges.
+	pacer   *congestion.Pacer
+	readyAt machine.Time
+	waiting []*limitedDirection
+	timer   machine.Timer[*rateLimiter]
+}
+
+// limitedDirection is the reading or the writing of a limitedSocket.
+type limitedDirection struct {
+	handler machine.SocketHandler
+	event   machine.SocketEvents
+	// turnBytes is the size of a turn that has been granted and not used yet.
+	turnBytes int
+	isWaiting bool
+}
+
 type limitedSocket struct {
 	machine.Socket
-	shard   *shard
-	pacer   *congestion.Pacer
-	handler machine.SocketHandler
-	timer   machine.Timer[*limitedSocket]
-	// creditBytes have been charged to the pacer and may be used from creditAt on.
-	creditBytes int
-	creditAt    machine.Time
+	limiter          *rateLimiter
+	reading, writing limitedDirection
 }
 
-func newLimitedSocket(socket machine.Socket, shard *shard, pacer *congestion.Pacer) *limitedSocket {
-	limited := &limitedSocket{Socket: socket, shard: shard, pacer: pacer}
-	limited.timer.Owner = limited
-	return limited
-}
-
-func (l *limitedSocket) SetHandler(handler machine.SocketHandler) {
-	l.handler = handler
-	l.Socket.SetHandler(handler)
-}
-
-func (l *limitedSocket) Read(buffers [][]byte) (int, error) {
-	return l.transfer(buffers, l.Socket.Read)
-}
-
-func (l *limitedSocket) Write(buffers [][]byte) (int, error) {
-	return l.transfer(buffers, l.Socket.Write)
-}
-
-// reserve takes the next turn in the user's virtual queue, which serves the user's sockets in order.
-func (l *limitedSocket) reserve() {
-	now := l.shard.now
-	l.creditBytes = max(l.pacer.GetRate().GetByteCount(limiterQuantum), congestion.PacketSize)
-	l.creditAt = now.Add(l.pacer.Reserve(now, l.creditBytes) - 2*limiterQuantum)
-}
-
-func (l *limitedSocket) transfer(buffers [][]byte, call func([][]byte) (int, error)) (int, error) {
-	if l.creditBytes == 0 {
-		l.reserve()
+// limitRate returns socket, subject to the user's rate limit if there is one.
+func (s *session) limitRate(socket machine.Socket) machine.Socket {
+	if s.user.pacer.GetRate() == 0 {
+		return socket
 	}
-	if l.shard.now < l.creditAt {
-		l.shard.throttled.Schedule(&l.timer, l.creditAt)
+	if s.limiter == nil {
+		s.limiter = &rateLimiter{shard: s.shard, pacer: &s.user.pacer}
+		s.limiter.timer.Owner = s.limiter
+	}
+	return &limitedSocket{socket, s.limiter, limitedDirection{event: machine.Readable}, limitedDirection{event: machine.Writable}}
+}
+
+func (s *limitedSocket) SetHandler(handler machine.SocketHandler) {
+	s.reading.handler, s.writing.handler = handler, handler
+	s.Socket.SetHandler(handler)
+}
+
+func (s *limitedSocket) Read(buffers [][]byte) (int, error) {
+	return s.limiter.transfer(&s.reading, buffers, s.Socket.Read)
+}
+
+func (s *limitedSocket) Write(buffers [][]byte) (int, error) {
+	return s.limiter.transfer(&s.writing, buffers, s.Socket.Write)
+}
+
+func (l *rateLimiter) getTurnBytes() int {
+	rate := l.pacer.GetRate()
+	return min(max(rate.GetByteCount(limiterQuantum), wire.MaxSegmentSize), 1+rate.GetByteCount(limiterRound)/(1+len(l.waiting)))
+}
+
+func (l *rateLimiter) transfer(direction *limitedDirection, buffers [][]byte, call func([][]byte) (int, error)) (int, error) {
+	now, limit := l.shard.now, direction.turnBytes
+	if limit == 0 && now >= l.readyAt && len(l.waiting) == 0 {
+		limit = l.getTurnBytes()
+	}
+	if direction.turnBytes = 0; limit == 0 {
+		l.enqueue(direction)
 		return 0, machine.ErrWouldBlock
 	}
-	remaining := l.creditBytes
-	for index, buffer := range buffers {
-		if len(buffer) >= remaining {
-			buffers = append(buffers[:index], buffer[:remaining])
-			break
-		}
-		remaining -= len(buffer)
-	}
-	count, err := call(buffers)
-	if l.creditBytes -= count; l.creditBytes == 0 {
-		l.reserve()
-		l.shard.throttled.Schedule(&l.timer, l.creditAt)
+	count, err := call(truncateBuffers(buffers, limit))
+	l.readyAt = now.Add(l.pacer.Reserve(now, count) - 2*limiterQuantum)
+	if count == limit {
+		// The caller waits for an event, which the socket may never send.
+		l.enqueue(direction)
 	}
 	return count, err
 }
 
-func (l *limitedSocket) resume(now machine.Time) {
-	l.handler.HandleSocketEvents(now, machine.Readable|machine.Writable)
+func truncateBuffers(buffers [][]byte, limit int) [][]byte {
+	for index, buffer := range buffers {
+		if len(buffer) >= limit {
+			return append(buffers[:index], buffer[:limit])
+		}
+		limit -= len(buffer)
+	}
+	return buffers
+}
+
+func (l *rateLimiter) enqueue(direction *limitedDirection) {
+	if !direction.isWaiting {
+		direction.isWaiting, l.waiting = true, append(l.waiting, direction)
+		l.shard.throttled.Schedule(&l.timer, l.readyAt)
+	}
+}
+
+// resume grants the next turn. The transfer follows in the same Advance, so the timer then rechecks readyAt.
+func (l *rateLimiter) resume(now machine.Time) {
+	if now >= l.readyAt {
+		direction := l.waiting[0]
+		l.waiting = slices.Delete(l.waiting, 0, 1)
+		direction.isWaiting, direction.turnBytes = false, l.getTurnBytes()
+		direction.handler.HandleSocketEvents(now, direction.event)
+	}
+	if len(l.waiting) > 0 {
+		l.shard.throttled.Schedule(&l.timer, max(l.readyAt, now+1))
+	}
 }

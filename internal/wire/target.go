@@ -3,6 +3,7 @@ package wire
 import (
 	"fmt"
 	"net"
+	"net/netip"
 	"strconv"
 )
 
@@ -20,11 +21,34 @@ const (
 	NetworkUDP
 )
 
+// Family is an IP address family.
+type Family uint8
+
+// The families.
+const (
+	FamilyAny Family = iota
+	FamilyIPv4
+	FamilyIPv6
+)
+
+// GetFamily returns the family of address. An IPv4-mapped address counts as IPv4.
+func GetFamily(address netip.Addr) Family {
+	if address.Unmap().Is4() {
+		return FamilyIPv4
+	}
+	return FamilyIPv6
+}
+
+// Includes reports whether f is other or FamilyAny.
+func (f Family) Includes(other Family) bool { return f == FamilyAny || f == other }
+
 // Target is the origin of a flow. The gateway resolves Host.
 type Target struct {
 	Network Network
-	Host    string
-	Port    uint16
+	// Family restricts the addresses of Host.
+	Family Family
+	Host   string
+	Port   uint16
 }
 
 // ParseTarget parses "host:port" as a TCP target.

@@ -43,7 +43,7 @@ SIGTERM or SIGINT starts a drain: users move to other gateways, and open flows g
 	flags.Var(config.NewCount(&settings.ProbePort, 0, 0, math.MaxUint16), "probe-port", "UDP `PORT` that tests relays' NATs (default: the listen port plus 1)")
 	flags.Var(config.NewValue(&settings.CoalesceInterval, "DURATION", "2ms", config.ParseDuration), "coalesce-interval", "minimum time between polls of a busy loop; longer saves CPU and adds latency")
 	flags.Var(config.NewValue(&settings.DrainTimeout, "DURATION", "60s", config.ParseDuration), "drain-timeout", "time after SIGTERM at which the remaining flows are reset")
-	flags.Var(config.NewValue(&settings.EgressSource, "IP", "", config.ParseIP), "egress-source", "source address of connections to origins")
+	flags.Var(config.NewList(&settings.EgressSources, "IP,...", config.ParseIP), "egress-source", "source addresses of connections to origins; each user keeps one per IP version")
 	flags.Var(config.NewList(&settings.EgressAllow, "CIDR,...", config.ParsePrefix), "egress-allow", "private or local prefixes that users may reach")
 	flags.Var(config.NewCount(&limits.MaxFlowCount, 200_000, 1, math.MaxInt32), "max-flows", "limit on open flows; lowered to fit the descriptor limit")
 	flags.Var(config.NewCount(&limits.MaxSessionCount, 100_000, 1, math.MaxInt32), "max-sessions", "limit on sessions")

@@ -18,6 +18,7 @@ import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/gateway/egress"
+	"lirra.example/lirra/internal/gateway/egress/dns"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
@@ -40,9 +41,9 @@ type GatewayConfig struct {
 	ProbePort        int
 	CoalesceInterval time.Duration
 	// DrainTimeout bounds the wait for open flows at shutdown.
-	DrainTimeout time.Duration
-	EgressSource netip.Addr
-	EgressAllow  []netip.Prefix
+	DrainTimeout  time.Duration
+	EgressSources []netip.Addr
+	EgressAllow   []netip.Prefix
 	// Limits.MaxFlowCount must be positive. It is lowered to fit the descriptor limit.
 	Limits                         gateway.Limits
 	SeparateAddresses, PooledState bool
@@ -68,6 +69,9 @@ type gatewayService struct {
 }
 
 func (c *GatewayConfig) startService(ctx context.Context, node NodeConfig) (*service, error) {
+	if err := egress.SourcePool(c.EgressSources).Check(); err != nil {
+		return nil, fmt.Errorf("--egress-source: %w", err)
+	}
 	self, err := c.loadIdentity(ctx, RoleGateway, node.StateDirectory, findGatewayEntry)
 	if err != nil {
 		return nil, err
@@ -104,8 +108,9 @@ func (c *GatewayConfig) startService(ctx context.Context, node NodeConfig) (*ser
 
 // bindShards creates the loops and the gateway, and returns the bound address.
 func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, error) {
-	for range cmp.Or(s.config.LoopCount, min(runtime.GOMAXPROCS(0), maxDefaultLoopCount)) {
-		loop, err := netio.NewLoop(netio.LoopConfig{CoalesceInterval: s.config.CoalesceInterval})
+	loopCount := cmp.Or(s.config.LoopCount, min(runtime.GOMAXPROCS(0), maxDefaultLoopCount))
+	for range loopCount {
+		loop, err := netio.NewLoop(netio.LoopConfig{CoalesceInterval: s.config.CoalesceInterval, ReadWindowBytes: s.config.Limits.MemoryBytes / int64(loopCount)})
 		if err != nil {
 			return address, err
 		}
@@ -129,7 +134,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		ProbeHost: probeEndpoint, ProbePort: probeEndpoint.GetLocalAddress().Port(),
 		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
 	}
-	policy := egress.Config{Source: s.config.EgressSource, Allow: s.config.EgressAllow, Logger: s.logger}
+	policy := egress.Config{Sources: s.config.EgressSources, Names: dns.NewCache(dns.LookUpSystem), Allow: s.config.EgressAllow, Logger: s.logger}
 	for _, publicAddress := range s.entry.Addresses {
 		policy.OwnAddresses = append(policy.OwnAddresses, publicAddress.Addr())
 	}

@@ -8,12 +8,14 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
 
+	"lirra.example/lirra/internal/gateway/egress/dns"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/wire"
@@ -30,25 +32,29 @@ type fixture struct {
 	// outcomes maps an IP address to its connect error. Other addresses accept.
 	outcomes           map[string]error
 	attempts, canceled []string
+	user               wire.UserID
+	rotationCount      atomic.Int32
 	lastSource         netip.Addr
 }
 
-// LookupNetIP resolves "name/A/B" to the addresses A and B.
-func (*fixture) LookupNetIP(ctx context.Context, _, host string) ([]netip.Addr, error) {
-	switch host {
-	case "slow":
-		<-ctx.Done()
-		return nil, ctx.Err()
-	case "unknown":
-		return nil, &net.DNSError{Err: "no such host", IsNotFound: true}
-	case "no-descriptors":
-		return nil, &net.DNSError{Err: os.NewSyscallError("socket", syscall.EMFILE).Error()}
+// lookUpMock resolves "name/A/B" to the addresses A and B. With "slow6/" instead of "name/", AAAA queries get no answer.
+func (f *fixture) lookUpMock(_ context.Context, question dns.Question) (answer dns.Answer) {
+	labels := strings.Split(question.Name, "/")
+	switch {
+	case labels[0] == "slow", labels[0] == "slow4" && question.Family == wire.FamilyIPv4, labels[0] == "slow6" && question.Family == wire.FamilyIPv6:
+		<-f.t.Context().Done()
+		return dns.Answer{Err: context.DeadlineExceeded}
+	case labels[0] == "no-descriptors":
+		return dns.Answer{Err: os.NewSyscallError("socket", syscall.EMFILE)}
+	case labels[0] == "rotating" && question.Family == wire.FamilyIPv4:
+		return dns.Answer{Addresses: []netip.Addr{netip.AddrFrom4([4]byte{192, 0, 2, byte(f.rotationCount.Add(1))})}}
 	}
-	var addresses []netip.Addr
-	for _, text := range strings.Split(host, "/")[1:] {
-		addresses = append(addresses, netip.MustParseAddr(text))
+	for _, text := range labels[1:] {
+		if address := netip.MustParseAddr(text); wire.GetFamily(address) == question.Family {
+			answer.Addresses = append(answer.Addresses, address)
+		}
 	}
-	return addresses, nil
+	return answer
 }
 
 func (f *fixture) connectMock(address netip.AddrPort, source netip.Addr, _ time.Duration, done func(machine.Time, machine.Socket, error)) func() {
@@ -75,7 +81,7 @@ func newFixture(t *testing.T, config Config) *fixture {
 		t.Fatal(err)
 	}
 	f := &fixture{t: t}
-	config.Resolver = f
+	config.Names = dns.NewCache(f.lookUpMock)
 	f.Dialer = NewDialer(loop, config)
 	f.connect = f.connectMock
 	f.listenUDP = func(netip.Addr) (packetConn, error) { return nil, syscall.EMFILE }
@@ -99,10 +105,10 @@ type dialResult struct {
 
 func (f *fixture) dialTarget(target wire.Target) dialResult {
 	results := make(chan dialResult, 1)
-	f.loop.Post(func(now machine.Time) {
+	f.loop.Post(func(machine.Time) {
 		callAllowed := false
 		f.attempts = nil
-		f.Dial(now, target, func(_ machine.Time, socket machine.Socket, reason wire.Reason) {
+		f.Dial(f.user, target, func(_ machine.Time, socket machine.Socket, reason wire.Reason) {
 			if !callAllowed {
 				f.t.Error("done ran inside Dial, or twice")
 				return
@@ -128,6 +134,8 @@ func receiveValue[T any](t *testing.T, channel chan T) (value T) {
 func (f *fixture) checkDial(host string, port uint16, expectedReason wire.Reason, expectedAttempts ...string) {
 	f.t.Helper()
 	result := f.dialTarget(wire.Target{Host: host, Port: port})
+	// The families resolve concurrently, so only the order within each is fixed.
+	slices.SortStableFunc(f.attempts, func(a, b string) int { return netip.MustParseAddr(a).BitLen() - netip.MustParseAddr(b).BitLen() })
 	if result.reason != expectedReason || (result.socket != nil) != (expectedReason == wire.ReasonNone) || !slices.Equal(f.attempts, expectedAttempts) {
 		f.t.Errorf("dial %s port %d: %+v after attempts %v, expected %q after %v", host, port, result, f.attempts, expectedReason, expectedAttempts)
 	}
@@ -152,7 +160,7 @@ func TestDefaultPolicy(t *testing.T) {
 
 func TestAllowListAndSource(t *testing.T) {
 	source := netip.MustParseAddr("192.0.2.9")
-	f := newFixture(t, Config{Source: source, Allow: []netip.Prefix{netip.MustParsePrefix("10.1.0.0/16")}})
+	f := newFixture(t, Config{Sources: SourcePool{source}, Allow: []netip.Prefix{netip.MustParsePrefix("10.1.0.0/16")}})
 	f.checkDial("::ffff:10.1.2.3", 80, wire.ReasonNone, "10.1.2.3")
 	if f.lastSource != source {
 		t.Errorf("source is %v, expected %v", f.lastSource, source)
@@ -187,13 +195,13 @@ func TestFailureReasons(t *testing.T) {
 func TestFurtherAddresses(t *testing.T) {
 	f := newFixture(t, Config{})
 	f.outcomes = map[string]error{"2001:db8::1": syscall.ENETUNREACH, "192.0.2.1": syscall.ECONNREFUSED, "192.0.2.2": errNoResponse}
-	f.checkDial("name/2001:db8::1/2001:db8::2/192.0.2.1", 80, wire.ReasonNone, "2001:db8::1", "192.0.2.1", "2001:db8::2")
+	f.checkDial("name/2001:db8::1/2001:db8::2/192.0.2.1", 80, wire.ReasonNone, "192.0.2.1", "2001:db8::1", "2001:db8::2")
 	f.checkDial("name/192.0.2.1/2001:db8::1", 80, wire.ReasonConnectionRefused, "192.0.2.1", "2001:db8::1")
 	f.checkDial("name/192.0.2.2/192.0.2.3", 80, wire.ReasonNone, "192.0.2.2", "192.0.2.3")
 	if !slices.Equal(f.canceled, []string{"192.0.2.2"}) {
 		t.Errorf("canceled attempts are %v, expected only 192.0.2.2", f.canceled)
 	}
-	f.checkDial("name"+strings.Repeat("/192.0.2.1", 20), 80, wire.ReasonConnectionRefused, slices.Repeat([]string{"192.0.2.1"}, maxAddressCount)...)
+	f.checkDial("name"+strings.Repeat("/192.0.2.1", 20), 80, wire.ReasonConnectionRefused, slices.Repeat([]string{"192.0.2.1"}, maxAttemptCount)...)
 }
 
 func TestTimeout(t *testing.T) {
@@ -206,15 +214,40 @@ func TestTimeout(t *testing.T) {
 	f.checkDial("slow", 80, wire.ReasonNameNotResolved)
 }
 
-func TestResolutionLimit(t *testing.T) {
+func TestUnansweredFamilyDoesNotFailDial(t *testing.T) {
+	f := newFixture(t, Config{Timeout: time.Hour})
+	f.checkDial("slow6/192.0.2.1", 443, wire.ReasonNone, "192.0.2.1")
+	f.checkDial("slow4/2001:db8::1", 443, wire.ReasonNone, "2001:db8::1")
+}
+
+func TestTargetFamilyRestrictsAddresses(t *testing.T) {
 	f := newFixture(t, Config{})
-	for range maxResolutionCount {
-		f.resolutionSlots <- struct{}{}
+	for family, expected := range map[wire.Family]string{wire.FamilyIPv4: "192.0.2.1", wire.FamilyIPv6: "2001:db8::1"} {
+		f.outcomes = map[string]error{expected: syscall.ECONNREFUSED}
+		if f.dialTarget(wire.Target{Family: family, Host: "name/192.0.2.1/2001:db8::1", Port: 80}); !slices.Equal(f.attempts, []string{expected}) {
+			t.Errorf("family %d: attempts = %v, expected only %s", family, f.attempts, expected)
+		}
 	}
-	f.checkDial("name/192.0.2.1", 80, wire.ReasonOverloaded)
-	f.checkDial("192.0.2.1", 80, wire.ReasonNone, "192.0.2.1")
-	<-f.resolutionSlots
-	for range 2 {
-		f.checkDial("name/192.0.2.1", 80, wire.ReasonNone, "192.0.2.1")
+}
+
+func TestEachUserKeepsOneSourcePerFamily(t *testing.T) {
+	var pool SourcePool
+	for _, text := range []string{"198.51.100.1", "198.51.100.2", "198.51.100.3", "2001:db8:1::1", "2001:db8:2::1", "2001:db8:2::2"} {
+		pool = append(pool, netip.MustParseAddr(text))
+	}
+	f, userCounts := newFixture(t, Config{Sources: pool}), map[netip.Addr]int{}
+	for f.user = range wire.UserID(300) {
+		for family, origin := range map[wire.Family]string{wire.FamilyIPv4: "192.0.2.1", wire.FamilyIPv6: "2001:db8::1"} {
+			f.checkDial(origin, 80, wire.ReasonNone, origin)
+			userCounts[f.lastSource]++
+			if source, _ := pool[1:].selectSource(f.user, family); wire.GetFamily(source) != family || source != f.lastSource && f.lastSource != pool[0] {
+				t.Fatalf("user %d moves from %v to %v when %v is removed", f.user, f.lastSource, source, pool[0])
+			}
+		}
+	}
+	for _, source := range pool {
+		if userCounts[source] < 70 {
+			t.Errorf("%v has %d users, expected about 100", source, userCounts[source])
+		}
 	}
 }

@@ -46,7 +46,7 @@ type policy struct {
 
 func newPolicy(config Config) *policy {
 	result := &policy{allowedPrefixes: config.Allow, listInterfaceAddresses: net.InterfaceAddrs, logger: config.Logger}
-	for _, address := range append([]netip.Addr{config.Source}, config.OwnAddresses...) {
+	for _, address := range slices.Concat(config.OwnAddresses, config.Sources) {
 		result.ownAddresses = append(result.ownAddresses, address.Unmap())
 	}
 	return result

@@ -1,43 +1,101 @@
 package egress
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/wire"
 )
 
-// attemptDelay is the time after which the next address is tried in parallel.
-const attemptDelay = 250 * time.Millisecond
+// The delays are those of RFC 8305.
+const (
+	// attemptDelay is the time after which the next address is tried in parallel.
+	attemptDelay = 250 * time.Millisecond
+	// resolutionDelay is the wait for the preferred family once the other has resolved.
+	resolutionDelay = 50 * time.Millisecond
+	maxAttemptCount = 8
+)
 
-// connectRace tries the addresses of one target and keeps the first connection.
+// connectRace tries the addresses of one target as they resolve, and keeps the first connection.
 type connectRace struct {
-	dialer       *Dialer
-	done         doneFunc
-	addresses    []netip.AddrPort
-	pendingCount int
-	reason       wire.Reason
+	dialer *Dialer
+	user   wire.UserID
+	port   uint16
+	// done is nil once it has been called.
+	done       doneFunc
+	addresses  []netip.Addr
+	lastFamily wire.Family
+	// resolutionReason is reported only if no attempt has started.
+	resolutionReason, connectReason wire.Reason
+
+	resolvedCount, startedCount, failedCount int
 	// cancels holds the cancel functions of the deadline and of all attempts.
-	cancels     []func()
+	cancels []func()
+	// cancelDelay is not nil while the next attempt must wait.
 	cancelDelay func()
 }
 
-func (d *Dialer) startConnectRace(addresses []netip.AddrPort, deadline machine.Time, done doneFunc) {
-	race := &connectRace{dialer: d, done: done, addresses: addresses, cancelDelay: func() {}}
-	race.cancels = append(race.cancels, d.loop.Schedule(deadline.Sub(netio.Now()), func(now machine.Time) {
-		race.finish(now, nil, selectReason(race.reason, wire.ReasonConnectTimeout))
-	}))
-	race.startAttempt()
+func (d *Dialer) startConnectRace(user wire.UserID, target wire.Target, done doneFunc) {
+	race := &connectRace{dialer: d, user: user, port: target.Port, done: done, lastFamily: families[1]}
+	race.cancels = append(race.cancels, d.loop.Schedule(d.config.Timeout, race.handleTimeout))
+	d.resolveHost(user, target, func(result resolution) {
+		d.loop.Post(func(now machine.Time) { race.handleResolution(now, result) })
+	})
 }
 
+func (r *connectRace) handleResolution(now machine.Time, result resolution) {
+	if r.done == nil {
+		return
+	}
+	allowed := r.dialer.removeDenied(result, r.port)
+	if len(allowed) == 0 {
+		r.resolutionReason = selectReason(r.resolutionReason, cmp.Or(result.reason, wire.ReasonEgressDenied))
+	}
+	r.addresses = append(r.addresses, allowed...)
+	r.resolvedCount++
+	if r.startedCount == 0 {
+		r.stopDelay()
+	}
+	if r.resolvedCount == 1 && result.family != families[0] {
+		r.startDelay(resolutionDelay)
+	}
+	r.advance(now)
+}
+
+func (r *connectRace) advance(now machine.Time) {
+	switch hasAddress := len(r.addresses) > 0 && r.startedCount < maxAttemptCount; {
+	case hasAddress && r.cancelDelay == nil:
+		r.startAttempt()
+	case !hasAddress && r.resolvedCount == len(families) && r.failedCount == r.startedCount:
+		r.finish(now, nil, cmp.Or(r.connectReason, r.resolutionReason))
+	}
+}
+
+// startAttempt alternates the families, so that an unreachable one costs one attempt.
 func (r *connectRace) startAttempt() {
-	r.cancelDelay()
-	r.pendingCount++
-	r.cancels = append(r.cancels, r.dialer.connect(r.addresses[0], r.dialer.config.Source, 0, r.handleResult))
-	if r.addresses = r.addresses[1:]; len(r.addresses) > 0 {
-		r.cancelDelay = r.dialer.loop.Schedule(attemptDelay, func(machine.Time) { r.startAttempt() })
+	index := max(slices.IndexFunc(r.addresses, func(address netip.Addr) bool { return wire.GetFamily(address) != r.lastFamily }), 0)
+	address := r.addresses[index].Unmap()
+	r.addresses, r.lastFamily = slices.Delete(r.addresses, index, index+1), wire.GetFamily(address)
+	r.startedCount++
+	source, _ := r.dialer.config.Sources.selectSource(r.user, r.lastFamily)
+	r.cancels = append(r.cancels, r.dialer.connect(netip.AddrPortFrom(address, r.port), source, 0, r.handleResult))
+	r.startDelay(attemptDelay)
+}
+
+func (r *connectRace) startDelay(delay time.Duration) {
+	r.cancelDelay = r.dialer.loop.Schedule(delay, func(now machine.Time) {
+		r.stopDelay()
+		r.advance(now)
+	})
+}
+
+func (r *connectRace) stopDelay() {
+	if r.cancelDelay != nil {
+		r.cancelDelay()
+		r.cancelDelay = nil
 	}
 }
 
@@ -46,19 +104,26 @@ func (r *connectRace) handleResult(now machine.Time, socket machine.Socket, err 
 		r.finish(now, socket, wire.ReasonNone)
 		return
 	}
-	r.pendingCount--
-	r.reason = selectReason(r.reason, classifySocketError(err))
-	if len(r.addresses) > 0 {
-		r.startAttempt()
-	} else if r.pendingCount == 0 {
-		r.finish(now, nil, r.reason)
+	r.failedCount++
+	r.connectReason = selectReason(r.connectReason, classifySocketError(err))
+	r.stopDelay()
+	r.advance(now)
+}
+
+func (r *connectRace) handleTimeout(now machine.Time) {
+	if r.startedCount == 0 {
+		r.finish(now, nil, selectReason(r.resolutionReason, wire.ReasonNameNotResolved))
+	} else {
+		r.finish(now, nil, selectReason(r.connectReason, wire.ReasonConnectTimeout))
 	}
 }
 
 func (r *connectRace) finish(now machine.Time, socket machine.Socket, reason wire.Reason) {
-	r.cancelDelay()
+	r.stopDelay()
 	for _, cancel := range r.cancels {
 		cancel()
 	}
-	r.done(now, socket, reason)
+	done := r.done
+	r.done = nil
+	done(now, socket, reason)
 }

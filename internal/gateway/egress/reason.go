@@ -3,9 +3,9 @@ package egress
 import (
 	"errors"
 	"slices"
-	"strings"
 	"syscall"
 
+	"lirra.example/lirra/internal/gateway/egress/dns"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -19,7 +19,7 @@ const (
 
 // reasonPrecedence orders the failures of a target's addresses from least to most informative.
 var reasonPrecedence = []wire.Reason{
-	wire.ReasonNetworkUnreachable, wire.ReasonHostUnreachable, wire.ReasonEgressDenied,
+	wire.ReasonNetworkUnreachable, wire.ReasonNameNotResolved, wire.ReasonUserLimit, wire.ReasonHostUnreachable, wire.ReasonEgressDenied,
 	wire.ReasonConnectTimeout, wire.ReasonOverloaded, wire.ReasonConnectionRefused,
 }
 
@@ -52,9 +52,12 @@ func classifySocketError(err error) wire.Reason {
 }
 
 func classifyResolverError(err error) wire.Reason {
-	// net.DNSError keeps only the text of a socket error.
-	if err != nil && strings.Contains(err.Error(), ": "+syscall.EMFILE.Error()) {
+	switch {
+	case errors.Is(err, dns.ErrQueueFull):
+		return wire.ReasonUserLimit
+	case classifySocketError(err) == wire.ReasonOverloaded:
 		return wire.ReasonOverloaded
+	default:
+		return wire.ReasonNameNotResolved
 	}
-	return wire.ReasonNameNotResolved
 }

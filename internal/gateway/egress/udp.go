@@ -6,20 +6,16 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"time"
 
+	"lirra.example/lirra/internal/lru"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/udpframe"
 )
 
-const (
-	// peerGenerationSize is the number of latest destinations from which replies are always accepted.
-	peerGenerationSize = 512
-	maxCachedNameCount = 64
-	nameCacheLifetime  = 30 * time.Second
-)
+// maxPeerCount bounds the latest destinations from which replies are accepted.
+const maxPeerCount = 1024
 
 // packetConn is the part of *net.UDPConn that an association uses.
 type packetConn interface {
@@ -32,46 +28,59 @@ func listenUDP(source netip.Addr) (packetConn, error) {
 	return net.ListenUDP("udp", &net.UDPAddr{IP: source.AsSlice()})
 }
 
-type cachedName struct {
-	// addresses is empty if the name did not resolve or is denied.
-	addresses []netip.AddrPort
-	expiry    time.Time
-}
-
-// association relays between the frames of a wire.NetworkUDP flow and one UDP
-// socket. It drops datagrams to denied destinations, and datagrams from IP
+// association relays between the frames of a wire.NetworkUDP flow and its UDP
+// sockets. It drops datagrams to denied destinations, and datagrams from IP
 // addresses to which the flow has not sent.
 type association struct {
 	dialer *Dialer
+	user   wire.UserID
+	family wire.Family
 	stream *netio.PipeConn
-	conn   packetConn
-	names  map[wire.Target]cachedName
+	// conns has one socket per source address. Without a source pool, one serves both families.
+	conns map[netip.Addr]packetConn
+	names nameTable
 
-	// mutex guards the two generations of peers.
-	mutex                sync.Mutex
-	peers, previousPeers map[netip.Addr]bool
+	peerMutex sync.Mutex
+	peers     *lru.Cache[netip.Addr, struct{}]
 }
 
-func (d *Dialer) openAssociation() (machine.Socket, wire.Reason) {
-	conn, err := d.listenUDP(d.config.Source)
-	if err != nil {
-		return nil, classifySocketError(err)
-	}
+func (d *Dialer) openAssociation(user wire.UserID, family wire.Family) (machine.Socket, wire.Reason) {
 	socket, stream := netio.NewPipe(d.loop.Post)
-	flow := &association{dialer: d, stream: stream, conn: conn, names: map[wire.Target]cachedName{}, peers: map[netip.Addr]bool{}}
-	go flow.relayDatagrams()
+	a := &association{
+		dialer: d, user: user, family: family, stream: stream, conns: map[netip.Addr]packetConn{},
+		names: nameTable{entries: lru.New[string, *pinnedName](maxPinnedNameCount)}, peers: lru.New[netip.Addr, struct{}](maxPeerCount),
+	}
+	for _, family := range families {
+		if source, found := d.config.Sources.selectSource(user, family); found && a.conns[source] == nil {
+			conn, err := d.listenUDP(source)
+			if err != nil {
+				a.closeConns()
+				return nil, classifySocketError(err)
+			}
+			a.conns[source] = conn
+		}
+	}
+	go a.relayDatagrams()
 	return socket, wire.ReasonNone
+}
+
+func (a *association) closeConns() {
+	for _, conn := range a.conns {
+		_ = conn.Close()
+	}
 }
 
 // relayDatagrams runs until the stream from the sender ends.
 func (a *association) relayDatagrams() {
-	var receiver sync.WaitGroup
-	receiver.Go(a.receiveDatagrams)
+	var receivers sync.WaitGroup
+	for _, conn := range a.conns {
+		receivers.Go(func() { a.receiveDatagrams(conn) })
+	}
 	if err := a.sendDatagrams(); !errors.Is(err, io.EOF) {
 		a.stream.Abort()
 	}
-	_ = a.conn.Close()
-	receiver.Wait()
+	a.closeConns()
+	receivers.Wait()
 	_ = a.stream.Close()
 }
 
@@ -81,39 +90,38 @@ func (a *association) sendDatagrams() error {
 		if err != nil {
 			return err
 		}
-		if addresses := a.resolveDestination(frame.Host, frame.Port); len(addresses) > 0 {
-			a.addPeer(addresses[0].Addr())
-			_, _ = a.conn.WriteToUDPAddrPort(frame.Payload, addresses[0])
+		if literal, err := netip.ParseAddr(frame.Host); err == nil {
+			a.sendDatagram(frame, literal)
+		} else {
+			a.sendToName(frame)
 		}
 	}
 }
 
-// resolveDestination returns the allowed addresses of host.
-func (a *association) resolveDestination(host string, port uint16) []netip.AddrPort {
-	if literal, err := netip.ParseAddr(host); err == nil {
-		addresses, _ := a.dialer.selectAddresses([]netip.Addr{literal}, port)
-		return addresses
+// sendDatagram sends frame to the first of addresses that is allowed and has a route, and reports whether there is one.
+func (a *association) sendDatagram(frame udpframe.Frame, addresses ...netip.Addr) bool {
+	for _, address := range addresses {
+		destination := netip.AddrPortFrom(address.Unmap(), frame.Port)
+		source, found := a.dialer.config.Sources.selectSource(a.user, wire.GetFamily(address))
+		if !found || !a.dialer.policy.isAllowed(destination) {
+			continue
+		}
+		a.peerMutex.Lock()
+		a.peers.Put(destination.Addr(), struct{}{})
+		a.peerMutex.Unlock()
+		if _, err := a.conns[source].WriteToUDPAddrPort(frame.Payload, destination); err == nil {
+			return true
+		}
 	}
-	key := wire.Target{Host: host, Port: port}
-	if entry := a.names[key]; time.Now().Before(entry.expiry) {
-		return entry.addresses
-	}
-	if len(a.names) == maxCachedNameCount {
-		clear(a.names)
-	}
-	addresses, reason := a.dialer.resolveName(host, port)
-	if reason != wire.ReasonOverloaded {
-		a.names[key] = cachedName{addresses, time.Now().Add(nameCacheLifetime)}
-	}
-	return addresses
+	return false
 }
 
-func (a *association) receiveDatagrams() {
+func (a *association) receiveDatagrams(conn packetConn) {
 	// The extra byte makes Append reject a datagram that the buffer has truncated.
 	payload := make([]byte, udpframe.MaxPayloadSize+1)
 	var encoded []byte
 	for {
-		size, source, err := a.conn.ReadFromUDPAddrPort(payload)
+		size, source, err := conn.ReadFromUDPAddrPort(payload)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -131,17 +139,9 @@ func (a *association) receiveDatagrams() {
 	}
 }
 
-func (a *association) addPeer(address netip.Addr) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if len(a.peers) == peerGenerationSize {
-		a.peers, a.previousPeers = map[netip.Addr]bool{}, a.peers
-	}
-	a.peers[address] = true
-}
-
 func (a *association) hasPeer(address netip.Addr) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.peers[address] || a.previousPeers[address]
+	a.peerMutex.Lock()
+	defer a.peerMutex.Unlock()
+	_, found := a.peers.Get(address)
+	return found
 }

@@ -119,18 +119,25 @@ func TestResetClosesUDPSocket(t *testing.T) {
 	receiveValue(t, flow.conn.closed)
 }
 
-func TestPeerSetIsBounded(t *testing.T) {
-	flow := &association{peers: map[netip.Addr]bool{}}
-	active, oldest := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::")
-	for index, address := 0, oldest; index < 3*peerGenerationSize; index, address = index+1, address.Next() {
-		if index%(peerGenerationSize-1) == 0 {
-			flow.addPeer(active)
-		}
-		if flow.addPeer(address); !flow.hasPeer(active) {
-			t.Fatalf("the active peer was evicted at index %d", index)
-		}
+func (f *udpFlow) expectDatagram(host string, port uint16, expectedAddress string) {
+	f.t.Helper()
+	f.writeBytes(encodeFrame(host, port, "payload"))
+	if actual := receiveValue(f.t, f.conn.sent); actual.address != expectedAddress {
+		f.t.Errorf("the datagram for %s went to %s, expected %s", host, actual.address, expectedAddress)
 	}
-	if flow.hasPeer(oldest) {
-		t.Error("the oldest peer was not evicted")
-	}
+}
+
+func TestUnansweredNameDelaysNoOtherDatagram(t *testing.T) {
+	flow := openUDPFlow(t)
+	flow.writeBytes(bytes.Repeat(encodeFrame("slow", 443, "payload"), 2*maxWaitingFrameCount))
+	flow.expectDatagram("192.0.2.1", 443, "192.0.2.1:443")
+	flow.expectDatagram("slow6/192.0.2.2", 443, "192.0.2.2:443")
+	flow.loop.Post(func(machine.Time) { flow.socket.Reset() })
+}
+
+func TestAssociationKeepsTheAddressOfAName(t *testing.T) {
+	flow := openUDPFlow(t)
+	flow.expectDatagram("rotating", 443, "192.0.2.1:443")
+	flow.expectDatagram("Rotating.", 444, "192.0.2.1:444")
+	flow.loop.Post(func(machine.Time) { flow.socket.Reset() })
 }

@@ -65,7 +65,7 @@ func (g *Gateway) Start() {
 func (g *Gateway) Post(callback func(now machine.Time)) { g.endpoint.Post(callback) }
 
 // Dial implements gateway.Dialer.
-func (g *Gateway) Dial(_ machine.Time, target wire.Target, done func(machine.Time, machine.Socket, wire.Reason)) {
+func (g *Gateway) Dial(_ wire.UserID, target wire.Target, done func(machine.Time, machine.Socket, wire.Reason)) {
 	g.deployment.config.Dial(g, target, done)
 }
 

@@ -17,11 +17,13 @@ import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/gateway/egress"
+	"lirra.example/lirra/internal/gateway/egress/dns"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/sender/client"
+	"lirra.example/lirra/internal/wire"
 )
 
 const (
@@ -50,13 +52,11 @@ func GenerateBytes(size int) []byte {
 	return data
 }
 
-type resolver struct{}
-
-func (resolver) LookupNetIP(_ context.Context, _, host string) ([]netip.Addr, error) {
-	if host != OriginName {
-		return nil, &net.DNSError{Err: "no such host", IsNotFound: true}
+func lookUpOrigin(_ context.Context, question dns.Question) dns.Answer {
+	if question != (dns.Question{Name: OriginName, Family: wire.FamilyIPv4}) {
+		return dns.Answer{}
 	}
-	return []netip.Addr{LoopbackAddress.Addr()}, nil
+	return dns.Answer{Addresses: []netip.Addr{LoopbackAddress.Addr()}}
 }
 
 // StartNetwork runs a directory, a gateway and relays until the test ends, and returns an invitation.
@@ -79,7 +79,7 @@ func StartNetwork(t testing.TB) string {
 	allowed := []netip.Prefix{netip.PrefixFrom(LoopbackAddress.Addr(), 32), netip.PrefixFrom(netip.IPv6Loopback(), 128)}
 	node := gateway.New(gateway.Config{
 		ID: 1, Key: nodeKey, Manifest: store.Get(), SeparateAddresses: true, Seed: [32]byte(GenerateBytes(32)),
-		Shards:    []gateway.ShardEnvironment{{Host: endpoint, Dialer: egress.NewDialer(loop, egress.Config{Allow: allowed, Resolver: resolver{}})}},
+		Shards:    []gateway.ShardEnvironment{{Host: endpoint, Dialer: egress.NewDialer(loop, egress.Config{Allow: allowed, Names: dns.NewCache(lookUpOrigin)})}},
 		ProbeHost: probeEndpoint, ProbePort: probeEndpoint.GetLocalAddress().Port(),
 	})
 	endpoint.Start(node.GetShard(0))
