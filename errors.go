@@ -1,16 +1,43 @@
 package lirra
 
 import (
+	"errors"
+	"net"
+
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/wire"
 )
 
-// FlowError reports a refused or broken connection. It has these fields:
-//
-//	Reason          Reason
-//	Opened          bool  // false for a refusal, in which case the origin received no byte
-//	DeliveredOffset int64 // bytes known to have reached the origin; later ones may have too
-type FlowError = client.FlowError
+// FlowError reports a refused or broken connection. It is a net.Error, and wraps the error that a direct
+// connection reports for the same cause, so that errors.Is(err, syscall.ECONNREFUSED) works.
+type FlowError struct {
+	Reason Reason
+	// Opened is false for a refusal, in which case the origin received no byte.
+	Opened bool
+	// DeliveredOffset counts the bytes known to have reached the origin. Later ones may have too.
+	DeliveredOffset int64
+}
+
+var _ net.Error = (*FlowError)(nil)
+
+func (e *FlowError) Error() string { return (*client.FlowError)(e).Error() }
+
+// Timeout reports whether Reason is ReasonConnectTimeout or ReasonStalled.
+func (e *FlowError) Timeout() bool { return (*client.FlowError)(e).Timeout() }
+
+// Temporary implements net.Error. It is false, because the connection has ended.
+func (e *FlowError) Temporary() bool { return false }
+
+// Unwrap returns a *net.OpError, which wraps a syscall.Errno or a *net.DNSError.
+func (e *FlowError) Unwrap() error { return (*client.FlowError)(e).Unwrap() }
+
+// exportError converts the internal flow error to a *FlowError, and returns other errors unchanged.
+func exportError(err error) error {
+	if flowError, found := errors.AsType[*client.FlowError](err); found {
+		return (*FlowError)(flowError)
+	}
+	return err
+}
 
 // Reason is the cause in a FlowError.
 type Reason = wire.Reason

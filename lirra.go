@@ -7,12 +7,17 @@ package lirra
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net"
+	"time"
 
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/client"
+	"lirra.example/lirra/internal/wire"
 )
+
+const closeTimeout = 3 * time.Second
 
 // Config holds the parameters of a Dialer.
 type Config struct {
@@ -28,15 +33,6 @@ type Config struct {
 
 // Route sends the connections to Domain and its subdomains through the gateways of Region.
 type Route = sender.Route
-
-// Conn is the type of the connections that a Dialer returns. Besides net.Conn it has these methods:
-//
-//	CloseWrite() error                         // sends EOF after the written bytes
-//	Abort()                                    // resets the connection
-//	GetDeliveredOffset() int64                 // counts the bytes that the origin's TCP acknowledged
-//	WaitForDelivery(ctx context.Context) error // waits until that covers all written bytes
-//	WaitForEnd(ctx context.Context) error      // waits until both directions have ended
-type Conn = client.Conn
 
 // Dialer is one user's sender. It is safe for concurrent use. Its connections
 // share one session and relay window per gateway, so a program needs only one.
@@ -59,7 +55,18 @@ func NewDialer(ctx context.Context, config Config) (*Dialer, error) {
 // DialContext connects to address, "host:port", and returns a [*Conn] once the origin
 // has accepted. network must be "tcp". The gateway resolves the host. A refusal is a [*FlowError].
 func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	return d.client.DialContext(ctx, network, address)
+	if network != "tcp" {
+		return nil, net.UnknownNetworkError(network)
+	}
+	target, err := wire.ParseTarget(address)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := d.client.Dial(ctx, target)
+	if err != nil {
+		return nil, exportError(err)
+	}
+	return &Conn{conn}, nil
 }
 
 // Dial is DialContext without a context.
@@ -67,6 +74,20 @@ func (d *Dialer) Dial(network, address string) (net.Conn, error) {
 	return d.DialContext(context.Background(), network, address)
 }
 
-// Close resets every connection that has not ended, and stops the sender. Call
-// WaitForDelivery first on a connection whose last bytes matter.
-func (d *Dialer) Close() error { return d.client.Close() }
+// Shutdown refuses new connections, and waits until the origins have every written byte, and the EOF of
+// every closed connection, or until ctx ends. It then resets the connections that are still open and
+// stops the sender. It returns nil only if all of those bytes were delivered, including those of
+// connections that were closed earlier. Otherwise its error wraps the first [*FlowError], and ctx's error.
+func (d *Dialer) Shutdown(ctx context.Context) error {
+	if err := d.client.Shutdown(ctx); err != nil {
+		return errors.Join(exportError(err), ctx.Err())
+	}
+	return nil
+}
+
+// Close is Shutdown with a timeout of 3 s.
+func (d *Dialer) Close() error {
+	ctx, cancel := context.WithTimeout(context.Background(), closeTimeout)
+	defer cancel()
+	return d.Shutdown(ctx)
+}

@@ -9,8 +9,11 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"lirra.example/lirra"
 	"lirra.example/lirra/internal/sender/client/clienttest"
@@ -132,5 +135,65 @@ func TestStoredManifestStartsWithoutDirectory(t *testing.T) {
 	}
 	if _, err := lirra.NewDialer(t.Context(), lirra.Config{Invitation: config.Invitation}); err == nil {
 		t.Error("NewDialer succeeded without a stored manifest or a directory")
+	}
+}
+
+func TestDialerCloseDeliversWrittenBytes(t *testing.T) {
+	t.Parallel()
+	for _, size := range []int{0, 100, 300_000} {
+		dialer, data, results := startDialer(t, lirra.Config{}), clienttest.GenerateBytes(size), make(chan bool, 1)
+		conn := dialOrigin(t, dialer, func(origin *net.TCPConn) {
+			_, _ = origin.Write(data[:size/100]) // A greeting that the application never reads.
+			received, err := io.ReadAll(origin)
+			results <- err == nil && bytes.Equal(received, data)
+			<-t.Context().Done()
+		})
+		clienttest.RequireValue(conn.Write(data))
+		if err := errors.Join(conn.Close(), dialer.Close()); err != nil || !<-results {
+			t.Errorf("the origin lacks %d bytes and EOF; error %v", size, err)
+		}
+	}
+}
+
+func TestShutdownReportsUndeliveredBytes(t *testing.T) {
+	t.Parallel()
+	dialer := startDialer(t, lirra.Config{})
+	conn := dialOrigin(t, dialer, func(*net.TCPConn) { <-t.Context().Done() })
+	_ = conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+	_, _ = conn.Write(make([]byte, 64<<20))
+	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+	defer cancel()
+	err := errors.Join(conn.Close(), dialer.Shutdown(ctx))
+	if _, found := errors.AsType[*lirra.FlowError](err); !found || !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("Shutdown returned %v, expected a FlowError and the context's error", err)
+	}
+}
+
+func TestShutdownAfterHTTPSReportsNoLoss(t *testing.T) {
+	t.Parallel()
+	dialer, origin := startDialer(t, lirra.Config{}), httptest.NewTLSServer(http.NotFoundHandler())
+	defer origin.Close()
+	origin.Client().Transport.(*http.Transport).DialContext = dialer.DialContext
+	for range 20 {
+		origin.Client().CloseIdleConnections()
+		clienttest.RequireValue(io.ReadAll(clienttest.RequireValue(origin.Client().Get(origin.URL)).Body))
+	}
+	if err := dialer.Shutdown(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestErrorsMatchThoseOfPackageNet(t *testing.T) {
+	var timeout, refusal error = &lirra.FlowError{Reason: lirra.ReasonConnectTimeout}, &lirra.FlowError{Reason: lirra.ReasonConnectionRefused}
+	dnsError, isDNSError := errors.AsType[*net.DNSError](&lirra.FlowError{Reason: lirra.ReasonNameNotResolved})
+	for name, holds := range map[string]bool{
+		"timeout": os.IsTimeout(timeout) && !os.IsTimeout(refusal),
+		"refusal": errors.Is(refusal, syscall.ECONNREFUSED) && !errors.Is(timeout, syscall.ECONNREFUSED),
+		"reset":   errors.Is(&lirra.FlowError{Reason: lirra.ReasonSessionLost, Opened: true}, syscall.ECONNRESET),
+		"name":    isDNSError && dnsError.IsNotFound,
+	} {
+		if !holds {
+			t.Errorf("the %s error differs from that of package net", name)
+		}
 	}
 }

@@ -148,6 +148,16 @@ func (c *PipeConn) sendEOF() {
 // then EOF, or a reset if c has unread bytes or receives more.
 func (c *PipeConn) Close() error { return c.closeWithError(nil) }
 
+// DiscardBuffered drops the unread bytes and returns their count.
+func (c *PipeConn) DiscardBuffered() (count int) {
+	p := c.pipe
+	p.mutex.Lock()
+	defer p.unlockAndNotify()
+	count, p.toConn = p.toConn.size, byteQueue{}
+	p.events |= machine.Writable
+	return count
+}
+
 // Abort closes c and makes the socket see a reset after the written bytes.
 func (c *PipeConn) Abort() { _ = c.closeWithError(syscall.ECONNRESET) }
 

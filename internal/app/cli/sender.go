@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -76,9 +77,9 @@ func (p *program) newConnectCommand() *cobra.Command {
 
 func parseRoute(text string) (sender.Route, error) {
 	domain, region, _ := strings.Cut(text, "=")
-	route := sender.Route{Domain: strings.Trim(strings.TrimPrefix(strings.TrimSpace(domain), "*."), "."), Region: strings.TrimSpace(region)}
-	if route.Domain == "" || route.Region == "" || strings.ContainsAny(route.Domain, "*/: ") {
-		return sender.Route{}, errors.New("expected DOMAIN=REGION, such as example.com=eu")
+	route, err := sender.NormalizeRoute(sender.Route{Domain: domain, Region: region})
+	if err != nil {
+		return route, fmt.Errorf("%w; expected DOMAIN=REGION, such as example.com=eu", err)
 	}
 	return route, nil
 }
@@ -88,7 +89,8 @@ func parseForward(text string) (forward daemon.Forward, err error) {
 	if !hasSeparator {
 		return forward, errors.New("expected [IP:]PORT=HOST:PORT, such as 2222=example.com:22")
 	}
-	if forward.Address, err = config.ParseListenAddress(strings.TrimSpace(local)); err == nil {
+	// Unlike other addresses, ":PORT" means loopback here.
+	if forward.Address, err = config.ParseListenAddress(strings.TrimPrefix(strings.TrimSpace(local), ":")); err == nil {
 		forward.Target, err = wire.ParseTarget(strings.TrimSpace(target))
 	}
 	return forward, err

@@ -75,9 +75,9 @@ func (c *SenderConfig) ConnectStreams(ctx context.Context, node NodeConfig, targ
 }
 
 type senderService struct {
-	client *client.Client
-	// servers holds the proxy, then one server per forward.
-	servers []*proxy.Server
+	client           *client.Client
+	server           *proxy.Server
+	forwardAddresses []netip.AddrPort
 }
 
 func (c *SenderConfig) startService(ctx context.Context, node NodeConfig) (*service, error) {
@@ -86,7 +86,7 @@ func (c *SenderConfig) startService(ctx context.Context, node NodeConfig) (*serv
 		return nil, err
 	}
 	s := &senderService{client: started}
-	if err := s.bindPorts(node.ListenAddress, c); err != nil {
+	if err := s.bindPorts(node, *c); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
 	loggedError := "starting"
@@ -96,45 +96,35 @@ func (c *SenderConfig) startService(ctx context.Context, node NodeConfig) (*serv
 			node.Logger.Info("sender state changed", "connected", status.Connected, "cause", status.LastError)
 		}
 	}
-	return &service{address: s.servers[0].GetAddress().String(), fillStatus: s.fillStatus, run: func(ctx context.Context) error {
+	return &service{address: s.server.GetAddress().String(), fillStatus: s.fillStatus, run: func(ctx context.Context) error {
 		waitForStop(ctx, started.Done(), logStateChange)
 		return s.close()
 	}}, nil
 }
 
-func (s *senderService) bindPorts(proxyAddress netip.AddrPort, config *SenderConfig) error {
-	server, err := proxy.Listen(proxyAddress, s.client.Opener, config.Proxy)
-	if err != nil {
+func (s *senderService) bindPorts(node NodeConfig, config SenderConfig) (err error) {
+	config.Proxy.DescriptorLimit, config.Proxy.Logger = getDescriptorLimit(), node.Logger
+	if s.server, err = proxy.Listen(node.ListenAddress, s.client.Opener, config.Proxy); err != nil {
 		return fmt.Errorf("--listen: %w", err)
 	}
-	s.servers = append(s.servers, server)
 	for _, forward := range config.Forwards {
-		if server, err = proxy.ListenForward(forward.Address, s.client.Opener, forward.Target); err != nil {
+		address, err := s.server.ListenForward(forward.Address, forward.Target)
+		if err != nil {
 			return fmt.Errorf("--forward: %w", err)
 		}
-		s.servers = append(s.servers, server)
+		s.forwardAddresses = append(s.forwardAddresses, address)
 	}
 	return nil
 }
 
 func (s *senderService) close() error {
-	for _, server := range s.servers {
-		server.Close()
+	if s.server != nil {
+		s.server.Close()
 	}
 	return s.client.Close()
 }
 
 func (s *senderService) fillStatus(status *Status) {
-	status.Sender = &SenderStatus{Status: s.client.GetStatus()}
+	status.Sender = &SenderStatus{Status: s.client.GetStatus(), Proxy: s.server.GetCounters(), ForwardAddresses: s.forwardAddresses}
 	status.NotReadyReason = status.Sender.LastError
-	for index, server := range s.servers {
-		counters, total := server.GetCounters(), &status.Sender.Proxy
-		total.AcceptedConnections += counters.AcceptedConnections
-		total.MalformedRequests += counters.MalformedRequests
-		total.AuthenticationFailures += counters.AuthenticationFailures
-		total.DroppedDatagrams += counters.DroppedDatagrams
-		if index > 0 {
-			status.Sender.ForwardAddresses = append(status.Sender.ForwardAddresses, server.GetAddress())
-		}
-	}
 }

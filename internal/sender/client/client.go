@@ -48,6 +48,9 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	if config.Routes, err = sender.NormalizeRoutes(config.Routes); err != nil {
+		return nil, err
+	}
 	store, err := loadManifest(ctx, config.StateDirectory, invitation.Network)
 	if err != nil {
 		return nil, err
@@ -67,7 +70,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, nil),
 	}
 	wrapper := fallback.NewSenderWrapper(endpoint, loop, senderConfig.Logger)
-	client := &Client{Opener: &Opener{loop, sender.New(wrapper, senderConfig), senderConfig.Logger}, stop: stop, done: make(chan struct{})}
+	client := &Client{Opener: &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: senderConfig.Logger}, stop: stop, done: make(chan struct{})}
 	wrapper.SetMachine(client.sender)
 	endpoint.Start(wrapper)
 	store.Subscribe(func(manifest *identity.Manifest) {

@@ -3,26 +3,107 @@ package client
 import (
 	"context"
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
 const (
+	// MaxEarlyDataSize is the most early data that StartConn takes.
+	MaxEarlyDataSize     = 16 << 10
 	deliveryPollInterval = 10 * time.Millisecond
-	// orphanTimeout limits how long the flow of a closed Conn waits for the origin's EOF.
-	orphanTimeout = time.Minute
 )
 
 // Conn is a flow as a net.Conn. Read returns io.EOF only after the origin's last
-// byte. If the flow breaks, Read and Write return a *FlowError.
+// byte. If the flow is refused or breaks, Read and Write return a *FlowError.
 type Conn struct {
 	*netio.PipeConn
-	flow         *Flow
-	writtenBytes atomic.Int64
+	opener         *Opener
+	target         wire.Target
+	opened, closed chan struct{}
+	// result is valid once closed is closed.
+	result                   transport.FlowResult
+	writtenBytes             atomic.Int64
+	hasWrittenEOF, isAborted atomic.Bool
+
+	// These fields are accessed only on the loop.
+	flow   *sender.Flow
+	socket lingeringSocket
+}
+
+// StartConn opens a flow and returns its connection without waiting for the origin.
+// earlyData, of at most MaxEarlyDataSize bytes, is the start of the stream.
+func (o *Opener) StartConn(target wire.Target, earlyData []byte) *Conn {
+	c := &Conn{opener: o, target: target, opened: make(chan struct{}), closed: make(chan struct{})}
+	c.socket.conn = c
+	c.socket.PipeSocket, c.PipeConn = netio.NewPipe(o.loop.Post)
+	if len(earlyData) > 0 {
+		_, _ = c.Write(earlyData) // A new pipe neither fails nor blocks.
+	}
+	isPosted := o.loop.Post(func(now machine.Time) {
+		c.flow = o.openFlow(now, target, connObserver{c})
+		if !o.deliveries.addConn(c) {
+			c.flow.Fail(now, wire.ReasonShutdown)
+		}
+	})
+	if !isPosted {
+		c.setResult(transport.FlowResult{Reason: wire.ReasonShutdown})
+		c.socket.Reset()
+	}
+	return c
+}
+
+func (c *Conn) setResult(result transport.FlowResult) {
+	c.result = result
+	c.socket.SetError(convertResult(result))
+	close(c.closed)
+}
+
+type connObserver struct{ conn *Conn }
+
+func (o connObserver) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
+	flow.Attach(now, &o.conn.socket)
+	close(o.conn.opened)
+}
+
+func (o connObserver) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+	c := o.conn
+	c.opener.logResult(result)
+	c.setResult(result)
+	if !result.Opened {
+		c.socket.Reset()
+	}
+	c.opener.deliveries.removeConn(c)
+	c.socket.stopTimer()
+}
+
+func isClosed(channel chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+// WaitUntilOpen returns nil once the origin has accepted. Otherwise it returns a *FlowError or ctx's error.
+func (c *Conn) WaitUntilOpen(ctx context.Context) error {
+	select {
+	case <-c.opened:
+	case <-c.closed:
+		if !isClosed(c.opened) {
+			return convertResult(c.result)
+		}
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	return nil
 }
 
 // Write queues data. Its success does not imply delivery: see WaitForDelivery.
@@ -32,35 +113,43 @@ func (c *Conn) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// Close returns at once, and the written bytes continue to the origin. As with
-// TCP, closing with unread bytes, or receiving more, resets the flow.
-func (c *Conn) Close() error {
-	err := c.PipeConn.Close()
-	if err == nil {
-		c.flow.loop.Post(c.startOrphanTimer)
+// CloseWrite sends EOF after the written bytes.
+func (c *Conn) CloseWrite() error {
+	c.hasWrittenEOF.Store(true)
+	return c.PipeConn.CloseWrite()
+}
+
+// Close returns at once, and the written bytes continue to the origin. After their delivery,
+// unread or further input resets the flow. If the flow has already broken with written
+// bytes unconfirmed, Close returns its *FlowError.
+func (c *Conn) Close() (err error) {
+	c.hasWrittenEOF.Store(true)
+	if !c.opener.loop.Call(func(machine.Time) { err = c.socket.closeConn() }) {
+		err = c.PipeConn.Close()
+	}
+	if err == nil && isClosed(c.closed) && c.hasLostBytes() {
+		return convertResult(c.result)
 	}
 	return err
 }
 
-func (c *Conn) startOrphanTimer(machine.Time) {
-	flow := c.flow
-	if flow.isClosed() {
-		return
-	}
-	flow.cancelOrphanTimer = flow.loop.Schedule(orphanTimeout, func(now machine.Time) {
-		if int64(flow.transport.GetDeliveredOffset()) < c.writtenBytes.Load() {
-			c.startOrphanTimer(now)
-		} else {
-			flow.transport.Abort(now)
-		}
-	})
+// Abort closes the connection and resets the flow.
+func (c *Conn) Abort() {
+	c.isAborted.Store(true)
+	c.opener.loop.Post(func(now machine.Time) { c.flow.Abort(now) })
+	c.PipeConn.Abort()
+}
+
+// hasUnconfirmedBytes is false for datagrams, which have no delivered offset.
+func (c *Conn) hasUnconfirmedBytes(deliveredOffset wire.Offset) bool {
+	return c.target.Network != wire.NetworkUDP && int64(deliveredOffset) < c.writtenBytes.Load()
 }
 
 // GetDeliveredOffset returns how many written bytes the origin's TCP has acknowledged.
 func (c *Conn) GetDeliveredOffset() int64 {
 	var offset wire.Offset
-	if !c.flow.loop.Call(func(machine.Time) { offset = c.flow.transport.GetDeliveredOffset() }) && c.flow.isClosed() {
-		offset = c.flow.result.DeliveredOffset
+	if !c.opener.loop.Call(func(machine.Time) { offset = c.flow.GetDeliveredOffset() }) && isClosed(c.closed) {
+		offset = c.result.DeliveredOffset
 	}
 	return int64(offset)
 }
@@ -74,9 +163,9 @@ func (c *Conn) WaitForDelivery(ctx context.Context) error {
 		case <-ticks:
 		case <-ctx.Done():
 			return ctx.Err()
-		case <-c.flow.closed:
-			if int64(c.flow.result.DeliveredOffset) < writtenBytes {
-				return c.flow.getError()
+		case <-c.closed:
+			if int64(c.result.DeliveredOffset) < writtenBytes {
+				return convertResult(c.result)
 			}
 		}
 	}
@@ -89,13 +178,18 @@ func (c *Conn) WaitForEnd(ctx context.Context) error {
 	select {
 	case <-ctx.Done():
 		return ctx.Err()
-	case <-c.flow.closed:
-		return c.flow.getError()
+	case <-c.closed:
+		return convertResult(c.result)
 	}
 }
 
-// RemoteAddr returns the dialed address. A name stays unresolved.
-func (c *Conn) RemoteAddr() net.Addr { return targetAddress(c.flow.target.String()) }
+// RemoteAddr returns the dialed address: a *net.TCPAddr for an IP address. A name stays unresolved.
+func (c *Conn) RemoteAddr() net.Addr {
+	if address, err := netip.ParseAddrPort(c.target.String()); err == nil {
+		return net.TCPAddrFromAddrPort(address)
+	}
+	return targetAddress(c.target.String())
+}
 
 type targetAddress string
 

@@ -60,7 +60,7 @@ func (s *Server) serveAssociation(control *applicationConn, clientPort uint16) {
 	}
 	// The gateway answers the stream's EOF with its own, which ends the flow cleanly.
 	_ = socket.Close()
-	_ = stream.SetDeadline(time.Now().Add(discardTimeout))
+	_ = stream.SetDeadline(time.Now().Add(client.DiscardTimeout))
 	relays.Wait()
 	_ = stream.Close()
 }

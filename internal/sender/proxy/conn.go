@@ -2,104 +2,110 @@ package proxy
 
 import (
 	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
 	"io"
 	"net"
-	"slices"
+	"os"
 	"sync"
-	"sync/atomic"
 	"time"
 
+	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender/client"
 )
 
-// discardTimeout is the time for which a refused application may keep sending.
-const discardTimeout = time.Second
-
-// applicationConn is an accepted connection until it becomes a flow's socket. Its
-// linger time is zero, so every ending other than Close, even SIGKILL, is a reset.
-type applicationConn struct {
+// resetReportingConn keeps the first error of a connection, because the kernel reports a reset only once.
+type resetReportingConn struct {
 	net.Conn
-	tcpConn *net.TCPConn
-	reader  *bufio.Reader
-	// release ends the server's ownership. It returns false if Server.Close is resetting the connection.
-	release func() bool
-	// responding is set while an HTTP response is incomplete, and turns Close into a reset.
-	responding atomic.Bool
-	// hasRequest is set once a well-formed HTTP request has arrived.
-	hasRequest atomic.Bool
-	// originConn carries the latest absolute-form request.
-	originConn atomic.Pointer[client.Conn]
-
-	hasReadEOF, hasSentEOF atomic.Bool
-	writeCount             atomic.Uint64
-	writeMutex             sync.Mutex
-	writeError             error
+	readError  error
+	writeMutex sync.Mutex
+	writeError error
 }
 
-// Read does not return io.EOF after a failed Write, which may have consumed the kernel's only report of a reset.
-func (c *applicationConn) Read(buffer []byte) (int, error) {
-	count, err := c.reader.Read(buffer)
-	if err == io.EOF {
+// Read does not return io.EOF after a failed Read or Write.
+func (c *resetReportingConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	if errors.Is(err, io.EOF) {
 		c.writeMutex.Lock()
 		defer c.writeMutex.Unlock()
-		if c.writeError != nil {
-			return count, c.writeError
-		}
-		c.hasReadEOF.Store(true)
+		return count, cmp.Or(c.readError, c.writeError, io.EOF)
+	} else if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		c.readError = err
 	}
 	return count, err
 }
 
-func (c *applicationConn) Write(data []byte) (count int, err error) {
+func (c *resetReportingConn) Write(data []byte) (count int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if c.writeError == nil {
-		count, c.writeError = c.tcpConn.Write(data)
-		c.writeCount.Add(1)
+		count, c.writeError = c.Conn.Write(data)
 	}
 	return count, c.writeError
 }
 
-func (c *applicationConn) CloseWrite() error {
-	c.hasSentEOF.Store(true)
-	return c.tcpConn.CloseWrite()
+// applicationConn is an accepted connection until it becomes a flow's socket. Its
+// linger time is zero, so every ending other than Close, even SIGKILL, is a reset.
+type applicationConn struct {
+	resetReportingConn
+	tcpConn *net.TCPConn
+	reader  *bufio.Reader
+	// releaseHandler ends the server's ownership. It returns false if Server.Close is resetting the connection.
+	releaseHandler func() bool
+	// releaseDescriptor lets the server accept another connection.
+	releaseDescriptor func()
 }
 
-// isFinished reports whether both directions have ended with EOF.
-func (c *applicationConn) isFinished() bool { return c.hasReadEOF.Load() && c.hasSentEOF.Load() }
+func (c *applicationConn) Read(buffer []byte) (int, error) { return c.reader.Read(buffer) }
 
-// Close delivers the written bytes and EOF, unless they are an incomplete response.
+// growBuffer replaces the handshake's small read buffer with one for message bodies.
+func (c *applicationConn) growBuffer() {
+	if c.reader.Size() < httpBufferSize {
+		// An autotuned receive buffer would hide a slow upload's progress from the application.
+		_ = c.tcpConn.SetReadBuffer(2 * httpBufferSize)
+		buffered := getBufferedBytes(c.reader)
+		c.reader = bufio.NewReaderSize(io.MultiReader(bytes.NewReader(buffered), &c.resetReportingConn), httpBufferSize)
+		_, _ = c.reader.Peek(len(buffered))
+	}
+}
+
+func (c *applicationConn) CloseWrite() error { return c.tcpConn.CloseWrite() }
+
+// Close delivers the written bytes and EOF.
 func (c *applicationConn) Close() error {
-	if c.release() && (!c.responding.Load() || c.isFinished()) {
+	if c.releaseHandler() {
 		_ = c.tcpConn.SetLinger(-1)
 	}
+	defer c.releaseDescriptor()
 	return c.tcpConn.Close()
 }
 
 func (c *applicationConn) reset() {
-	c.release()
+	c.releaseHandler()
 	_ = c.tcpConn.Close()
+	c.releaseDescriptor()
 }
 
-// refuse sends reply and closes. It discards pipelined input first, because closing
-// with unread bytes sends a reset, which on some systems destroys the reply.
+// waitUntilAcknowledged gives the written bytes, which a reset would discard, client.DiscardTimeout to reach the application.
+func (c *applicationConn) waitUntilAcknowledged() {
+	for deadline := time.Now().Add(client.DiscardTimeout); netio.HasUnacknowledgedBytes(c.tcpConn) && time.Now().Before(deadline); {
+		if _, err := c.Write(nil); err != nil {
+			return
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+// refuse sends reply and EOF, discards input for at most client.DiscardTimeout, and closes.
 func (c *applicationConn) refuse(reply []byte) {
-	_ = c.SetDeadline(time.Now().Add(discardTimeout))
-	if _, err := c.Write(reply); err == nil && c.CloseWrite() == nil {
-		_, _ = io.Copy(io.Discard, c.tcpConn)
+	_ = c.SetDeadline(time.Now().Add(client.DiscardTimeout))
+	if len(reply) > 0 {
+		_, _ = c.Write(reply)
 	}
+	_ = c.CloseWrite()
+	_, _ = io.Copy(io.Discard, c.tcpConn)
 	_ = c.Close()
-}
-
-// attachFlow sends reply and hands the connection to flow. pipelined holds bytes
-// that the caller has read from c beyond the request.
-func (c *applicationConn) attachFlow(flow *client.Flow, reply, pipelined []byte) {
-	if _, err := c.Write(reply); err != nil || !c.release() {
-		flow.Abort()
-		c.reset()
-		return
-	}
-	flow.AttachTCP(c.tcpConn, slices.Concat(pipelined, getBufferedBytes(c.reader)))
 }
 
 func getBufferedBytes(reader *bufio.Reader) []byte {

@@ -1,142 +1,117 @@
 package proxy
 
 import (
-	"context"
-	"io"
-	"log"
-	"net"
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
 	"net/http"
-	"net/http/httputil"
-	"time"
+	"regexp"
+	"strings"
 
+	"lirra.example/lirra/internal/sender/proxy/httpframe"
 	"lirra.example/lirra/internal/wire"
 )
 
-const (
-	httpIdleTimeout       = 90 * time.Second
-	maxHeaderBytes        = 64 << 10
-	maxIdleOriginConns    = 64
-	maxIdleConnsPerOrigin = 8
-	connectReply          = "HTTP/1.1 200 Connection established\r\n\r\n"
-)
+const connectReply = "HTTP/1.1 200 Connection established\r\n\r\n"
 
-// connContextKey stores a request's *applicationConn in its context.
-type connContextKey struct{}
+// absoluteURLPattern captures the "s" of a secure scheme, the host, the port, and the rest of the URL.
+var absoluteURLPattern = regexp.MustCompile(`(?i)^(?:http|ws)(s?)://(?:[^/?#]*@)?(\[[^\]/]+\]|[^:/?#]+)(?::([^/?#]*))?([/?#].*)?$`)
 
-// httpProxy serves CONNECT and absolute-form requests. It is both the handler and
-// the listener of an http.Server, to which serveConn passes the connections.
-type httpProxy struct {
-	server    *Server
-	conns     chan net.Conn
-	forwarder httputil.ReverseProxy
+// statusError is a request that the proxy itself refuses.
+type statusError struct {
+	status int
+	cause  string
 }
 
-func startHTTPProxy(server *Server) *httpProxy {
-	// The standard library's log messages would name origins and users' addresses.
-	discardLog := log.New(io.Discard, "", 0)
-	transport := &http.Transport{
-		DialContext: server.opener.DialContext, DisableCompression: true,
-		MaxIdleConns: maxIdleOriginConns, MaxIdleConnsPerHost: maxIdleConnsPerOrigin, IdleConnTimeout: httpIdleTimeout,
-	}
-	proxy := &httpProxy{server: server, conns: make(chan net.Conn), forwarder: httputil.ReverseProxy{
-		// ReverseProxy has removed the query parameters that it cannot parse.
-		Rewrite:      func(request *httputil.ProxyRequest) { request.Out.URL.RawQuery = request.In.URL.RawQuery },
-		ErrorHandler: func(response http.ResponseWriter, _ *http.Request, err error) { writeHTTPFailure(response, err) },
-		Transport:    transport, ModifyResponse: wrapUpgradedBody, FlushInterval: -1, ErrorLog: discardLog,
-	}}
-	httpServer := &http.Server{
-		Handler: proxy, ErrorLog: discardLog,
-		ReadHeaderTimeout: requestTimeout, IdleTimeout: httpIdleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		BaseContext: func(net.Listener) context.Context { return server.lifetime },
-		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(ctx, connContextKey{}, conn)
-		},
-		ConnState: func(conn net.Conn, state http.ConnState) {
-			if state == http.StateClosed && !conn.(*applicationConn).hasRequest.Load() {
-				server.malformedCount.Add(1)
-			}
-		},
-	}
-	server.handlers.Go(func() {
-		_ = httpServer.Serve(proxy)
-		transport.CloseIdleConnections()
-	})
-	return proxy
+func (e statusError) Error() string { return http.StatusText(e.status) + ": " + e.cause }
+
+// httpOrigin identifies the connection that a request needs.
+type httpOrigin struct {
+	target  wire.Target
+	usesTLS bool
 }
 
-func (p *httpProxy) serveConn(conn *applicationConn) {
-	select {
-	case p.conns <- conn:
-	case <-p.server.lifetime.Done():
-		conn.reset()
-	}
+// proxyRequest is a request in the form in which its origin receives it.
+type proxyRequest struct {
+	httpframe.Request
+	origin httpOrigin
 }
 
-func (p *httpProxy) Accept() (net.Conn, error) {
-	select {
-	case conn := <-p.conns:
-		return conn, nil
-	case <-p.server.lifetime.Done():
-		return nil, net.ErrClosed
+// readRequest reads and authenticates the head of one request. Its error is a statusError.
+func (s *Server) readRequest(reader *bufio.Reader) (request proxyRequest, err error) {
+	head, err := httpframe.ReadHead(reader)
+	if err == nil {
+		request.Request, err = httpframe.ParseRequest(head)
 	}
+	if err == nil && !s.isAuthorized(head) {
+		return request, statusError{http.StatusProxyAuthRequired, "the proxy requires a valid username and password"}
+	}
+	if err == nil {
+		err = request.convertToOriginForm()
+	}
+	if err == nil {
+		return request, nil
+	}
+	s.malformedCount.Add(1)
+	if errors.Is(err, httpframe.ErrHeadTooLarge) {
+		return request, statusError{http.StatusRequestHeaderFieldsTooLarge, err.Error()}
+	}
+	return request, statusError{http.StatusBadRequest, err.Error()}
 }
 
-func (p *httpProxy) Close() error { return nil }
-
-func (p *httpProxy) Addr() net.Addr { return p.server.listener.Addr() }
-
-func (p *httpProxy) ServeHTTP(response http.ResponseWriter, request *http.Request) {
-	conn := request.Context().Value(connContextKey{}).(*applicationConn)
-	conn.hasRequest.Store(true)
-	switch {
-	case !p.isAuthorized(request):
-		response.Header().Set("Proxy-Authenticate", `Basic realm="Lirra"`)
-		http.Error(response, "lirra: the proxy requires a valid username and password", http.StatusProxyAuthRequired)
-	case request.Method == http.MethodConnect:
-		p.serveConnect(response, request, conn)
-	case request.URL.Scheme == "http" && request.URL.Hostname() != "":
-		p.forwardRequest(response, request, conn)
-	default:
-		p.rejectRequest(response, "this is a proxy: expected CONNECT or an absolute http:// URL")
+// convertToOriginForm sets the origin, and removes exactly what a client adds because it uses a proxy.
+func (r *proxyRequest) convertToOriginForm() (err error) {
+	if r.Method == http.MethodConnect {
+		r.origin.target, err = wire.ParseTarget(r.Target)
+		return err
 	}
+	match := absoluteURLPattern.FindStringSubmatch(r.Target)
+	if match == nil {
+		return errors.New("this is a proxy: expected CONNECT or an absolute http:// or https:// URL")
+	}
+	host, port, path, defaultPort := match[2], match[3], match[4], "80"
+	if r.origin.usesTLS = match[1] != ""; r.origin.usesTLS {
+		defaultPort = "443"
+	}
+	if path == "" && r.Method == http.MethodOptions {
+		path = "*"
+	} else if !strings.HasPrefix(path, "/") {
+		path = "/" + path
+	}
+	r.SetTarget(path)
+	r.RemoveFields("Proxy-Authorization")
+	r.RemoveFields("Proxy-Connection")
+	if r.ListValues("Host") == nil {
+		r.AddField("Host", strings.TrimSuffix(host+":"+port, ":"))
+	}
+	r.origin.target, err = wire.ParseTarget(strings.ToLower(host) + ":" + cmp.Or(port, defaultPort))
+	return err
 }
 
-func (p *httpProxy) isAuthorized(request *http.Request) bool {
+func (s *Server) isAuthorized(head httpframe.Head) bool {
 	// BasicAuth parses only the header Authorization.
-	carrier := http.Request{Header: http.Header{"Authorization": request.Header["Proxy-Authorization"]}}
+	carrier := http.Request{Header: http.Header{"Authorization": head.ListValues("Proxy-Authorization")}}
 	username, password, found := carrier.BasicAuth()
-	return p.server.config.Password == "" || found && p.server.authenticate(username, password)
+	return s.config.Password == "" || found && s.authenticate(username, password)
 }
 
-func (p *httpProxy) serveConnect(response http.ResponseWriter, request *http.Request, conn *applicationConn) {
-	// After a refusal, pipelined tunnel bytes must not be parsed as further requests.
-	response.Header().Set("Connection", "close")
-	target, err := wire.ParseTarget(request.URL.Host)
-	if err != nil {
-		p.rejectRequest(response, err.Error())
-		return
+func encodeConnectOutcome(outcome error) []byte {
+	if outcome != nil {
+		return encodeHTTPFailure(outcome)
 	}
-	// The request's context would end if the application half-closes before the reply.
-	flow, err := p.server.opener.Open(p.server.lifetime, target)
-	if err != nil {
-		writeHTTPFailure(response, err)
-		return
-	}
-	_, buffered, err := http.NewResponseController(response).Hijack()
-	if err != nil {
-		flow.Abort()
-		conn.reset()
-		return
-	}
-	conn.attachFlow(flow, []byte(connectReply), getBufferedBytes(buffered.Reader))
+	return []byte(connectReply)
 }
 
-func (p *httpProxy) rejectRequest(response http.ResponseWriter, cause string) {
-	p.server.malformedCount.Add(1)
-	http.Error(response, "lirra: "+cause, http.StatusBadRequest)
-}
-
-func writeHTTPFailure(response http.ResponseWriter, err error) {
+// encodeHTTPFailure returns a response after which the connection must be closed.
+func encodeHTTPFailure(err error) []byte {
 	_, status := classifyFailure(err)
-	http.Error(response, "lirra: "+err.Error(), status)
+	if refusal, found := errors.AsType[statusError](err); found {
+		status = refusal.status
+	}
+	fields, body := "Content-Type: text/plain; charset=utf-8\r\nX-Content-Type-Options: nosniff\r\nConnection: close\r\n", "lirra: "+err.Error()+"\n"
+	if status == http.StatusProxyAuthRequired {
+		fields += "Proxy-Authenticate: Basic realm=\"Lirra\"\r\n"
+	}
+	return fmt.Appendf(nil, "HTTP/1.1 %d %s\r\n%sContent-Length: %d\r\n\r\n%s", status, http.StatusText(status), fields, len(body), body)
 }

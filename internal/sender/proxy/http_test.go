@@ -38,17 +38,18 @@ func TestAbsoluteURLIsForwardedUnchanged(t *testing.T) {
 	}
 }
 
-// An HTTP/1.0 body ends with the connection, so EOF would present a truncated one as complete.
-func TestOnlyCompleteBodyEndsWithEOF(t *testing.T) {
+// The application gets the origin's own framing and ending, from which it detects a truncated body.
+func TestResponseEndsAsAtTheOrigin(t *testing.T) {
 	server, _ := startProxy(t, Config{})
 	for _, test := range []struct {
-		headersAndBody     string
-		resets, isComplete bool
+		headersAndBody string
+		resets         bool
 	}{
-		{"\r\nbody", false, true},
-		{"\r\nbody", true, false},
-		{"Content-Length: 9\r\n\r\nbody", false, false},
-		{"Transfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n", false, false},
+		{"\r\nbody", false},
+		{"\r\nbody", true},
+		{"Content-Length: 9\r\n\r\nbody", false},
+		{"Content-Length: 9\r\n\r\nbody", true},
+		{"Transfer-Encoding: chunked\r\n\r\n4\r\nbody\r\n", false},
 	} {
 		headerReceived := make(chan struct{})
 		origin := clienttest.StartOrigin(t, func(conn *net.TCPConn) {
@@ -61,10 +62,10 @@ func TestOnlyCompleteBodyEndsWithEOF(t *testing.T) {
 		conn := sendRequest(t, server, "GET http://"+origin.String()+"/ HTTP/1.0\r\n\r\n")
 		clienttest.RequireValue(conn.Read(make([]byte, 1)))
 		close(headerReceived)
-		if !test.isComplete {
+		if test.resets {
 			checkReset(t, conn)
-		} else if reply, err := io.ReadAll(conn); err != nil || !bytes.HasSuffix(reply, []byte("\r\n\r\nbody")) {
-			t.Errorf("reply is %q with error %v, expected the body and EOF", reply, err)
+		} else if reply, err := io.ReadAll(conn); err != nil || string(reply) != "TTP/1.1 200 OK\r\n"+test.headersAndBody {
+			t.Errorf("reply is %q with error %v, expected the origin's bytes and EOF", reply, err)
 		}
 	}
 }

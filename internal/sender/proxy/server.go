@@ -1,5 +1,5 @@
 // Package proxy holds the front ends through which applications reach a sender:
-// SOCKS5 and HTTP on one port, port forwarding, and standard input and output.
+// SOCKS and HTTP on one port, port forwarding, and standard input and output.
 package proxy
 
 import (
@@ -7,14 +7,21 @@ import (
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
+	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/wire"
 )
@@ -23,17 +30,34 @@ const (
 	// requestTimeout limits the time that an application takes to send its request.
 	requestTimeout = 30 * time.Second
 	// maxHandlerCount bounds the connections that have a goroutine: those in their
-	// handshake, UDP associations and plain HTTP. Further ones wait in the accept queue.
+	// handshake, UDP associations and plain HTTP.
 	maxHandlerCount  = 4096
 	acceptRetryDelay = 50 * time.Millisecond
-	// handshakeBufferSize holds the longest SOCKS5 message.
-	handshakeBufferSize = 576
+	// handshakeBufferSize holds a request and a pipelined TLS ClientHello.
+	handshakeBufferSize = 4096
+	refusalLogInterval  = 10 * time.Second
+	// maxReservedDescriptorCount covers the event loop, the admin port, and the connections to directories and relays.
+	maxReservedDescriptorCount = 256
 )
 
 // Config holds the parameters of a proxy.
 type Config struct {
 	// Password, unless empty, is required of every client. An empty Username matches any.
 	Username, Password string
+	// DescriptorLimit, unless zero, is the process's limit, within which the server keeps its connections.
+	DescriptorLimit int
+	// RootCertificates verify the origins of absolute https:// URLs. Nil selects the system's.
+	RootCertificates *x509.CertPool
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// getMaxConnectionCount returns how many application connections fit into c.DescriptorLimit.
+func (c Config) getMaxConnectionCount() int64 {
+	if c.DescriptorLimit == 0 {
+		return math.MaxInt64
+	}
+	return int64(c.DescriptorLimit - min(c.DescriptorLimit/2, maxReservedDescriptorCount))
 }
 
 // Counters are a Server's cumulative totals.
@@ -45,20 +69,34 @@ type Counters struct {
 	DroppedDatagrams uint64 `json:"dropped_datagrams"`
 }
 
-// Server accepts applications' connections on one TCP port. It is safe for concurrent use.
+// Server accepts applications' connections on a proxy port and any further ports.
+// Its Listen and Serve methods must not be called concurrently with Close.
 type Server struct {
-	listener *net.TCPListener
-	opener   *client.Opener
-	config   Config
+	address netip.AddrPort
+	opener  *client.Opener
+	config  Config
 	// lifetime ends with Close.
 	lifetime context.Context
 	stop     context.CancelFunc
 	handlers sync.WaitGroup
+	// While either semaphore is exhausted, connections wait in the accept queue.
+	handlerSlots, descriptorSlots *semaphore.Weighted
+	refusalLogs                   rate.Sometimes
 
 	acceptedCount, malformedCount, authenticationFailureCount, droppedDatagramCount atomic.Uint64
 }
 
-// Listen serves SOCKS5 and HTTP proxy requests on address until Close.
+// NewServer returns a server without ports.
+func NewServer(opener *client.Opener, config Config) *Server {
+	server := &Server{
+		opener: opener, config: config, refusalLogs: rate.Sometimes{Interval: refusalLogInterval},
+		handlerSlots: semaphore.NewWeighted(maxHandlerCount), descriptorSlots: semaphore.NewWeighted(config.getMaxConnectionCount()),
+	}
+	server.lifetime, server.stop = context.WithCancel(context.Background())
+	return server
+}
+
+// Listen serves SOCKS and HTTP proxy requests on address until Close.
 func Listen(address netip.AddrPort, opener *client.Opener, config Config) (*Server, error) {
 	switch {
 	case config.Password == "" && !address.Addr().IsLoopback():
@@ -68,57 +106,91 @@ func Listen(address netip.AddrPort, opener *client.Opener, config Config) (*Serv
 	case max(len(config.Username), len(config.Password)) > maxSOCKSFieldLength:
 		return nil, fmt.Errorf("the proxy's username or password exceeds the SOCKS5 limit of %d bytes", maxSOCKSFieldLength)
 	}
-	server, err := newServer(address, opener, config)
-	if err == nil {
-		httpFrontEnd := startHTTPProxy(server)
-		server.startAccepting(func(conn *applicationConn) {
-			switch first, err := conn.reader.Peek(1); {
-			case err != nil:
-				conn.reset()
-			case first[0] == socksVersion:
-				server.serveSOCKS(conn)
-			case first[0] >= 'A' && first[0] <= 'Z':
-				httpFrontEnd.serveConn(conn)
-			default:
-				server.malformedCount.Add(1)
-				conn.reset()
-			}
-		})
+	listener, err := ListenTCP(address)
+	if err != nil {
+		return nil, err
 	}
-	return server, err
+	server := NewServer(opener, config)
+	server.address = convertAddress(listener.Addr())
+	server.startAccepting(listener, server.serveProxy)
+	return server, nil
 }
 
-// ListenForward connects every connection on address to target, until Close. A refusal resets the connection.
-func ListenForward(address netip.AddrPort, opener *client.Opener, target wire.Target) (*Server, error) {
-	server, err := newServer(address, opener, Config{})
-	if err == nil {
-		server.startAccepting(func(conn *applicationConn) {
-			if flow, err := opener.Open(server.lifetime, target); err != nil {
-				conn.reset()
-			} else {
-				conn.attachFlow(flow, nil, nil)
-			}
-		})
-	}
-	return server, err
-}
-
-func newServer(address netip.AddrPort, opener *client.Opener, config Config) (*Server, error) {
+// ListenTCP binds a port to which applications connect.
+func ListenTCP(address netip.AddrPort) (*net.TCPListener, error) {
 	network := "tcp"
 	if address.Addr().Is4() {
 		network = "tcp4"
 	}
-	listener, err := net.ListenTCP(network, net.TCPAddrFromAddrPort(address))
+	listener, err := (&net.ListenConfig{Control: netio.ConfigureListener}).Listen(context.Background(), network, address.String())
 	if err != nil {
 		return nil, err
 	}
-	server := &Server{listener: listener, opener: opener, config: config}
-	server.lifetime, server.stop = context.WithCancel(context.Background())
-	return server, nil
+	return listener.(*net.TCPListener), nil
 }
 
-// GetAddress returns the bound address.
-func (s *Server) GetAddress() netip.AddrPort { return convertAddress(s.listener.Addr()) }
+// serveProxy selects the protocol by the first byte.
+func (s *Server) serveProxy(conn *applicationConn) {
+	switch first, err := conn.reader.Peek(1); {
+	case err != nil:
+		conn.reset()
+	case first[0] == socksVersion:
+		s.serveSOCKS(conn)
+	case first[0] == socks4Version:
+		s.serveSOCKS4(conn)
+	case first[0] == '\r' || first[0] == '\n' || first[0] > ' ' && first[0] <= '~':
+		s.serveHTTP(conn)
+	default:
+		s.malformedCount.Add(1)
+		s.logRefusal("the protocol is neither SOCKS nor HTTP; a proxy URL must not start with https://")
+		conn.reset()
+	}
+}
+
+func (s *Server) logRefusal(cause string) {
+	if s.config.Logger != nil {
+		s.refusalLogs.Do(func() { s.config.Logger.Warn("proxy connection refused", "cause", cause) })
+	}
+}
+
+// ListenForward connects every connection on the loopback address to target, and returns the bound address.
+func (s *Server) ListenForward(address netip.AddrPort, target wire.Target) (netip.AddrPort, error) {
+	if !address.Addr().IsLoopback() {
+		return address, fmt.Errorf("%s is not a loopback address: a forwarded port has no password, so other machines must use the proxy", address)
+	}
+	listener, err := ListenTCP(address)
+	if err != nil {
+		return address, err
+	}
+	s.ServeTransparently(listener, func(netip.AddrPort) (wire.Target, bool) { return target, true })
+	return convertAddress(listener.Addr()), nil
+}
+
+// ServeTransparently takes ownership of listener, whose applications use no proxy protocol.
+// findTarget receives a connection's remote address. A refusal resets the connection.
+func (s *Server) ServeTransparently(listener *net.TCPListener, findTarget func(remote netip.AddrPort) (target wire.Target, found bool)) {
+	s.startAccepting(listener, func(conn *applicationConn) {
+		if target, found := findTarget(convertAddress(conn.RemoteAddr())); found {
+			s.openTunnel(conn, target, nil)
+		} else {
+			conn.reset()
+		}
+	})
+}
+
+// openTunnel hands conn to the sender's loop, with the bytes that have been read beyond the request.
+func (s *Server) openTunnel(conn *applicationConn, target wire.Target, encodeReply func(error) []byte) {
+	if !conn.releaseHandler() {
+		conn.reset()
+		return
+	}
+	s.opener.OpenTunnel(client.Tunnel{
+		Conn: conn.tcpConn, Target: target, EarlyData: getBufferedBytes(conn.reader), EncodeReply: encodeReply, Release: conn.releaseDescriptor,
+	})
+}
+
+// GetAddress returns the bound address of the proxy port.
+func (s *Server) GetAddress() netip.AddrPort { return s.address }
 
 // GetCounters returns the current totals.
 func (s *Server) GetCounters() Counters {
@@ -129,37 +201,44 @@ func (s *Server) GetCounters() Counters {
 // which end with the sender. It does not wait for the sender's loop.
 func (s *Server) Close() {
 	s.stop()
-	_ = s.listener.Close()
 	s.handlers.Wait()
 }
 
 // startAccepting runs serve in a goroutine per connection. serve must end or hand over the connection.
-func (s *Server) startAccepting(serve func(conn *applicationConn)) {
-	slots := make(chan struct{}, maxHandlerCount)
-	releaseSlot := func() { <-slots }
+func (s *Server) startAccepting(listener *net.TCPListener, serve func(conn *applicationConn)) {
+	s.handlers.Go(func() {
+		<-s.lifetime.Done()
+		_ = listener.Close()
+	})
 	s.handlers.Go(func() {
 		for s.lifetime.Err() == nil {
-			slots <- struct{}{}
-			tcpConn, err := s.listener.AcceptTCP()
-			if errors.Is(err, net.ErrClosed) {
-				return
-			} else if err != nil {
-				releaseSlot()
+			if tcpConn, err := listener.AcceptTCP(); err == nil {
+				s.startHandler(tcpConn, serve)
+			} else if !errors.Is(err, net.ErrClosed) {
 				time.Sleep(acceptRetryDelay)
-				continue
 			}
-			s.acceptedCount.Add(1)
-			_ = tcpConn.SetLinger(0)
-			_ = tcpConn.SetReadDeadline(time.Now().Add(requestTimeout))
-			conn := &applicationConn{Conn: tcpConn, tcpConn: tcpConn, reader: bufio.NewReaderSize(tcpConn, handshakeBufferSize)}
-			cancelReset := context.AfterFunc(s.lifetime, func() { _ = tcpConn.Close() })
-			conn.release = sync.OnceValue(func() bool {
-				releaseSlot()
-				return cancelReset()
-			})
-			s.handlers.Go(func() { serve(conn) })
 		}
 	})
+}
+
+// startHandler blocks until the server has the resources for tcpConn.
+func (s *Server) startHandler(tcpConn *net.TCPConn, serve func(conn *applicationConn)) {
+	s.acceptedCount.Add(1)
+	_ = tcpConn.SetLinger(0)
+	if s.descriptorSlots.Acquire(s.lifetime, 1) != nil || s.handlerSlots.Acquire(s.lifetime, 1) != nil {
+		_ = tcpConn.Close()
+		return
+	}
+	_ = tcpConn.SetReadDeadline(time.Now().Add(requestTimeout))
+	conn := &applicationConn{resetReportingConn: resetReportingConn{Conn: tcpConn}, tcpConn: tcpConn}
+	conn.reader = bufio.NewReaderSize(&conn.resetReportingConn, handshakeBufferSize)
+	cancelReset := context.AfterFunc(s.lifetime, func() { _ = tcpConn.Close() })
+	conn.releaseDescriptor = sync.OnceFunc(func() { s.descriptorSlots.Release(1) })
+	conn.releaseHandler = sync.OnceValue(func() bool {
+		s.handlerSlots.Release(1)
+		return cancelReset()
+	})
+	s.handlers.Go(func() { serve(conn) })
 }
 
 // authenticate compares digests, so its duration reveals neither the content nor the length of the password.

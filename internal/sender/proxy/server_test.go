@@ -134,8 +134,12 @@ func startTarget(t *testing.T, serve func(*net.TCPConn)) wire.Target {
 func TestPortForwarding(t *testing.T) {
 	t.Parallel()
 	user := clienttest.StartClient(t)
-	server := clienttest.RequireValue(ListenForward(clienttest.LoopbackAddress, user.Opener, startTarget(t, clienttest.EchoBytes)))
+	server, target := NewServer(user.Opener, Config{}), startTarget(t, clienttest.EchoBytes)
 	defer server.Close()
+	if _, err := server.ListenForward(netip.MustParseAddrPort("0.0.0.0:0"), target); err == nil {
+		t.Error("ListenForward accepted a non-loopback address")
+	}
+	server.address = clienttest.RequireValue(server.ListenForward(clienttest.LoopbackAddress, target))
 	checkExchange(t, server, "\x05data", "\x05data")
 	_ = user.Close()
 	// The reset can arrive before Dial returns.
@@ -168,5 +172,25 @@ func TestRelayStreamsClosesOutputOnlyAfterTheLastByte(t *testing.T) {
 	}
 	if err := RelayStreams(t.Context(), opener, echo, iotest.ErrReader(syscall.EIO), &brokenOutput); !errors.Is(err, syscall.EIO) || brokenOutput.closed {
 		t.Errorf("failed input: error %v, closed %t", err, brokenOutput.closed)
+	}
+}
+
+func TestConnectionsBeyondDescriptorLimitWait(t *testing.T) {
+	config := Config{DescriptorLimit: 8}
+	server, user := startProxy(t, config)
+	request := "CONNECT " + clienttest.StartOrigin(t, clienttest.EchoBytes).String() + " HTTP/1.0\r\n\r\ndata"
+	var conns []*net.TCPConn
+	for range 3 * config.getMaxConnectionCount() {
+		conns = append(conns, sendRequest(t, server, request))
+	}
+	for index, conn := range conns {
+		clienttest.RequireValue(io.ReadFull(conn, []byte(connectReply)))
+		if count := int64(user.GetStatus().Counters.Transport.OpenedFlows) - int64(index); count > config.getMaxConnectionCount() {
+			t.Fatalf("%d flows are open, expected at most %d", count, config.getMaxConnectionCount())
+		}
+		_ = conn.CloseWrite()
+		if data, err := io.ReadAll(conn); err != nil || string(data) != "data" {
+			t.Fatalf("connection %d received %q and error %v", index, data, err)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/netip"
+	"strings"
 
 	"lirra.example/lirra/internal/wire"
 )
@@ -75,7 +76,8 @@ func (r *socksReader) readTarget() (target wire.Target) {
 	case addressType == addressIPv6:
 		target.Host = netip.AddrFrom16([16]byte(r.readBytes(16))).String()
 	case addressType == addressName:
-		target.Host = string(r.readShortBytes())
+		// Some clients pass the host of a URL, with the brackets of an IPv6 address.
+		target.Host = strings.Trim(string(r.readShortBytes()), "[]")
 	case r.err == nil:
 		r.err = errAddressType
 	}
@@ -100,16 +102,21 @@ func encodeSOCKSFailure(err error) []byte {
 	return encodeSOCKSReply(code, unspecifiedAddress)
 }
 
+func encodeSOCKSOutcome(outcome error) []byte {
+	if outcome != nil {
+		return encodeSOCKSFailure(outcome)
+	}
+	return encodeSOCKSReply(socksSucceeded, unspecifiedAddress)
+}
+
 func (s *Server) serveSOCKS(conn *applicationConn) {
 	target, refusal := s.negotiateSOCKS(conn)
 	if refusal != nil {
 		conn.refuse(refusal)
 	} else if target.Network == wire.NetworkUDP {
 		s.serveAssociation(conn, target.Port)
-	} else if flow, err := s.opener.Open(s.lifetime, target); err != nil {
-		conn.refuse(encodeSOCKSFailure(err))
 	} else {
-		conn.attachFlow(flow, encodeSOCKSReply(socksSucceeded, unspecifiedAddress), nil)
+		s.openTunnel(conn, target, encodeSOCKSOutcome)
 	}
 }
 

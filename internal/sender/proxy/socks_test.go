@@ -49,7 +49,7 @@ func TestSOCKSReplyCodes(t *testing.T) {
 	} {
 		checkExchange(t, server, socksGreeting+request, socksNoPassword+encodeReply(code))
 	}
-	checkReset(t, sendRequest(t, server, "\x04\x01"))
+	checkReset(t, sendRequest(t, server, "\x16\x03"))
 	if count := server.GetCounters().MalformedRequests; count != 7 {
 		t.Errorf("counted %d malformed requests, expected 7", count)
 	}
@@ -146,6 +146,29 @@ func FuzzParseSOCKSDatagram(f *testing.F) {
 		frame, isValid := parseSOCKSDatagram(datagram)
 		if isValid && (datagram[2] != 0 || !bytes.HasSuffix(datagram, append(wire.AppendUint(nil, uint64(frame.Port), 2), frame.Payload...))) {
 			t.Fatalf("frame %+v does not match its datagram", frame)
+		}
+	})
+}
+
+func TestSOCKS4(t *testing.T) {
+	server, user := startProxy(t, Config{})
+	port := string(wire.AppendUint(nil, uint64(clienttest.StartOrigin(t, clienttest.EchoBytes).Port()), 2))
+	const granted, rejected, loopback = "\x00\x5a\x00\x00\x00\x00\x00\x00", "\x00\x5b\x00\x00\x00\x00\x00\x00", "\x7f\x00\x00\x01user\x00"
+	checkExchange(t, server, "\x04\x01"+port+loopback+"data", granted+"data")
+	checkExchange(t, server, "\x04\x01"+port+"\x00\x00\x00\x01\x00"+clienttest.OriginName+"\x00data", granted+"data")
+	checkExchange(t, server, "\x04\x01"+port+"\x00\x00\x00\x01\x00unknown.test\x00", rejected)
+	checkExchange(t, server, "\x04\x02"+port+loopback, rejected)
+	protected := clienttest.RequireValue(Listen(clienttest.LoopbackAddress, user.Opener, Config{Password: "user"}))
+	defer protected.Close()
+	checkExchange(t, protected, "\x04\x01"+port+loopback, "\x00\x5d\x00\x00\x00\x00\x00\x00")
+}
+
+func FuzzNegotiateSOCKS4(f *testing.F) {
+	f.Add("\x04\x01\x00\x50\x00\x00\x00\x01user\x00host\x00")
+	f.Fuzz(func(t *testing.T, input string) {
+		target, refusal := new(Server).negotiateSOCKS4(strings.NewReader(input))
+		if refusal == nil && (target.Port == 0 || target.Host == "" || len(target.Host) > wire.MaxHostLength) {
+			t.Fatalf("accepted target %+v", target)
 		}
 	})
 }

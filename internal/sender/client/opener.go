@@ -1,0 +1,64 @@
+package client
+
+import (
+	"context"
+	"log/slog"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Opener opens flows on a sender from any goroutine other than the sender's loop.
+type Opener struct {
+	loop   *netio.Loop
+	sender *sender.Sender
+	logger *slog.Logger
+	// deliveries is accessed only on the loop.
+	deliveries deliveryTracker
+}
+
+// NewOpener returns an Opener for a sender on loop. Close the sender before stopping the loop.
+func NewOpener(loop *netio.Loop, sender *sender.Sender) *Opener {
+	return &Opener{loop: loop, sender: sender, logger: slog.New(slog.DiscardHandler)}
+}
+
+// openFlow runs on the loop.
+func (o *Opener) openFlow(now machine.Time, target wire.Target, observer transport.FlowObserver) *sender.Flow {
+	target.Host = sender.EncodeHost(target.Host)
+	return o.sender.Open(now, target, observer)
+}
+
+// logResult reports a broken flow. An application that has closed its socket can learn of the failure only there.
+func (o *Opener) logResult(result transport.FlowResult) {
+	if result.Opened && result.Reason != wire.ReasonNone {
+		level := slog.LevelWarn
+		if result.Reason == wire.ReasonAborted || result.Reason == wire.ReasonConnectionReset {
+			level = slog.LevelInfo
+		}
+		o.logger.Log(context.Background(), level, "flow broken", "reason", result.Reason.String(), "delivered_bytes", uint64(result.DeliveredOffset))
+	}
+}
+
+// convertResult returns nil for a clean end, and otherwise a *FlowError.
+func convertResult(result transport.FlowResult) error {
+	if result.Reason == wire.ReasonNone {
+		return nil
+	}
+	return &FlowError{Reason: result.Reason, Opened: result.Opened, DeliveredOffset: int64(result.DeliveredOffset)}
+}
+
+// Dial returns a connection once the origin has accepted. Its error is a *FlowError or ctx's.
+func (o *Opener) Dial(ctx context.Context, target wire.Target) (*Conn, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	conn := o.StartConn(target, nil)
+	if err := conn.WaitUntilOpen(ctx); err != nil {
+		conn.Abort()
+		return nil, err
+	}
+	return conn, nil
+}

@@ -1,0 +1,115 @@
+package client
+
+import (
+	"errors"
+	"net"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+// DiscardTimeout is the time for which a refused application may keep sending. Closing a
+// socket with unread bytes sends a reset, which on some systems destroys the reply.
+const DiscardTimeout = time.Second
+
+// Tunnel describes a flow whose local end is an application's TCP connection.
+type Tunnel struct {
+	Conn   *net.TCPConn
+	Target wire.Target
+	// EarlyData holds the bytes of the stream that have already been read from Conn.
+	EarlyData []byte
+	// EncodeReply returns the proxy's reply for the outcome of the open, which is nil
+	// or a *FlowError. Without it, nothing is sent and a refusal resets Conn.
+	EncodeReply func(outcome error) []byte
+	// Release is called once, when Conn's descriptor is closed.
+	Release func()
+}
+
+// OpenTunnel hands tunnel.Conn to the loop and returns, so the flow needs no goroutine.
+// The flow is opened only once the loop has the socket, so no success precedes that resource.
+func (o *Opener) OpenTunnel(tunnel Tunnel) {
+	isPosted := o.loop.Post(func(now machine.Time) {
+		socket, err := o.loop.AdoptTCP(tunnel.Conn)
+		if err != nil {
+			o.logger.Warn("connection refused for lack of resources", "error", err)
+			tunnel.Release()
+			return
+		}
+		o.openFlow(now, tunnel.Target, &tunnelObserver{opener: o, socket: socket, earlyData: tunnel.EarlyData, encodeReply: tunnel.EncodeReply, release: tunnel.Release})
+	})
+	if !isPosted {
+		_ = tunnel.Conn.SetLinger(0)
+		_ = tunnel.Conn.Close()
+		tunnel.Release()
+	}
+}
+
+type tunnelObserver struct {
+	opener *Opener
+	// socket is nil once the flow owns it.
+	socket      machine.Socket
+	earlyData   []byte
+	encodeReply func(error) []byte
+	release     func()
+}
+
+// sendReply reports whether the socket took the whole reply, for which its empty buffer has room.
+func (t *tunnelObserver) sendReply(outcome error) bool {
+	reply := t.encodeReply(outcome)
+	count, err := t.socket.Write([][]byte{reply})
+	return err == nil && count == len(reply)
+}
+
+func (t *tunnelObserver) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
+	isReplied := t.encodeReply == nil || t.sendReply(nil)
+	if len(t.earlyData) > 0 {
+		t.socket = &prefixedSocket{Socket: t.socket, loop: t.opener.loop, prefix: t.earlyData}
+	}
+	flow.Attach(now, t.socket)
+	if t.socket = nil; !isReplied {
+		flow.Abort(now)
+	}
+}
+
+func (t *tunnelObserver) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+	t.opener.logResult(result)
+	switch {
+	case t.socket == nil:
+		t.release()
+	case t.encodeReply != nil && t.sendReply(convertResult(result)) && t.socket.CloseWrite() == nil:
+		discarder := &inputDiscarder{socket: t.socket, release: t.release}
+		discarder.cancelTimer = t.opener.loop.Schedule(DiscardTimeout, discarder.closeSocket)
+		t.socket.SetHandler(discarder)
+	default:
+		t.socket.Reset()
+		t.release()
+	}
+}
+
+// inputDiscarder closes a refused application's socket at its EOF, or after DiscardTimeout.
+type inputDiscarder struct {
+	socket               machine.Socket
+	release, cancelTimer func()
+}
+
+func (d *inputDiscarder) HandleSocketEvents(now machine.Time, _ machine.SocketEvents) {
+	// An application that never stops sending must not occupy the loop.
+	const readSize, maxReadCount = 4 << 10, 256
+	buffers := [][]byte{make([]byte, readSize)}
+	for range maxReadCount {
+		if _, err := d.socket.Read(buffers); errors.Is(err, machine.ErrWouldBlock) {
+			return
+		} else if err != nil {
+			d.cancelTimer()
+			d.closeSocket(now)
+			return
+		}
+	}
+}
+
+func (d *inputDiscarder) closeSocket(machine.Time) {
+	d.socket.Close()
+	d.release()
+}

@@ -1,0 +1,84 @@
+package sender
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"strings"
+	"unicode"
+
+	"golang.org/x/net/idna"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+// Route sends the flows for a domain and its subdomains to the gateways of a region.
+type Route struct{ Domain, Region string }
+
+// browserProfile converts names as the URL standard does, which permits underscores and hyphens anywhere.
+var browserProfile = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
+
+// EncodeHost returns an internationalized name in its ASCII form, and any other host unchanged.
+func EncodeHost(host string) string {
+	if strings.ContainsFunc(host, func(r rune) bool { return r > unicode.MaxASCII }) {
+		if encoded, err := browserProfile.ToASCII(host); err == nil && encoded != "" && len(encoded) <= wire.MaxHostLength {
+			return encoded
+		}
+	}
+	return host
+}
+
+// normalizeHost returns the same string for all spellings of a name or address.
+func normalizeHost(host string) (normalized string, isAddress bool) {
+	host = strings.ToLower(strings.Trim(EncodeHost(host), "."))
+	if ip, err := netip.ParseAddr(strings.Trim(host, "[]")); err == nil {
+		return ip.Unmap().String(), true
+	}
+	return host, false
+}
+
+// NormalizeRoute returns route in the form that FindRoute compares, or an error if it can match no host.
+func NormalizeRoute(route Route) (Route, error) {
+	domain, isAddress := normalizeHost(strings.TrimPrefix(strings.TrimSpace(route.Domain), "*."))
+	isName := domain != "" && !strings.Contains(domain, "..") && strings.Trim(domain, "abcdefghijklmnopqrstuvwxyz0123456789-_.") == ""
+	region := strings.ToLower(strings.TrimSpace(route.Region))
+	switch {
+	case !isAddress && !isName:
+		return Route{}, fmt.Errorf("the domain %q of a route is neither a DNS name nor an IP address", route.Domain)
+	case region == "":
+		return Route{}, errors.New("the region of a route is empty")
+	default:
+		return Route{domain, region}, nil
+	}
+}
+
+// NormalizeRoutes applies NormalizeRoute to routes, and rejects two regions for one domain.
+func NormalizeRoutes(routes []Route) (normalized []Route, err error) {
+	regions := map[string]string{}
+	for _, route := range routes {
+		if route, err = NormalizeRoute(route); err != nil {
+			return nil, err
+		}
+		if other := regions[route.Domain]; other != "" && other != route.Region {
+			return nil, fmt.Errorf("the domain %s has routes to both %s and %s", route.Domain, other, route.Region)
+		}
+		regions[route.Domain], normalized = route.Region, append(normalized, route)
+	}
+	return normalized, nil
+}
+
+// FindRoute returns the region of the longest of the normalized routes that matches host, or "".
+func FindRoute(routes []Route, host string) (region string) {
+	if len(routes) == 0 {
+		return ""
+	}
+	host, isAddress := normalizeHost(host)
+	var best Route
+	for _, route := range routes {
+		subdomain, hasSuffix := strings.CutSuffix(host, route.Domain)
+		if hasSuffix && len(route.Domain) > len(best.Domain) && (subdomain == "" || !isAddress && strings.HasSuffix(subdomain, ".")) {
+			best = route
+		}
+	}
+	return best.Region
+}
