@@ -21,7 +21,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		cp -r .config/lirra/gateway gateway-copy
 		cp %s manifest.json
 		head -c 100 manifest.json >truncated.json
-		sed 's/"format_version":1/"format_version":2/' manifest.json >future.json
+		sed 's/"format_version":2/"format_version":3/' manifest.json >future.json
 		printf '[relay]\nratee = "2Mbit"\n' >unknown.toml`, addresses[0], addresses[1], manifestPath)
 	invitation := local.runScript("lirra network invite alice")
 	local.environment = []string{"LIRRA_ADMIN=127.0.0.1:0", "LIRRA_UDP_LISTEN=127.0.0.1:0", "BUSY_ADDRESS=" + local.listenTCP("127.0.0.1:0").Addr().String()}
@@ -51,7 +51,7 @@ func TestErrorsNameTheirCause(t *testing.T) {
 		{secondGateway, "address already in use"},
 		{"lirra gateway --state-dir new", "--manifest or --network is required"},
 		{"lirra gateway --state-dir new --manifest truncated.json", "truncated.json", "decode manifest"},
-		{"lirra gateway --state-dir new --manifest future.json", "format_version is 2"},
+		{"lirra gateway --state-dir new --manifest future.json", "format_version is 3"},
 		{"lirra gateway --state-dir new --manifest manifest.json", "lirra network add-gateway", "--key lirra-node-1-"},
 		{"lirra network init", "already holds a network"},
 		{"lirra network invite bob --state-dir empty", "lirra network init"},

@@ -55,7 +55,7 @@ func openStateDirectory(config Config) (*stateDirectory, error) {
 }
 
 func (s *stateDirectory) loadFiles(config Config) (err error) {
-	if s.manifests, err = identity.OpenManifestStore(filepath.Join(config.StateDirectory, identity.ManifestFileName), s.network.RootKey); err != nil {
+	if s.manifests, err = s.network.OpenStore(filepath.Join(config.StateDirectory, identity.ManifestFileName)); err != nil {
 		return err
 	}
 	if config.Network == "" && s.manifests.Get() == nil {

@@ -94,6 +94,7 @@ func TestPublisherDeliversSummariesIntroductionsAndManifests(t *testing.T) {
 	c := startCluster(t, 0)
 	cellCount, introductions := c.startPublisher(c.NewStore(currentSerial), 100)
 	senderStore := c.NewStore(currentSerial)
+	c.startPolling(senderStore, nil)
 	client, sent := c.newClient(senderStore, nil), []discovery.Introduction{{Relay: math.MaxUint64, Sealed: []byte{1}}, {Relay: 2, Sealed: []byte{2}}}
 	client.Introduce(1, sent)
 	c.waitUntil("the gateway has the summary and both introductions", func() bool { return cellCount.Load() == 1 && len(introductions) == 2 })

@@ -24,7 +24,8 @@ const testTimeout = 20 * time.Second
 type cluster struct {
 	*identitytest.Network
 	t        testing.TB
-	replicas [2]runningReplica
+	keys     []identity.NodeKey
+	replicas []runningReplica
 	// maxConnectionCount applies to the replicas that start later.
 	maxConnectionCount int
 }
@@ -39,7 +40,8 @@ type runningReplica struct {
 const currentSerial = 2
 
 func startCluster(t testing.TB, maxLookupRate int) *cluster {
-	c := &cluster{Network: identitytest.NewNetwork(1), t: t}
+	c := &cluster{Network: identitytest.NewNetwork(1), t: t, replicas: make([]runningReplica, 2)}
+	c.keys = c.Directories[:]
 	for index := range c.replicas {
 		c.Manifest.Directories[index].Addresses = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:0")}
 		c.startReplica(index, 1, maxLookupRate)
@@ -52,9 +54,12 @@ func startCluster(t testing.TB, maxLookupRate int) *cluster {
 }
 
 func (c *cluster) startReplica(index int, serial uint64, maxLookupRate int) {
-	store := c.NewStore(serial)
+	c.startReplicaWithStore(index, c.NewStore(serial), maxLookupRate)
+}
+
+func (c *cluster) startReplicaWithStore(index int, store *identity.ManifestStore, maxLookupRate int) {
 	server := identitytest.RequireValue(directory.Listen(directory.Config{
-		Key: c.Directories[index], Store: store, Address: c.Manifest.Directories[index].Addresses[0], MaxLookupRate: maxLookupRate,
+		Key: c.keys[index], Store: store, Address: c.Manifest.Directories[index].Addresses[0], MaxLookupRate: maxLookupRate,
 		MaxConnectionCount: c.maxConnectionCount,
 	}))
 	ctx, cancel := context.WithCancel(context.Background())
@@ -139,9 +144,8 @@ func (c *cluster) startPublisher(store *identity.ManifestStore, relayCount int) 
 			}
 		},
 	}
-	var group sync.WaitGroup
-	group.Go(func() { publisher.Run(c.t.Context()) })
-	c.t.Cleanup(group.Wait)
+	c.startTask(publisher.Run)
+	c.startReplicator(c.Gateways[0].Signing, store)
 	c.waitUntil("both replicas have a table", func() bool { return c.replicas[0].GetStatus().CellCount+c.replicas[1].GetStatus().CellCount == 2 })
 	return cellCount, introductions
 }

@@ -104,7 +104,7 @@ func (s *Server) serveRequest(ctx context.Context, c *connection) bool {
 	}
 	// This timeout also covers the wait for the next request, which follows the response's arrival.
 	c.setTimeout(discovery.GetWriteTimeout(len(content)))
-	if writeResponse(c.stream, s.config.Store.Get().Serial, content, err, isLast) != nil {
+	if writeResponse(c.stream, s.config.Store.Get().GetRevision(), content, err, isLast) != nil {
 		return false
 	}
 	if !isInputConsumed {

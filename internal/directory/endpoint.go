@@ -21,7 +21,7 @@ var (
 
 // writeResponse sends content or failure, in one write if it fits bufferSize.
 // A *discovery.StatusError selects the status; other failures are bad requests.
-func writeResponse(output io.Writer, serial uint64, content []byte, failure error, isLast bool) error {
+func writeResponse(output io.Writer, revision uint64, content []byte, failure error, isLast bool) error {
 	status, contentType := discovery.StatusError{Code: http.StatusOK}, "application/octet-stream"
 	if failure != nil {
 		if refusal, isRefusal := errors.AsType[*discovery.StatusError](failure); isRefusal {
@@ -35,8 +35,8 @@ func writeResponse(output io.Writer, serial uint64, content []byte, failure erro
 	defer writerPool.Put(writer)
 	writer.Reset(output)
 	defer writer.Reset(nil)
-	fmt.Fprintf(writer, "HTTP/1.1 %d %s\r\n"+discovery.SerialHeader+": %d\r\nContent-Type: %s\r\nContent-Length: %d\r\n",
-		status.Code, http.StatusText(status.Code), serial, contentType, len(content))
+	fmt.Fprintf(writer, "HTTP/1.1 %d %s\r\n"+discovery.RevisionHeader+": %d\r\nContent-Type: %s\r\nContent-Length: %d\r\n",
+		status.Code, http.StatusText(status.Code), revision, contentType, len(content))
 	if status.RetryAfter > 0 {
 		fmt.Fprintf(writer, "Retry-After: %d\r\n", int(status.RetryAfter.Seconds()))
 	}

@@ -7,12 +7,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"reflect"
 	"strconv"
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
-	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -34,7 +32,9 @@ func (s *Server) routeRequest(ctx context.Context, request *apiRequest, buffer [
 	case method == http.MethodPost && path == discovery.ManifestPath:
 		return s.getNewerManifest(request)
 	case method == http.MethodPut && path == discovery.ManifestPath:
-		return s.storeManifest(request)
+		return nil, s.storeManifest(request)
+	case method == http.MethodGet && path == discovery.VersionPath:
+		return s.getVersion()
 	default:
 		return nil, &discovery.StatusError{Code: http.StatusNotFound, Message: "no endpoint has this method and path"}
 	}
@@ -145,7 +145,7 @@ func (s *Server) takeIntroductions(ctx context.Context, request *apiRequest) ([]
 func (s *Server) storeTable(request *apiRequest, buffer []byte) ([]byte, error) {
 	gateway := s.identifyGateway(request)
 	if gateway == 0 {
-		// A gateway that only a newer manifest lists needs the serial in the response, which a reset would discard.
+		// A gateway that only a newer manifest lists needs the response, which a reset would discard.
 		request.discardBody(discovery.MaxTableSize)
 		return nil, errUnauthorized
 	}
@@ -157,6 +157,10 @@ func (s *Server) storeTable(request *apiRequest, buffer []byte) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
+	instance := gatewayInstance{request.URL.Query().Get(discovery.InstanceParameter), request.connection.socket, table.Summary.RelayCount, time.Now()}
+	if err := s.instances.claimGateway(gateway, instance); err != nil {
+		return nil, err
+	}
 	table.Summary.Gateway = gateway
 	s.cells.storeTable(table)
 	cursor, err := strconv.ParseUint(cmp.Or(request.URL.Query().Get(discovery.CursorParameter), "0"), 10, 64)
@@ -164,41 +168,4 @@ func (s *Server) storeTable(request *apiRequest, buffer []byte) ([]byte, error) 
 		return nil, fmt.Errorf("parameter %s: %w", discovery.CursorParameter, err)
 	}
 	return s.cells.appendSummaries(buffer, cursor, table.Summary), nil
-}
-
-// getNewerManifest returns the signed manifest, unless the body holds a serial that is at least as high.
-func (s *Server) getNewerManifest(request *apiRequest) ([]byte, error) {
-	body, err := request.readBody(discovery.MaxRequestSize)
-	if err != nil {
-		return nil, err
-	}
-	if serial, err := strconv.ParseUint(string(body), 10, 64); err == nil && serial >= s.config.Store.Get().Serial {
-		return nil, nil
-	}
-	return s.config.Store.GetSigned(), nil
-}
-
-func (s *Server) storeManifest(request *apiRequest) ([]byte, error) {
-	size := min(max(request.ContentLength, 0), identity.MaxManifestSize)
-	// Gateways are exempt, so that stalled anonymous uploads cannot keep a manifest from spreading.
-	if size > discovery.MaxRequestSize && s.identifyGateway(request) == 0 {
-		if !s.uploadBytes.TryAcquire(size) {
-			return nil, &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "too many manifest uploads are in progress", RetryAfter: overloadRetryDelay}
-		}
-		defer s.uploadBytes.Release(size)
-	}
-	body, err := request.readBody(identity.MaxManifestSize)
-	if err != nil {
-		return nil, err
-	}
-	// Verifying here keeps unauthenticated uploads away from the store's lock.
-	current := s.config.Store.Get()
-	uploaded, err := identity.VerifyManifest(body, current.RootKey)
-	if err != nil {
-		return nil, err
-	}
-	if uploaded.Serial == current.Serial && !reflect.DeepEqual(uploaded, current) {
-		return nil, &discovery.StatusError{Code: http.StatusConflict, Message: "the directory has a different manifest with the same serial"}
-	}
-	return nil, s.config.Store.Update(body)
 }

@@ -18,8 +18,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
@@ -32,8 +30,6 @@ const (
 	// DefaultMaxConnectionCount bounds the memory of the open connections.
 	DefaultMaxConnectionCount = 16000
 	acceptRetryDelay          = 100 * time.Millisecond
-	// maxUploadBytes bounds the manifest uploads in progress, which anyone may start.
-	maxUploadBytes = 16 * identity.MaxManifestSize
 )
 
 // Config describes a directory replica.
@@ -53,19 +49,20 @@ type Config struct {
 
 // Server is a directory replica.
 type Server struct {
-	config      Config
-	publicKey   ed25519.PublicKey
-	listener    net.Listener
-	tlsConfig   *tls.Config
-	sockets     *socketTable
-	udpSocket   *net.UDPConn
-	admission   handshakeAdmission
-	limiter     requestLimiter
-	uploadBytes *semaphore.Weighted
-	cells       cellCache
-	users       userTable
-	metrics     metrics
-	history     history
+	config    Config
+	publicKey ed25519.PublicKey
+	listener  net.Listener
+	tlsConfig *tls.Config
+	sockets   *socketTable
+	udpSocket *net.UDPConn
+	admission handshakeAdmission
+	limiter   requestLimiter
+	manifests *manifestService
+	cells     cellCache
+	instances *instanceTable
+	users     userTable
+	metrics   metrics
+	history   history
 }
 
 // Listen binds the replica's ports. Run serves them.
@@ -74,12 +71,13 @@ func Listen(config Config) (*Server, error) {
 	lookupRate := cmp.Or(config.MaxLookupRate, defaultLookupsPerCore*runtime.GOMAXPROCS(0))
 	server := &Server{
 		config: config, publicKey: config.Key.Signing.Public().(ed25519.PublicKey),
-		limiter:     requestLimiter{limit: machine.RateLimit{PerSecond: float64(lookupRate), Burst: float64(1 + lookupRate/4)}},
-		admission:   handshakeAdmission{isSaturated: isRunQueueLong},
-		sockets:     newSocketTable(cmp.Or(config.MaxConnectionCount, DefaultMaxConnectionCount)),
-		cells:       cellCache{feed: discovery.NewSummaryFeed()},
-		uploadBytes: semaphore.NewWeighted(maxUploadBytes),
+		limiter:   requestLimiter{limit: machine.RateLimit{PerSecond: float64(lookupRate), Burst: float64(1 + lookupRate/4)}},
+		admission: handshakeAdmission{isSaturated: isRunQueueLong},
+		sockets:   newSocketTable(cmp.Or(config.MaxConnectionCount, DefaultMaxConnectionCount)),
+		cells:     cellCache{feed: discovery.NewSummaryFeed()},
+		manifests: newManifestService(config.Store),
 	}
+	server.instances = newInstanceTable(server.sockets)
 	template := &x509.Certificate{NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, server.publicKey, config.Key.Signing)
 	if err != nil {

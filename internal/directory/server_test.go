@@ -100,7 +100,7 @@ func TestStalledManifestUploadsAreBoundedAndDoNotBlockGateways(t *testing.T) {
 		code = identitytest.RequireValue(http.ReadResponse(bufio.NewReader(connection), nil)).StatusCode
 	}
 	c.Manifest.Gateways[0].Name = strings.Repeat("x", discovery.MaxRequestSize)
-	status, _ := c.connectGateway(0)(http.MethodPut, discovery.ManifestPath, c.SignManifest(3))
+	status, _ := c.connectReplica(0, discovery.BuildOperatorAuthorization(c.Gateways[0].Signing, entry.SigningKey))(http.MethodPut, discovery.ManifestPath, c.SignManifest(3))
 	expectStatus(t, "gateway's upload", status, http.StatusOK)
 }
 
@@ -141,4 +141,18 @@ func FuzzRequestBodies(f *testing.F) {
 		expectStatus(t, "later push", gateway.pushTable(), http.StatusOK)
 		expectStatus(t, "later lookup", user.sendLookup(), http.StatusOK)
 	})
+}
+
+func TestSecondProcessWithAGatewaysKeyIsRefusedUnlessItHasTheRelays(t *testing.T) {
+	c := startCluster(t, 0)
+	processes := []requestFunc{c.connectGateway(0), c.connectGateway(0)}
+	for _, step := range []struct{ index, relayCount, expected int }{
+		{0, 0, http.StatusOK}, {1, 0, http.StatusConflict}, {1, 5, http.StatusOK}, {0, 0, http.StatusConflict}, {1, 0, http.StatusOK},
+	} {
+		path := fmt.Sprint(discovery.TablePath, "?", discovery.InstanceParameter, "=", step.index)
+		status, _ := processes[step.index](http.MethodPost, path, identitytest.RequireValue(buildTable(step.relayCount).Encode()))
+		if expectStatus(t, fmt.Sprintf("%+v", step), status, step.expected); status.Code == http.StatusConflict && len(c.replicas[0].GetStatus().DuplicateGateways) != 1 {
+			t.Error("the status does not name the duplicate")
+		}
+	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// protectedSocketCount is the number of sockets up to which a source loses none. A gateway uses two.
+	// protectedSocketCount is the number of sockets up to which a source loses none. A gateway uses three.
 	protectedSocketCount = 4
 	// ipv6SourceBits is the length of the largest prefix that one subscriber commonly holds.
 	ipv6SourceBits = 48
@@ -118,6 +118,12 @@ func (t *socketTable) removeSocket(socket *trackedSocket) {
 	if socket.source != nil {
 		t.unlinkSocket(socket)
 	}
+}
+
+func (t *socketTable) isOpen(socket *trackedSocket) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return socket.source != nil
 }
 
 func (t *socketTable) getSocketCount() int {

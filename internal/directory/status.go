@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/wire"
 )
 
 const (
@@ -25,6 +26,8 @@ type Status struct {
 	RefusalCount           uint64    `json:"refusal_count"`
 	IntroductionCount      uint64    `json:"introduction_count"`
 	EvictedConnectionCount uint64    `json:"evicted_connection_count"`
+	// DuplicateGateways have more than one running process.
+	DuplicateGateways []wire.GatewayID `json:"duplicate_gateways,omitempty"`
 	// Total sums the live cells.
 	Total discovery.CellSummary   `json:"total"`
 	Cells []discovery.CellSummary `json:"cells,omitempty"`
@@ -32,9 +35,10 @@ type Status struct {
 
 // GetStatus returns a snapshot. The replica is ready once CellCount is positive.
 func (s *Server) GetStatus() Status {
-	status := Status{Time: time.Now(), ManifestSerial: s.config.Store.Get().Serial, LookupCount: s.metrics.lookupCount.Load(), Cells: s.cells.listSummaries()}
+	status := Status{Time: time.Now(), ManifestSerial: s.config.Store.Get().GetLatestSerial(), LookupCount: s.metrics.lookupCount.Load(), Cells: s.cells.listSummaries()}
 	status.CellCount, status.ConnectionCount = len(status.Cells), s.sockets.getSocketCount()
 	status.RefusalCount, status.IntroductionCount, status.EvictedConnectionCount = s.metrics.refusals.Load(), s.metrics.introductions.Load(), s.metrics.evictions.Load()
+	status.DuplicateGateways = s.instances.listDuplicates()
 	for _, cell := range status.Cells {
 		status.Total.RelayCount += cell.RelayCount
 		status.Total.UserCount += cell.UserCount

@@ -34,7 +34,7 @@ type userTable [userShardCount]struct {
 // admit reports whether authorization is a valid user's, and whether that user is within the rate limit.
 func (t *userTable) admit(authorization string, manifest *identity.Manifest) (isValid, isWithinLimit bool) {
 	certificate, key, err := discovery.ParseUserAuthorization(authorization)
-	if err != nil || manifest.IsRevoked(certificate.User) {
+	if err != nil || manifest.CheckCertificate(&certificate, time.Now()) != nil {
 		return false, false
 	}
 	shard := &t[certificate.User%userShardCount]
@@ -44,7 +44,7 @@ func (t *userTable) admit(authorization string, manifest *identity.Manifest) (is
 	if !isKnown || user.certificate != certificate {
 		// Verification takes as long as a whole lookup, so the shard's other users do not wait for it.
 		shard.mutex.Unlock()
-		isValid = certificate.Verify(manifest.RootKey, key)
+		isValid = manifest.VerifyCertificate(&certificate, key, time.Now()) == nil
 		shard.mutex.Lock()
 		if !isValid {
 			return false, false

@@ -27,16 +27,14 @@ func decodeBearer(authorization string) wire.Reader {
 
 // BuildUserAuthorization returns the Authorization header of a sender.
 func BuildUserAuthorization(credential identity.Credential) string {
-	token := append(wire.AppendUint(nil, uint64(credential.Certificate.User), 8), credential.Key.Public[:]...)
-	return encodeBearer(append(token, credential.Certificate.Signature[:]...))
+	return encodeBearer(append(credential.Certificate.Append(nil), credential.Key.Public[:]...))
 }
 
 // ParseUserAuthorization returns the unverified certificate and key in authorization.
 func ParseUserAuthorization(authorization string) (certificate identity.Certificate, key wire.PublicKey, err error) {
 	reader := decodeBearer(authorization)
-	certificate.User = wire.UserID(reader.ReadUint(8))
+	certificate = identity.ReadCertificate(&reader)
 	reader.ReadInto(key[:])
-	reader.ReadInto(certificate.Signature[:])
 	return certificate, key, reader.Err()
 }
 
@@ -58,4 +56,20 @@ func VerifyGatewayAuthorization(authorization string, manifest *identity.Manifes
 		return 0
 	}
 	return gateway.ID
+}
+
+func buildOperatorStatement(directory ed25519.PublicKey) []byte {
+	return append([]byte("lirra operator token 1"), directory...)
+}
+
+// BuildOperatorAuthorization returns the Authorization header with which the holder of key reads one directory's policy.
+func BuildOperatorAuthorization(key ed25519.PrivateKey, directory ed25519.PublicKey) string {
+	return encodeBearer(append(identity.GetPublicKey(key), ed25519.Sign(key, buildOperatorStatement(directory))...))
+}
+
+// VerifyOperatorAuthorization reports whether one of manifest's operator keys issued authorization for directory.
+func VerifyOperatorAuthorization(authorization string, manifest *identity.Manifest, directory ed25519.PublicKey) bool {
+	reader := decodeBearer(authorization)
+	key, signature := reader.ReadBytes(ed25519.PublicKeySize), reader.ReadBytes(ed25519.SignatureSize)
+	return reader.Err() == nil && manifest.IsOperatorKey(key) && ed25519.Verify(key, buildOperatorStatement(directory), signature)
 }

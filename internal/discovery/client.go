@@ -6,7 +6,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
-	"sync/atomic"
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
@@ -23,7 +22,6 @@ type Client struct {
 	store         *identity.ManifestStore
 	authorization string
 	dial          DialFunc
-	isDownloading atomic.Bool
 }
 
 // NewClient returns a sender's client, whose requests end with ctx. The store
@@ -44,11 +42,10 @@ func (c *Client) post(path string, body []byte) ([]byte, error) {
 		replica.transport.DisableKeepAlives = true // The replica then closes the connection in the response's last segment.
 		defer replica.Close()
 		content, err := replica.Call(ctx, http.MethodPost, path, body)
-		if err == nil && replica.serial.Load() > c.store.Get().Serial && c.isDownloading.CompareAndSwap(false, true) {
-			go func() {
-				defer c.isDownloading.Store(false)
-				_ = replica.fetchManifest(c.ctx, c.store) // The next response announces the manifest again.
-			}()
+		if errors.Is(err, errUnexpectedKey) {
+			c.store.Announce(c.store.Get().GetRevision() + 1)
+		} else if refusal, isRefusal := errors.AsType[*StatusError](err); !isRefusal || refusal.RetryAfter == 0 {
+			c.store.Announce(replica.revision.Load()) // An overloaded replica is spared the download.
 		}
 		return content, err
 	}, func(err error) bool {

@@ -15,14 +15,17 @@ const (
 	LookupPath        = "/v1/lookup"
 	IntroductionsPath = "/v1/introductions"
 	TablePath         = "/v1/table"
+	VersionPath       = "/v1/version"
 	ManifestPath      = "/v1/manifest"
 )
 
 const (
-	// SerialHeader carries the serial of the directory's manifest in every response.
-	SerialHeader = "Lirra-Serial"
+	// RevisionHeader carries the revision of the directory's manifest in every response.
+	RevisionHeader = "Lirra-Revision"
 	// CursorParameter is the query parameter of a table push that holds the gateway's cursor in the SummaryFeed.
 	CursorParameter = "cursor"
+	// InstanceParameter is the query parameter of a table push that identifies the gateway's process.
+	InstanceParameter = "instance"
 	// MaxTableSize bounds an encoded table.
 	MaxTableSize = 4 << 20
 	// MaxRequestSize bounds any request of a sender.

@@ -97,7 +97,7 @@ func FuzzAuthorization(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, text string) {
 		certificate, key, err := discovery.ParseUserAuthorization(text)
-		if isValid := err == nil && certificate.Verify(network.Manifest.RootKey, key); isValid && certificate != credential.Certificate || !isValid && text == user {
+		if isValid := err == nil && network.Manifest.VerifyCertificate(&certificate, key, time.Time{}) == nil; isValid && certificate != credential.Certificate || !isValid && text == user {
 			t.Errorf("validity of user %d is %t", certificate.User, isValid)
 		}
 		if id := discovery.VerifyGatewayAuthorization(text, &network.Manifest, directories[0].SigningKey); id > 1 || id == 0 && text == gateway {

@@ -1,66 +1,146 @@
 package discovery
 
 import (
+	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
 )
 
-const manifestPollInterval = 10 * time.Minute
+const (
+	manifestPollInterval = 10 * time.Minute
+	minFetchDelay        = time.Second
+	maxFetchDelay        = 30 * time.Second
+)
 
-var errNoDirectory = errors.New("the network lists no directory")
+var (
+	errNoDirectory    = errors.New("the network lists no directory")
+	errStaleDirectory = errors.New("the directory has no newer manifest")
+)
 
-// FetchManifest updates store from the first directory that answers. It asks the
-// directories of the stored manifest in random order, then those in bootstrap.
-func FetchManifest(ctx context.Context, store *identity.ManifestStore, bootstrap []identity.DirectoryEntry) error {
-	var known []identity.DirectoryEntry
-	if manifest := store.Get(); manifest != nil {
-		known = manifest.Directories
+// CompressManifest returns the form in which a signed manifest is downloaded.
+func CompressManifest(signed []byte) []byte {
+	var compressed bytes.Buffer
+	writer := gzip.NewWriter(&compressed)
+	_, _ = writer.Write(signed) // Writing to a bytes.Buffer cannot fail.
+	_ = writer.Close()
+	return compressed.Bytes()
+}
+
+// downloadManifest returns the directory's unverified manifest, or nil unless its revision is above knownRevision.
+// The policy is included if the replica's authorization is that of an operator key.
+func (r *Replica) downloadManifest(ctx context.Context, knownRevision uint64) ([]byte, error) {
+	compressed, err := r.Call(ctx, http.MethodPost, ManifestPath, strconv.AppendUint(nil, knownRevision, 10))
+	if err != nil || len(compressed) == 0 {
+		return nil, err
 	}
-	directories, indexes := slices.Concat(known, bootstrap), rand.Perm(len(known))
-	for _, index := range rand.Perm(len(bootstrap)) {
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err != nil {
+		return nil, fmt.Errorf("decompress manifest: %w", err)
+	}
+	return io.ReadAll(io.LimitReader(reader, identity.MaxManifestSize+1))
+}
+
+// FetchManifest updates store from the first directory that answers and is not known to be outdated. It asks
+// the directories of the stored manifest in random order, then those in bootstrap. It sends no credential.
+func FetchManifest(ctx context.Context, store *identity.ManifestStore, bootstrap []identity.DirectoryEntry) error {
+	return ManifestFetcher{Store: store, Bootstrap: bootstrap}.Fetch(ctx)
+}
+
+// PollManifest is ManifestFetcher.Poll with the dialer of package net.
+func PollManifest(ctx context.Context, store *identity.ManifestStore, bootstrap []identity.DirectoryEntry, isUrgent func() bool, logger *slog.Logger) {
+	ManifestFetcher{Store: store, Bootstrap: bootstrap}.Poll(ctx, isUrgent, logger)
+}
+
+// ManifestFetcher downloads the public manifest.
+type ManifestFetcher struct {
+	Store     *identity.ManifestStore
+	Bootstrap []identity.DirectoryEntry
+	// Dial is optional.
+	Dial DialFunc
+}
+
+// Fetch implements FetchManifest.
+func (f ManifestFetcher) Fetch(ctx context.Context) error {
+	var known []identity.DirectoryEntry
+	var knownRevision uint64
+	if manifest := f.Store.Get(); manifest != nil {
+		known, knownRevision = manifest.Directories, manifest.GetRevision()
+	}
+	directories, indexes := slices.Concat(known, f.Bootstrap), rand.Perm(len(known))
+	for _, index := range rand.Perm(len(f.Bootstrap)) {
 		indexes = append(indexes, len(known)+index)
 	}
 	if len(indexes) == 0 {
 		return errNoDirectory
 	}
+	isAnnounced := f.Store.TakeAnnouncement() > knownRevision
 	_, err := hedgeRequest(ctx, indexes, func(ctx context.Context, index int) (struct{}, error) {
-		replica := NewReplica(directories[index], "", nil)
-		defer replica.Close()
-		return struct{}{}, replica.fetchManifest(ctx, store)
+		err := f.fetchFrom(ctx, directories[index], knownRevision, isAnnounced)
+		if errors.Is(err, errUnexpectedKey) {
+			// The directory's key may have been replaced. Only a newer manifest, which is signed, can show that.
+			if f.fetchFrom(ctx, identity.DirectoryEntry{Addresses: directories[index].Addresses}, knownRevision, true) == nil {
+				err = nil
+			}
+		}
+		return struct{}{}, err
 	}, func(error) bool { return false })
 	return err
 }
 
-// PollManifest calls FetchManifest at once and then about every ten minutes, until
-// ctx ends. While isUrgent, which may be nil, reports true, it does so more often.
-func PollManifest(ctx context.Context, store *identity.ManifestStore, bootstrap []identity.DirectoryEntry, isUrgent func() bool, logger *slog.Logger) {
-	var fetchedAt time.Time
-	for delay := time.Second; ; delay = min(2*delay, 30*time.Second) {
-		if store.Get() == nil || time.Since(fetchedAt) > manifestPollInterval || isUrgent != nil && isUrgent() {
-			fetchedAt = time.Now()
-			if err := FetchManifest(ctx, store, bootstrap); err != nil && ctx.Err() == nil {
-				logger.Warn("cannot fetch the manifest", "error", err)
-			}
-		}
-		if !sleep(ctx, delay/2+rand.N(delay)) {
-			return
-		}
+func (f ManifestFetcher) fetchFrom(ctx context.Context, directory identity.DirectoryEntry, knownRevision uint64, requiresNewer bool) error {
+	replica := NewReplica(directory, "", f.Dial)
+	defer replica.Close()
+	switch signed, err := replica.downloadManifest(ctx, knownRevision); {
+	case err != nil:
+		return err
+	case signed != nil:
+		return f.Store.Update(signed)
+	case requiresNewer:
+		return errStaleDirectory
+	default:
+		return nil
 	}
 }
 
-// PublishManifest uploads a signed manifest to one directory.
-func PublishManifest(ctx context.Context, directory identity.DirectoryEntry, signed []byte) error {
-	replica := NewReplica(directory, "", nil)
-	defer replica.Close()
-	_, err := replica.Call(ctx, http.MethodPut, ManifestPath, signed)
-	return err
+// Poll calls Fetch at once, after each announcement or failure, and about every ten minutes, until ctx ends.
+// While isUrgent, which may be nil, reports true, it does so more often. It returns once the store is written.
+func (f ManifestFetcher) Poll(ctx context.Context, isUrgent func() bool, logger *slog.Logger) {
+	var fetchTime time.Time
+	var lastError error
+	for delay, isAnnounced := minFetchDelay, false; ctx.Err() == nil; delay = min(2*delay, maxFetchDelay) {
+		if isAnnounced || lastError != nil || time.Since(fetchTime) > manifestPollInterval || isUrgent != nil && isUrgent() {
+			err := f.Fetch(ctx)
+			if err != nil && lastError == nil && ctx.Err() == nil {
+				delay = minFetchDelay
+				logger.Warn("cannot fetch the manifest", "error", err)
+			}
+			fetchTime, lastError = time.Now(), err
+		}
+		announcements := f.Store.Announcements()
+		if isAnnounced = false; lastError != nil {
+			announcements = nil // They must not shorten the backoff.
+		}
+		select {
+		case <-ctx.Done():
+		case _, isAnnounced = <-announcements:
+		case <-time.After(delay/2 + rand.N(delay)):
+			f.Store.RetryWrite()
+		}
+	}
+	if err := f.Store.Flush(); err != nil {
+		logger.Warn("cannot store the manifest", "error", err)
+	}
 }
 
 // sleep waits for duration and reports whether ctx is still live.

@@ -3,10 +3,11 @@ package discovery
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"encoding/json"
-	"errors"
 	"log/slog"
 	"net/http"
+	"reflect"
 	"slices"
 	"strconv"
 	"sync"
@@ -37,17 +38,22 @@ type Publisher struct {
 	BuildTable          func() (CellTable, bool)
 	HandleCells         func(cells []CellSummary)
 	HandleIntroductions func(introductions []Introduction)
+	// HandlePushError, unless nil, receives the cause of each failed push.
+	HandlePushError func(err error)
+
+	instanceID string
 }
 
 // Run pushes tables and polls for introductions until ctx ends.
 func (p Publisher) Run(ctx context.Context) {
 	p.Logger = cmp.Or(p.Logger, slog.New(slog.DiscardHandler))
+	p.instanceID = rand.Text()
 	for ctx.Err() == nil {
 		p.runWithManifest(ctx, p.Store.Get())
 	}
 }
 
-// runWithManifest serves the replicas of manifest until a newer manifest replaces it.
+// runWithManifest serves the replicas of manifest until a newer manifest lists others.
 func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manifest) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -60,7 +66,7 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 		group.Go(func() { p.pushTables(ctx, replica, entry.Name, queues[index]) })
 		group.Go(func() { p.pollIntroductions(ctx, replica) })
 	}
-	for isLive := true; isLive && p.Store.Get() == manifest; isLive = sleep(ctx, PushInterval) {
+	for isLive := true; isLive && reflect.DeepEqual(p.Store.Get().Directories, manifest.Directories); isLive = sleep(ctx, PushInterval) {
 		table, isRunning := p.BuildTable()
 		encoded, err := table.Encode()
 		if !isRunning || err != nil {
@@ -87,27 +93,18 @@ func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string
 			return
 		case table = <-tables:
 		}
-		path := TablePath + "?" + CursorParameter + "=" + strconv.FormatUint(view.cursor, 10)
+		path := TablePath + "?" + CursorParameter + "=" + strconv.FormatUint(view.cursor, 10) + "&" + InstanceParameter + "=" + p.instanceID
 		content, err := push.send(ctx, http.MethodPost, path, table)
-		if replica.serial.Load() > p.Store.Get().Serial {
-			_ = replica.fetchManifest(ctx, p.Store) // The next response announces the manifest again.
-		}
 		if err == nil {
 			err = view.applyUpdate(content)
-		}
-		if err == nil && replica.serial.Load() > p.Store.Get().Serial {
-			err = errors.New("cannot fetch or store the directory's newer manifest")
 		}
 		if err == nil {
 			p.HandleCells(slices.Clone(view.cells))
 		} else if !isFailing && ctx.Err() == nil {
 			p.Logger.Warn("cannot push the relay table", "directory", name, "error", err)
 		}
-		isFailing = err != nil
-		// A replica that was down or has an old disk may have missed a manifest.
-		_, isRefusal := errors.AsType[*StatusError](err)
-		if signed := p.Store.GetSigned(); (err == nil || isRefusal) && signed != nil && replica.serial.Load() < p.Store.Get().Serial {
-			_, _ = replica.Call(ctx, http.MethodPut, ManifestPath, signed) // The next push repeats it.
+		if isFailing = err != nil; isFailing && p.HandlePushError != nil {
+			p.HandlePushError(err)
 		}
 	}
 }

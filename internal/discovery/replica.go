@@ -32,6 +32,8 @@ func (e *StatusError) Error() string {
 // ErrHandshakeRefused is a saturated directory's refusal of a new connection. It is not authenticated.
 var ErrHandshakeRefused = &StatusError{Code: http.StatusServiceUnavailable, Message: "the TLS handshake was refused, as under overload", RetryAfter: 5 * time.Second}
 
+var errUnexpectedKey = errors.New("directory's TLS key is not the one in the manifest")
+
 // IsHandshakeRefusal reports whether err is the TLS alert that stands for ErrHandshakeRefused.
 func IsHandshakeRefusal(err error) bool {
 	const internalError = tls.AlertError(80)
@@ -43,17 +45,22 @@ func IsHandshakeRefusal(err error) bool {
 type Replica struct {
 	transport     *http.Transport
 	authorization string
-	// serial is that of the directory's manifest at its last response.
-	serial atomic.Uint64
+	// revision is that of the directory's manifest at its last response.
+	revision atomic.Uint64
 }
 
 // callContextKey passes a call's context to its dial. http.Transport would let the dial outlive a canceled call.
 type callContextKey struct{}
 
 // NewReplica returns a client that sends authorization with each request. A nil dial uses package net.
+// Only a client without authorization may omit the entry's key, and then accepts any server.
 func NewReplica(entry identity.DirectoryEntry, authorization string, dial DialFunc) *Replica {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
+	}
+	config := NewPinnedTLSConfig(entry.SigningKey)
+	if entry.SigningKey == nil && authorization == "" {
+		config.VerifyConnection = nil
 	}
 	return &Replica{authorization: authorization, transport: &http.Transport{
 		DisableCompression: true,
@@ -63,7 +70,7 @@ func NewReplica(entry identity.DirectoryEntry, authorization string, dial DialFu
 			if err != nil {
 				return nil, err
 			}
-			stream := tls.Client(socket, NewPinnedTLSConfig(entry.SigningKey))
+			stream := tls.Client(socket, config)
 			if err := stream.HandshakeContext(ctx); err != nil {
 				_ = socket.Close() // A canceled handshake has closed it.
 				return nil, err
@@ -82,7 +89,7 @@ func NewPinnedTLSConfig(key ed25519.PublicKey) *tls.Config {
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
 			if !key.Equal(state.PeerCertificates[0].PublicKey) {
-				return errors.New("directory's TLS key is not the one in the manifest")
+				return errUnexpectedKey
 			}
 			return nil
 		},
@@ -117,8 +124,8 @@ func (r *Replica) Call(ctx context.Context, method, path string, body []byte) ([
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return nil, fmt.Errorf("read directory response: %w", stripLocalAddress(err))
 	}
-	serial, _ := strconv.ParseUint(response.Header.Get(SerialHeader), 10, 64)
-	r.serial.Store(serial)
+	revision, _ := strconv.ParseUint(response.Header.Get(RevisionHeader), 10, 64)
+	r.revision.Store(revision)
 	if response.StatusCode >= http.StatusMultipleChoices {
 		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
 		return nil, &StatusError{response.StatusCode, string(bytes.TrimSpace(content[:min(len(content), 200)])), time.Duration(min(max(seconds, 0), 60)) * time.Second}
@@ -132,17 +139,4 @@ func stripLocalAddress(err error) error {
 		return &net.OpError{Op: operation.Op, Net: operation.Net, Addr: operation.Addr, Err: operation.Err}
 	}
 	return err
-}
-
-// fetchManifest sends the store's serial, and stores the manifest if the directory has a newer one.
-func (r *Replica) fetchManifest(ctx context.Context, store *identity.ManifestStore) error {
-	var knownSerial []byte
-	if manifest := store.Get(); manifest != nil {
-		knownSerial = strconv.AppendUint(nil, manifest.Serial, 10)
-	}
-	signed, err := r.Call(ctx, http.MethodPost, ManifestPath, knownSerial)
-	if err != nil || len(signed) == 0 {
-		return err
-	}
-	return store.Update(signed)
 }

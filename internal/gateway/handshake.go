@@ -74,7 +74,7 @@ func (q *handshakeQueue) expire(now machine.Time) {
 	}
 }
 
-func (s *shard) handleHandshake(relay netip.AddrPort, route wire.Route, request []byte) {
+func (s *shard) handleHandshake(now machine.Time, relay netip.AddrPort, route wire.Route, request []byte) {
 	queue, path := &s.handshakes, returnPath{relay, route}
 	switch pending := queue.byRequest[string(request)]; {
 	case pending == nil && len(queue.waiting) < maxWaitingHandshakes && queue.waitingByRelay[relay] < maxWaitingPerRelay:
@@ -82,7 +82,7 @@ func (s *shard) handleHandshake(relay netip.AddrPort, route wire.Route, request 
 		queue.byRequest[pending.request] = pending
 		queue.waiting = append(queue.waiting, pending)
 		queue.waitingByRelay[relay]++
-		s.startHandshakes()
+		s.startHandshakes(now)
 	case pending == nil:
 		s.totals.Transport.RejectedPackets++
 	case pending.response != nil:
@@ -92,7 +92,7 @@ func (s *shard) handleHandshake(relay netip.AddrPort, route wire.Route, request 
 	}
 }
 
-func (s *shard) startHandshakes() {
+func (s *shard) startHandshakes(now machine.Time) {
 	for queue := &s.handshakes; queue.runningCount < maxRunningHandshakes && len(queue.waiting) > 0; {
 		pending := queue.waiting[0]
 		queue.waiting[0] = nil
@@ -102,11 +102,11 @@ func (s *shard) startHandshakes() {
 			delete(queue.waitingByRelay, relay)
 		}
 		queue.runningCount++
-		s.runHandshake(pending)
+		s.runHandshake(now, pending)
 	}
 }
 
-func (s *shard) runHandshake(pending *pendingHandshake) {
+func (s *shard) runHandshake(now machine.Time, pending *pendingHandshake) {
 	gateway, refusal := s.gateway, wire.ReasonNone
 	if gateway.isDraining.Load() {
 		refusal = wire.ReasonDraining
@@ -117,12 +117,12 @@ func (s *shard) runHandshake(pending *pendingHandshake) {
 	var acceptance handshake.Acceptance
 	var err error
 	s.host.Offload(func() {
-		acceptance, err = handshake.Respond(gateway.config.Key.Exchange, gateway.manifest.Load(), []byte(pending.request), id, refusal, seed)
+		acceptance, err = handshake.Respond(time.Unix(0, int64(now)), gateway.config.Key.Exchange, gateway.manifest.Load(), []byte(pending.request), id, refusal, seed)
 		clear(seed[:])
 	}, func(now machine.Time) {
 		queue := &s.handshakes
 		queue.runningCount--
-		defer s.startHandshakes()
+		defer s.startHandshakes(now)
 		defer acceptance.Keys.Erase()
 		if err != nil || s.sessionsByID[id] != nil {
 			s.totals.Transport.RejectedPackets++

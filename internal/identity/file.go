@@ -11,12 +11,21 @@ import (
 // WriteFileAtomically replaces the file at path with data, readable only by its
 // owner. After it returns, the new content survives a power loss.
 func WriteFileAtomically(path string, data []byte) error {
+	return replaceFile(path, data, (*os.File).Sync)
+}
+
+// ReplaceFile is WriteFileAtomically for content that need not survive a power loss. It does not wait for the disk.
+func ReplaceFile(path string, data []byte) error {
+	return replaceFile(path, data, func(*os.File) error { return nil })
+}
+
+func replaceFile(path string, data []byte, syncFile func(*os.File) error) error {
 	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
 	_, err = temporary.Write(data)
-	if err = errors.Join(err, temporary.Sync(), temporary.Close()); err == nil {
+	if err = errors.Join(err, syncFile(temporary), temporary.Close()); err == nil {
 		err = os.Rename(temporary.Name(), path)
 	}
 	if err != nil {
@@ -29,5 +38,5 @@ func WriteFileAtomically(path string, data []byte) error {
 	if err != nil {
 		return fmt.Errorf("sync the directory of %s: %w", path, err)
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(syncFile(directory), directory.Close())
 }

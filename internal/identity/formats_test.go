@@ -60,6 +60,14 @@ func TestInvitationToleratesPastingAndDetectsCorruption(t *testing.T) {
 	if identitytest.RequireValue(identity.ParseInvitation("\ufeff '"+text[:70]+"\r\n"+strings.ToUpper(text[70:])+"'\n")).Encode() != text {
 		t.Error("quotes, case or white space changed the invitation")
 	}
+	for _, pasted := range []string{
+		"“" + text + "”.", "<" + text + ">,", "> " + text[:70] + "\n> > " + text[70:], "\u202a" + text[:70] + "\u200b\u00ad" + text[70:] + "\u202c",
+		strings.ReplaceAll(text, "-", "\u2011"), "```\n" + text + "\n```", "「" + text + "」。",
+	} {
+		if invitation, err := identity.ParseInvitation(pasted); err != nil || invitation.Encode() != text {
+			t.Errorf("%q returned another invitation, or the error %v", pasted, err)
+		}
+	}
 	for index := len("lirra-invitation-1-"); index < len(text); index++ {
 		_, err := identity.ParseInvitation(text[:index])
 		expectError(t, err, "truncated")
@@ -108,14 +116,14 @@ func FuzzLoadNodeKey(f *testing.F) {
 
 func FuzzParseStrings(f *testing.F) {
 	for _, name := range []string{"network", "invitation", "node"} {
-		reader := identitytest.RequireValue(identity.DecodeString(name, "lirra-"+name+"-1-", readFixture(name+".txt")))
+		reader := identitytest.RequireValue(identity.DecodeString("lirra-"+name+"-", readFixture(name+".txt")))
 		f.Add(reader.ReadBytes(reader.Len()))
 		f.Add([]byte(readFixture(name + ".txt")))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		// A valid checksum lets the input reach the parsers behind it.
-		for _, text := range []string{string(data), identity.EncodeString("lirra-network-1-", data),
-			identity.EncodeString("lirra-invitation-1-", data), identity.EncodeString("lirra-node-1-", data)} {
+		for _, text := range []string{string(data), identity.EncodeString("lirra-network-", 1, data), identity.EncodeString("lirra-network-", 2, data),
+			identity.EncodeString("lirra-invitation-", 1, data), identity.EncodeString("lirra-invitation-", 2, data), identity.EncodeString("lirra-node-", 1, data)} {
 			if network, err := identity.ParseNetwork(text); err == nil && !reflect.DeepEqual(network, identitytest.RequireValue(identity.ParseNetwork(network.String()))) {
 				t.Error("the network does not round-trip")
 			}

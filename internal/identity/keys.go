@@ -47,3 +47,11 @@ func GenerateNodeKey(random io.Reader) (NodeKey, error) {
 	exchange, err := GenerateKeyPair(random)
 	return NodeKey{Exchange: exchange, Signing: ed25519.NewKeyFromSeed(seed)}, err
 }
+
+// GetPublicKey returns the public part of key.
+func GetPublicKey(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
+
+// verifySignature is ed25519.Verify without its panic for a key of the wrong size.
+func verifySignature(key ed25519.PublicKey, statement, signature []byte) bool {
+	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, statement, signature)
+}

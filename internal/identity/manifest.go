@@ -5,8 +5,11 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
+	"math"
 	"net/netip"
 	"slices"
+	"time"
 
 	"lirra.example/lirra/internal/wire"
 )
@@ -24,18 +27,87 @@ type GatewayEntry struct {
 // DirectoryEntry is a directory replica's public identity.
 type DirectoryEntry struct {
 	Name       string            `json:"name"`
+	Region     string            `json:"region,omitempty"`
 	Addresses  []netip.AddrPort  `json:"addresses"`
 	SigningKey ed25519.PublicKey `json:"signing_key"`
 }
 
-// Manifest lists a network's operator nodes and revoked users. It is immutable once built.
+// Issuer is a key that may sign users' certificates, as the root key may.
+type Issuer struct {
+	Name string            `json:"name"`
+	Key  ed25519.PublicKey `json:"key"`
+}
+
+// Manifest lists a network's keys and operator nodes. The root key signs it. It is immutable once built.
 type Manifest struct {
 	Serial      uint64            `json:"serial"`
 	RootKey     ed25519.PublicKey `json:"root_key"`
 	Gateways    []GatewayEntry    `json:"gateways"`
 	Directories []DirectoryEntry  `json:"directories"`
-	// RevokedUsers is sorted.
+	PolicyKey   ed25519.PublicKey `json:"policy_key,omitempty"`
+	// PolicyKeyIndex counts the replacements of PolicyKey under this root key.
+	PolicyKeyIndex uint16   `json:"policy_key_index,omitempty"`
+	Issuers        []Issuer `json:"issuers,omitempty"`
+	SenderRelease  Release  `json:"sender_release,omitzero"`
+	RelayRelease   Release  `json:"relay_release,omitzero"`
+	// FlowLogRetention is how long gateways keep their flow logs. With zero they keep none.
+	FlowLogRetention time.Duration `json:"flow_log_retention_ns,omitempty"`
+	// RevokedUsers is sorted. Only format 1, which has no policy, uses it.
 	RevokedUsers []wire.UserID `json:"revoked_users"`
+
+	// RootChain ends with RootKey. It is nil in format 1.
+	RootChain RootChain `json:"-"`
+	// Policy is empty on senders and relays.
+	Policy Policy `json:"-"`
+	// policyHash is zero unless Policy was verified with this manifest.
+	policyHash uint64
+}
+
+func (m *Manifest) getFirstRootKey() ed25519.PublicKey {
+	if m.RootChain.Len() == 0 {
+		return m.RootKey
+	}
+	key, _, _ := m.RootChain.getLink(0)
+	return key
+}
+
+// areValidAddresses reports whether there are 1 to 255 addresses, the most that a network string holds, and none is empty.
+func areValidAddresses(addresses []netip.AddrPort) bool {
+	return len(addresses) > 0 && len(addresses) <= math.MaxUint8 && !slices.Contains(addresses, netip.AddrPort{})
+}
+
+func (m *Manifest) validate() error {
+	if m.GetLatestSerial() > math.MaxUint32 {
+		return fmt.Errorf("serial %d exceeds 32 bits", m.GetLatestSerial())
+	}
+	isUsed := map[wire.GatewayID]bool{0: true}
+	for _, gateway := range m.Gateways {
+		if isUsed[gateway.ID] || !areValidAddresses(gateway.Addresses) || len(gateway.SigningKey) != ed25519.PublicKeySize {
+			return fmt.Errorf("gateway %q needs a unique non-zero ID, an address and a signing key", gateway.Name)
+		}
+		isUsed[gateway.ID] = true
+	}
+	for _, directory := range m.Directories {
+		if !areValidAddresses(directory.Addresses) || len(directory.SigningKey) != ed25519.PublicKeySize {
+			return fmt.Errorf("directory %q needs an address and a signing key", directory.Name)
+		}
+	}
+	return nil
+}
+
+// IsOperatorKey reports whether key is the root key, the policy key, or that of a gateway or directory.
+func (m *Manifest) IsOperatorKey(key ed25519.PublicKey) bool {
+	return key.Equal(m.RootKey) || key.Equal(m.PolicyKey) || m.FindGatewayIndex(key) >= 0 || m.FindDirectoryIndex(key) >= 0
+}
+
+// FindGatewayIndex returns the index of the gateway with signingKey, or -1.
+func (m *Manifest) FindGatewayIndex(signingKey ed25519.PublicKey) int {
+	return slices.IndexFunc(m.Gateways, func(entry GatewayEntry) bool { return signingKey.Equal(entry.SigningKey) })
+}
+
+// FindDirectoryIndex returns the index of the directory with signingKey, or -1.
+func (m *Manifest) FindDirectoryIndex(signingKey ed25519.PublicKey) int {
+	return slices.IndexFunc(m.Directories, func(entry DirectoryEntry) bool { return signingKey.Equal(entry.SigningKey) })
 }
 
 // FindGateway returns the gateway with the given ID, or nil.
@@ -46,12 +118,6 @@ func (m *Manifest) FindGateway(id wire.GatewayID) *GatewayEntry {
 		}
 	}
 	return nil
-}
-
-// IsRevoked reports whether user's credential is revoked.
-func (m *Manifest) IsRevoked(user wire.UserID) bool {
-	_, found := slices.BinarySearch(m.RevokedUsers, user)
-	return found
 }
 
 // RankGateways returns all gateways in the rendezvous order of key.

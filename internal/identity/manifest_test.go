@@ -20,20 +20,21 @@ import (
 
 func TestStoreRefusesOlderManifestAfterRestart(t *testing.T) {
 	network, path := identitytest.NewNetwork(1), filepath.Join(t.TempDir(), identity.ManifestFileName)
-	if err := identitytest.RequireValue(identity.OpenManifestStore(path, network.Manifest.RootKey)).Update(network.SignManifest(5, 9, 3, 9)); err != nil {
+	store := identitytest.RequireValue(identity.OpenManifestStore(path, network.Manifest.RootKey))
+	if err := errors.Join(store.Update(network.SignManifest(5, 9, 3, 9)), store.Flush()); err != nil {
 		t.Fatal(err)
 	}
-	store := identitytest.RequireValue(identity.OpenManifestStore(path, nil))
+	store = identitytest.RequireValue(identity.OpenManifestStore(path, nil))
 	var serials []uint64
 	store.Subscribe(func(manifest *identity.Manifest) { serials = append(serials, manifest.Serial) })
 	if err := store.Update(network.SignManifest(4)); !errors.Is(err, identity.ErrOutdatedManifest) {
 		t.Errorf("serial 4 after 5 returned %v", err)
 	}
 	expectError(t, store.Update(identitytest.NewNetwork(2).SignManifest(9)), "another network")
-	if err := store.Update(network.SignManifest(5)); err != nil || !store.Get().IsRevoked(3) || !store.Get().IsRevoked(9) || store.Get().IsRevoked(4) {
+	if err := store.Update(network.SignManifest(5)); !errors.Is(err, identity.ErrConflict) || !identitytest.IsRevoked(store.Get(), 3) || !identitytest.IsRevoked(store.Get(), 9) || identitytest.IsRevoked(store.Get(), 4) {
 		t.Errorf("an equal serial returned %v and left the revocations %v", err, store.Get().RevokedUsers)
 	}
-	if err := store.Update(network.SignManifest(6)); err != nil || !slices.Equal(serials, []uint64{5, 6}) {
+	if err := errors.Join(store.Update(network.SignManifest(6)), store.Flush()); err != nil || !slices.Equal(serials, []uint64{5, 6}) {
 		t.Errorf("the subscriber saw %v, expected [5 6]; error %v", serials, err)
 	}
 	_, err := identity.OpenManifestStore(path, identitytest.NewNetwork(2).Manifest.RootKey)
@@ -48,16 +49,24 @@ func TestConcurrentUpdatesStoreTheHighestSerial(t *testing.T) {
 		group.Go(func() { _ = store.Update(network.SignManifest(serial)) })
 	}
 	group.Wait()
+	identitytest.RequireValue(0, store.Flush())
 	stored, files := identitytest.RequireValue(os.ReadFile(path)), identitytest.RequireValue(os.ReadDir(filepath.Dir(path)))
 	if store.Get().Serial != 15 || !bytes.Equal(stored, store.GetSigned()) || len(files) != 1 {
 		t.Errorf("serial is %d with %d files, expected serial 15 in one file", store.Get().Serial, len(files))
 	}
 }
 
-func TestStorePublishesOnlyDurableManifests(t *testing.T) {
-	store := identitytest.RequireValue(identity.OpenManifestStore(filepath.Join(t.TempDir(), "missing", "manifest.json"), nil))
-	if err := store.Update(identitytest.NewNetwork(1).SignManifest(1)); err == nil || store.Get() != nil {
-		t.Errorf("a failed write returned %v and published %v", err, store.Get())
+func TestStoreAppliesAManifestThatItCannotWriteAndWritesItLater(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "missing", "manifest.json")
+	store := identitytest.RequireValue(identity.OpenManifestStore(path, nil))
+	if err := store.Update(identitytest.NewNetwork(1).SignManifest(1)); err != nil || store.Get() == nil {
+		t.Errorf("Update returned %v and applied %v", err, store.Get())
+	}
+	expectError(t, store.Flush(), path)
+	expectError(t, store.GetStorageError(), path)
+	identitytest.RequireValue(0, errors.Join(os.Mkdir(filepath.Dir(path), 0o700), store.Flush(), store.GetStorageError()))
+	if !bytes.Equal(identitytest.RequireValue(os.ReadFile(path)), store.GetSigned()) {
+		t.Error("the repeated write stored other content")
 	}
 }
 
@@ -124,7 +133,7 @@ func TestManifestHolds100000Revocations(t *testing.T) {
 	}
 	manifest := identitytest.RequireValue(identity.VerifyManifest(network.SignManifest(1, revoked...), network.Manifest.RootKey))
 	for _, user := range revoked {
-		if !manifest.IsRevoked(user) || manifest.IsRevoked(user+1) {
+		if !identitytest.IsRevoked(manifest, user) || identitytest.IsRevoked(manifest, user+1) {
 			t.Fatalf("wrong revocation state of user %d or its successor", user)
 		}
 	}

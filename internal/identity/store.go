@@ -2,134 +2,68 @@ package identity
 
 import (
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
-	"net/netip"
 	"os"
-	"slices"
+	"reflect"
 	"sync"
 	"sync/atomic"
 )
 
-const (
-	// MaxManifestSize bounds a signed manifest. It holds about 140,000 revocations.
-	MaxManifestSize = 4 << 20
-	// ManifestFileName is the manifest's name in a state directory.
-	ManifestFileName = "manifest.json"
-	manifestContext  = "lirra manifest 1"
-)
-
-// ErrOutdatedManifest reports a valid manifest whose serial is below that of the stored one.
-var ErrOutdatedManifest = errors.New("manifest is older than the stored one")
-
-type signedManifest struct {
-	formatHeader
-	Manifest  []byte `json:"manifest"`
-	Signature []byte `json:"signature"`
-}
-
-func (m signedManifest) isSignedBy(key ed25519.PublicKey) bool {
-	return len(key) == ed25519.PublicKeySize && ed25519.Verify(key, append([]byte(manifestContext), m.Manifest...), m.Signature)
-}
-
-// areValidAddresses reports whether there are 1 to 255 addresses, the most that a network string holds, and none is empty.
-func areValidAddresses(addresses []netip.AddrPort) bool {
-	return len(addresses) > 0 && len(addresses) <= math.MaxUint8 && !slices.Contains(addresses, netip.AddrPort{})
-}
-
-// SignManifest returns the signed encoding of manifest, with root's public key as its RootKey.
-func SignManifest(manifest Manifest, root ed25519.PrivateKey) ([]byte, error) {
-	manifest.RootKey = root.Public().(ed25519.PublicKey)
-	manifest.RevokedUsers = slices.Compact(slices.Sorted(slices.Values(manifest.RevokedUsers)))
-	content, err := json.Marshal(manifest)
-	if err != nil {
-		return nil, err
-	}
-	signed, err := json.Marshal(signedManifest{formatHeader{formatVersion}, content, ed25519.Sign(root, append([]byte(manifestContext), content...))})
-	if err == nil {
-		_, err = VerifyManifest(signed, manifest.RootKey)
-	}
-	return signed, err
-}
-
-// VerifyManifest decodes a signed manifest. A nil root accepts the root key that
-// the manifest names, which is safe only for a node's own stored copy.
-func VerifyManifest(signed []byte, root ed25519.PublicKey) (*Manifest, error) {
-	if len(signed) > MaxManifestSize {
-		return nil, fmt.Errorf("manifest has %d bytes, more than the limit of %d", len(signed), MaxManifestSize)
-	}
-	var envelope signedManifest
-	var manifest Manifest
-	if err := decodeVersioned(signed, &envelope); err != nil {
-		return nil, fmt.Errorf("decode manifest: %w", err)
-	}
-	// With a known root, unauthenticated content is never decoded: it can expand to many times its size.
-	if root != nil && !envelope.isSignedBy(root) {
-		return nil, errors.New("manifest belongs to another network, or its signature is invalid")
-	}
-	if err := json.Unmarshal(envelope.Manifest, &manifest); err != nil {
-		return nil, fmt.Errorf("decode manifest: %w", err)
-	}
-	if root != nil && !root.Equal(manifest.RootKey) {
-		return nil, errors.New("manifest belongs to another network: its root key differs")
-	}
-	if root == nil && !envelope.isSignedBy(manifest.RootKey) {
-		return nil, errors.New("manifest signature is invalid")
-	}
-	for index, gateway := range manifest.Gateways {
-		if gateway.ID == 0 || manifest.FindGateway(gateway.ID) != &manifest.Gateways[index] ||
-			!areValidAddresses(gateway.Addresses) || len(gateway.SigningKey) != ed25519.PublicKeySize {
-			return nil, fmt.Errorf("gateway %q needs a unique non-zero ID, an address and a signing key", gateway.Name)
-		}
-	}
-	for _, directory := range manifest.Directories {
-		if !areValidAddresses(directory.Addresses) || len(directory.SigningKey) != ed25519.PublicKeySize {
-			return nil, fmt.Errorf("directory %q needs an address and a signing key", directory.Name)
-		}
-	}
-	return &manifest, nil
-}
+// ManifestFileName is the name of the manifest, with its policy, in a state directory.
+const ManifestFileName = "manifest.json"
 
 type storedManifest struct {
 	manifest *Manifest
 	signed   []byte
 }
 
-// ManifestStore holds the newest manifest that a node has seen. It is safe for concurrent use.
+// ManifestStore holds the newest manifest that a node has seen. It applies an update at once and writes it in
+// the background, so that a full or slow disk delays no revocation and no failover. It is safe for concurrent use.
 type ManifestStore struct {
-	path    string
+	backgroundFile
 	current atomic.Pointer[storedManifest]
+	// announcedRevision is the highest that a directory has announced since the last TakeAnnouncement.
+	announcedRevision atomic.Uint64
+	announcements     chan struct{}
 
 	// mutex serializes updates and their callbacks.
 	mutex     sync.Mutex
-	root      ed25519.PublicKey
+	network   Network
 	callbacks []func(*Manifest)
 }
 
-// OpenManifestStore loads the manifest at path, if there is one. An empty path
-// keeps the store in memory. A nil root takes the root key of the first manifest.
-func OpenManifestStore(path string, root ed25519.PublicKey) (*ManifestStore, error) {
-	store := &ManifestStore{root: root}
-	store.current.Store(&storedManifest{})
+func newManifestStore(network Network, manifest *Manifest) *ManifestStore {
+	store := &ManifestStore{network: network, announcements: make(chan struct{}, 1)}
+	store.current.Store(&storedManifest{manifest: manifest})
+	return store
+}
+
+// OpenStore loads the manifest at path, if there is one. An empty path keeps
+// the store in memory. The zero Network trusts the first manifest.
+func (n Network) OpenStore(path string) (*ManifestStore, error) {
+	store := newManifestStore(n, nil)
 	signed, err := os.ReadFile(path)
 	if err == nil {
 		err = store.Update(signed)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	// A manifest is outdated here if n is from after a rotation of the root key.
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrOutdatedManifest) {
 		return nil, fmt.Errorf("stored manifest %s: %w", path, err)
 	}
 	store.path = path
 	return store, nil
 }
 
+// OpenManifestStore is Network.OpenStore for a network of which only the first root key, or nothing, is known.
+func OpenManifestStore(path string, root ed25519.PublicKey) (*ManifestStore, error) {
+	return Network{RootKey: root}.OpenStore(path)
+}
+
 // NewStaticManifestStore returns an in-memory store that starts from a manifest that the caller trusts.
 func NewStaticManifestStore(manifest *Manifest) *ManifestStore {
-	store := &ManifestStore{root: manifest.RootKey}
-	store.current.Store(&storedManifest{manifest: manifest})
-	return store
+	return newManifestStore(Network{}, manifest)
 }
 
 // Get returns the current manifest, or nil.
@@ -148,28 +82,63 @@ func (s *ManifestStore) Subscribe(callback func(*Manifest)) {
 	}
 }
 
-// Update verifies signed and, if it is newer, stores it durably before anyone sees it.
-func (s *ManifestStore) Update(signed []byte) error {
+// Announce records that a directory has the manifest with revision. It never blocks.
+func (s *ManifestStore) Announce(revision uint64) {
+	if revision > max(s.Get().GetRevision(), s.announcedRevision.Load()) {
+		s.announcedRevision.Store(revision)
+		select {
+		case s.announcements <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Announcements receives a value after Announce with a newer revision.
+func (s *ManifestStore) Announcements() <-chan struct{} { return s.announcements }
+
+// TakeAnnouncement returns and forgets the announced revision, or zero.
+func (s *ManifestStore) TakeAnnouncement() uint64 { return s.announcedRevision.Swap(0) }
+
+func (s *ManifestStore) getTrustedNetwork() Network {
+	if current := s.Get(); current != nil {
+		return current.GetNetwork()
+	}
+	return s.network
+}
+
+// Update verifies signed and applies it if it succeeds the current manifest. See ErrOutdatedManifest and ErrConflict.
+func (s *ManifestStore) Update(signed []byte) error { return s.Overrule(signed, Version{}) }
+
+// Overrule is Update, except that a manifest with the version decided also replaces one that it conflicts with.
+func (s *ManifestStore) Overrule(signed []byte, decided Version) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	manifest, err := VerifyManifest(signed, s.root)
+	trusted := s.getTrustedNetwork()
+	next, err := VerifyManifest(signed, trusted.RootKey)
+	if err == nil {
+		err = next.RootChain.checkPrefix(trusted.ChainPrefix)
+	}
 	if err != nil {
 		return err
 	}
-	if current := s.Get(); current != nil && manifest.Serial < current.Serial {
-		return fmt.Errorf("%w: serial %d, stored %d", ErrOutdatedManifest, manifest.Serial, current.Serial)
-	} else if current != nil && manifest.Serial == current.Serial {
-		return nil
-	}
-	if s.path != "" {
-		if err := WriteFileAtomically(s.path, signed); err != nil {
+	if current := s.Get(); current != nil {
+		switch err := current.checkSuccessor(next); {
+		case errors.Is(err, ErrConflict) && next.GetVersion() == decided:
+		case err != nil:
 			return err
+		case next.GetRevision() > current.GetRevision() && !next.HasPolicy():
+			// The known revocations stay in force until the policy arrives.
+			next.Policy, next.RevokedUsers = current.Policy, current.RevokedUsers
+		case next.RootChain == nil && next.Serial == current.Serial && !reflect.DeepEqual(next, current):
+			return fmt.Errorf("%w: both have serial %d", ErrConflict, next.Serial) // Format 1 has no hash.
+		case !next.HasPolicy() || next.GetVersion() == current.GetVersion():
+			return nil
 		}
 	}
-	s.root = manifest.RootKey
-	s.current.Store(&storedManifest{manifest, signed})
+	s.scheduleWrite(signed)
+	s.current.Store(&storedManifest{next, signed})
 	for _, callback := range s.callbacks {
-		callback(manifest)
+		callback(next)
 	}
 	return nil
 }

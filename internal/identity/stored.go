@@ -9,26 +9,36 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
-// formatVersion is the version of key files and signed manifests.
+// formatVersion is the version of key files.
 const formatVersion = 1
 
 type formatHeader struct {
 	FormatVersion int `json:"format_version"`
 }
 
+// decodeJSON accepts UTF-8 and, after a byte order mark, UTF-16, as Windows tools write them.
+func decodeJSON(data []byte, value any) error {
+	if !bytes.HasPrefix(data, []byte("{")) {
+		data, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), data) // json.Unmarshal reports invalid text.
+	}
+	return json.Unmarshal(data, value)
+}
+
 // decodeVersioned decodes a JSON document whose format_version is formatVersion.
 func decodeVersioned(data []byte, document any) error {
-	data = bytes.TrimPrefix(data, []byte("\ufeff"))
 	var header formatHeader
-	if err := json.Unmarshal(data, &header); err != nil {
+	if err := decodeJSON(data, &header); err != nil {
 		return err
 	}
 	if header.FormatVersion != formatVersion {
 		return fmt.Errorf("format_version is %d, but this release reads only %d", header.FormatVersion, formatVersion)
 	}
-	return json.Unmarshal(data, document)
+	return decodeJSON(data, document)
 }
 
 type keyFile struct {

@@ -6,72 +6,110 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
+	"strconv"
 	"strings"
+	"unicode"
 
 	"lirra.example/lirra/internal/wire"
 )
 
-const (
-	networkPrefix    = "lirra-network-1-"
-	invitationPrefix = "lirra-invitation-1-"
-	nodePrefix       = "lirra-node-1-"
-	// maxBootstrapCount keeps the strings short. The manifest lists the other directories.
-	maxBootstrapCount = 3
+// maxBootstrapCount keeps the strings short. The manifest lists the other directories.
+const maxBootstrapCount = 3
+
+// stringKind describes the strings that start with one prefix, which a format version follows.
+type stringKind struct {
+	name, prefix  string
+	latestVersion int
+}
+
+var (
+	networkKind    = stringKind{"network string", "lirra-network-", 2}
+	invitationKind = stringKind{"invitation", "lirra-invitation-", 2}
+	nodeKind       = stringKind{"node key string", "lirra-node-", 1}
 )
 
 var stringEncoding = base32.StdEncoding.WithPadding(base32.NoPadding)
 
-// encodeString returns prefix and the base32 of a length, content and a checksum.
-func encodeString(prefix string, content []byte) string {
+// encodeString returns the prefix, version and the base32 of a length, content and a checksum.
+func (k stringKind) encodeString(version int, content []byte) string {
 	framed := append(binary.BigEndian.AppendUint16(nil, uint16(len(content))), content...)
-	return prefix + strings.ToLower(stringEncoding.EncodeToString(binary.BigEndian.AppendUint32(framed, crc32.ChecksumIEEE(content))))
+	return k.prefix + strconv.Itoa(version) + "-" + strings.ToLower(stringEncoding.EncodeToString(binary.BigEndian.AppendUint32(framed, crc32.ChecksumIEEE(content))))
 }
 
-// decodeString reverses encodeString. It ignores case, white space and surrounding quotes.
-// Its errors never repeat text, which may be secret.
-func decodeString(name, prefix, text string) (wire.Reader, error) {
-	text = strings.ToLower(strings.Trim(strings.Join(strings.Fields(text), ""), "\ufeff\"'`"))
-	encoded, hasPrefix := strings.CutPrefix(text, prefix)
-	if !hasPrefix {
-		return wire.Reader{}, fmt.Errorf("the %s must start with %q", name, prefix)
+// cleanPastedText removes what mail programs, messengers and word processors add to a string.
+func cleanPastedText(text string) string {
+	text = strings.Map(func(character rune) rune {
+		switch {
+		case unicode.In(character, unicode.White_Space, unicode.Cf, unicode.Variation_Selector) || character == '>':
+			return -1
+		case unicode.Is(unicode.Dash, character):
+			return '-'
+		default:
+			return unicode.ToLower(character)
+		}
+	}, text)
+	return strings.TrimFunc(text, func(character rune) bool { return unicode.IsPunct(character) || unicode.IsSymbol(character) })
+}
+
+// decodeString reverses encodeString. Its errors never repeat text, which may be secret.
+func (k stringKind) decodeString(text string) (version int, _ wire.Reader, _ error) {
+	text = cleanPastedText(text)
+	rest, hasPrefix := strings.CutPrefix(text, k.prefix)
+	versionText, encoded, _ := strings.Cut(rest, "-")
+	version, err := strconv.Atoi(versionText)
+	if !hasPrefix || err != nil {
+		prefixes := make([]string, k.latestVersion)
+		for index := range prefixes {
+			prefixes[index] = fmt.Sprintf("%s%d-", k.prefix, index+1)
+		}
+		return 0, wire.Reader{}, fmt.Errorf("the %s must start with %s, with no text before it", k.name, strings.Join(prefixes, " or "))
+	}
+	if version < 1 || version > k.latestVersion {
+		return 0, wire.Reader{}, fmt.Errorf("the %s has version %d, but this release reads only versions up to %d", k.name, version, k.latestVersion)
 	}
 	// A decoding error leaves the bytes before it, whose length field tells truncation from a wrong character.
 	framed, err := stringEncoding.DecodeString(strings.ToUpper(encoded))
 	reader := wire.NewReader(framed)
 	size := int(reader.ReadUint(2))
-	if expected := len(prefix) + stringEncoding.EncodedLen(2+size+4); len(text) < expected {
-		return wire.Reader{}, fmt.Errorf("the %s is truncated: it has %d characters, expected %d", name, len(text), expected)
+	if expected := len(text) - len(encoded) + stringEncoding.EncodedLen(2+size+4); len(text) < expected {
+		return 0, wire.Reader{}, fmt.Errorf("the %s is truncated: it has %d characters, expected %d", k.name, len(text), expected)
 	}
 	content := reader.ReadBytes(size)
 	if checksum := uint32(reader.ReadUint(4)); err != nil || reader.Err() != nil || reader.Len() > 0 || checksum != crc32.ChecksumIEEE(content) {
-		return wire.Reader{}, fmt.Errorf("the %s has a wrong or extra character: its checksum does not match", name)
+		return 0, wire.Reader{}, fmt.Errorf("the %s has a wrong or extra character: its checksum does not match", k.name)
 	}
-	return wire.NewReader(content), nil
+	return version, wire.NewReader(content), nil
 }
 
 // Network is what a new node needs to fetch and verify the manifest. It is public.
 type Network struct {
+	// RootKey is the first root key, which identifies the network.
 	RootKey     ed25519.PublicKey
+	ChainPrefix ChainPrefix
 	Directories []DirectoryEntry
 }
 
 // GetNetwork returns the network that the manifest describes.
 func (m *Manifest) GetNetwork() Network {
-	return Network{RootKey: m.RootKey, Directories: m.Directories[:min(len(m.Directories), maxBootstrapCount)]}
+	return Network{m.getFirstRootKey(), m.RootChain.getPrefix(), m.Directories[:min(len(m.Directories), maxBootstrapCount)]}
 }
 
-func (n Network) appendBinary(buffer []byte) []byte {
-	buffer = append(append(buffer, n.RootKey...), byte(len(n.Directories)))
+func (n Network) encode(version int) []byte {
+	buffer := append([]byte(slices.Clone(n.RootKey)), byte(len(n.Directories)))
 	for _, directory := range n.Directories {
 		buffer = append(append(buffer, directory.SigningKey...), byte(len(directory.Addresses)))
 		for _, address := range directory.Addresses {
 			buffer = wire.AppendAddress(buffer, address)
 		}
 	}
+	if version > 1 {
+		buffer = append(append(buffer, byte(n.ChainPrefix.Length)), n.ChainPrefix.Digest[:]...)
+	}
 	return buffer
 }
 
-func readNetwork(reader *wire.Reader) Network {
+func readNetwork(version int, reader *wire.Reader) Network {
 	network := Network{RootKey: reader.ReadBytes(ed25519.PublicKeySize)}
 	for range reader.ReadUint(1) {
 		directory := DirectoryEntry{SigningKey: reader.ReadBytes(ed25519.PublicKeySize)}
@@ -80,19 +118,33 @@ func readNetwork(reader *wire.Reader) Network {
 		}
 		network.Directories = append(network.Directories, directory)
 	}
+	if version > 1 {
+		network.ChainPrefix.Length = int(reader.ReadUint(1))
+		reader.ReadInto(network.ChainPrefix.Digest[:])
+	}
 	return network
 }
 
+// selectVersion returns the lowest format version that holds n.
+func (n Network) selectVersion() int {
+	if n.ChainPrefix == (ChainPrefix{}) {
+		return 1
+	}
+	return 2
+}
+
 // String returns the network string.
-func (n Network) String() string { return encodeString(networkPrefix, n.appendBinary(nil)) }
+func (n Network) String() string {
+	return networkKind.encodeString(n.selectVersion(), n.encode(n.selectVersion()))
+}
 
 // ParseNetwork parses a network string.
 func ParseNetwork(text string) (Network, error) {
-	reader, err := decodeString("network string", networkPrefix, text)
+	version, reader, err := networkKind.decodeString(text)
 	if err != nil {
 		return Network{}, err
 	}
-	return readNetwork(&reader), reader.Err()
+	return readNetwork(version, &reader), reader.Err()
 }
 
 // Invitation is a network and one user's credential. It is secret.
@@ -103,33 +155,39 @@ type Invitation struct {
 
 // Encode returns the invitation string.
 func (i Invitation) Encode() string {
-	certificate := i.Credential.Certificate
-	content := wire.AppendUint(append(i.Network.appendBinary(nil), i.Credential.Key.Private[:]...), uint64(certificate.User), 8)
-	return encodeString(invitationPrefix, append(content, certificate.Signature[:]...))
+	version, certificate := i.Network.selectVersion(), &i.Credential.Certificate
+	if version == 1 && certificate.Issuer == 0 {
+		content := wire.AppendUint(append(i.Network.encode(1), i.Credential.Key.Private[:]...), certificate.Subject, 8)
+		return invitationKind.encodeString(1, append(content, certificate.Signature[:]...))
+	}
+	return invitationKind.encodeString(2, certificate.Append(append(i.Network.encode(2), i.Credential.Key.Private[:]...)))
 }
 
 // ParseInvitation parses an invitation string.
 func ParseInvitation(text string) (Invitation, error) {
-	reader, err := decodeString("invitation", invitationPrefix, text)
+	version, reader, err := invitationKind.decodeString(text)
 	if err != nil {
 		return Invitation{}, err
 	}
-	invitation := Invitation{Network: readNetwork(&reader)}
+	invitation := Invitation{Network: readNetwork(version, &reader)}
 	var private [32]byte
 	reader.ReadInto(private[:])
-	invitation.Credential = Credential{Key: deriveKeyPair(private), Certificate: Certificate{User: wire.UserID(reader.ReadUint(8))}}
-	reader.ReadInto(invitation.Credential.Certificate.Signature[:])
+	if invitation.Credential.Key = deriveKeyPair(private); version == 1 {
+		invitation.Credential.Certificate = readCertificateOf(0, &reader)
+	} else {
+		invitation.Credential.Certificate = ReadCertificate(&reader)
+	}
 	return invitation, reader.Err()
 }
 
 // EncodePublic returns the node's public keys as a string for the holder of the root key.
 func (k NodeKey) EncodePublic() string {
-	return encodeString(nodePrefix, append(k.Exchange.Public[:], k.Signing.Public().(ed25519.PublicKey)...))
+	return nodeKind.encodeString(1, append(k.Exchange.Public[:], k.Signing.Public().(ed25519.PublicKey)...))
 }
 
 // ParseNodePublicKeys reverses NodeKey.EncodePublic.
 func ParseNodePublicKeys(text string) (exchange wire.PublicKey, signing ed25519.PublicKey, err error) {
-	reader, err := decodeString("node key string", nodePrefix, text)
+	_, reader, err := nodeKind.decodeString(text)
 	if err != nil {
 		return exchange, nil, err
 	}

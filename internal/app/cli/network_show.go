@@ -12,29 +12,50 @@ import (
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/operator"
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
 )
 
 type networkReport struct {
 	// NetworkString is empty while the manifest lists no directory.
-	NetworkString string             `json:"network_string,omitempty"`
-	Manifest      *identity.Manifest `json:"manifest"`
-	Users         []operator.User    `json:"users"`
+	NetworkString string                `json:"network_string,omitempty"`
+	Manifest      *identity.Manifest    `json:"manifest"`
+	Restrictions  identity.Restrictions `json:"restrictions"`
+	Users         []userReport          `json:"users"`
+}
+
+type userReport struct {
+	operator.User
+	// IsRevoked includes the removal of the issuer.
+	IsRevoked bool `json:"revoked"`
+}
+
+func buildNetworkReport(network *operator.Network, listsUsers bool) (report networkReport, err error) {
+	manifest := *network.GetManifest()
+	if report.Manifest, report.Restrictions = &manifest, manifest.Policy.Restrictions; len(manifest.Directories) > 0 {
+		report.NetworkString = manifest.GetNetwork().String()
+	}
+	if !listsUsers {
+		return report, nil
+	}
+	users, err := network.ListUsers()
+	isValid := map[wire.UserID]bool{}
+	for _, user := range users {
+		isValid[user.ID] = user.Check(&manifest, time.Time{}) == nil
+		report.Users = append(report.Users, userReport{user, !isValid[user.ID]})
+	}
+	manifest.Serial = manifest.GetLatestSerial()
+	for _, revocation := range manifest.Policy.Revocations {
+		if !isValid[revocation.User] {
+			manifest.RevokedUsers = append(manifest.RevokedUsers, revocation.User)
+		}
+	}
+	return report, err
 }
 
 func (n *networkCommands) newShowCommand() *cobra.Command {
 	var printsJSON, printsString bool
-	command := &cobra.Command{Use: "show", Short: "Print the volunteers' network string, the nodes and the users", Args: cobra.NoArgs}
-	config.AddBoolean(command.Flags(), &printsJSON, "json", false, "print JSON")
-	config.AddBoolean(command.Flags(), &printsString, "string", false, "print only the network string")
-	command.RunE = func(command *cobra.Command, _ []string) error {
-		var report networkReport
-		err := n.runWithNetwork(func(network *operator.Network) (err error) {
-			if report.Manifest = network.GetManifest(); len(report.Manifest.Directories) > 0 {
-				report.NetworkString = report.Manifest.GetNetwork().String()
-			}
-			report.Users, err = network.ListUsers()
-			return err
-		})
+	command := n.newCommand("show", "Print the volunteers' network string, the nodes, the policy and the users", cobra.NoArgs, func(command *cobra.Command, network *operator.Network, _ []string) error {
+		report, err := buildNetworkReport(network, !printsString)
 		switch output := command.OutOrStdout(); {
 		case err != nil:
 		case printsString && report.NetworkString == "":
@@ -47,7 +68,9 @@ func (n *networkCommands) newShowCommand() *cobra.Command {
 			err = report.writeText(output)
 		}
 		return err
-	}
+	})
+	config.AddBoolean(command.Flags(), &printsJSON, "json", false, "print JSON")
+	config.AddBoolean(command.Flags(), &printsString, "string", false, "print only the network string")
 	return command
 }
 
@@ -55,16 +78,50 @@ func (r networkReport) writeText(output io.Writer) error {
 	t := newTable(output)
 	t.addRow("Manifest serial", r.Manifest.Serial)
 	t.addRow("Network string", r.NetworkString)
+	t.addPolicy(r.Manifest)
 	t.addHeader("NODE", "ROLE", "ID", "REGION", "ADDRESSES")
 	for _, entry := range r.Manifest.Directories {
-		t.addRow(entry.Name, "directory", "", "", strings.Join(formatValues(entry.Addresses), " "))
+		t.addRow(entry.Name, "directory", "", entry.Region, strings.Join(formatValues(entry.Addresses), " "))
 	}
 	for _, entry := range r.Manifest.Gateways {
 		t.addRow(entry.Name, "gateway", entry.ID, entry.Region, strings.Join(formatValues(entry.Addresses), " "))
 	}
-	t.addHeader("USER", "ID", "INVITED", "REVOKED")
+	t.addHeader("USER", "ID", "INVITED", "REVOKED", "EXPIRES")
 	for _, user := range r.Users {
-		t.addRow(user.Name, user.ID, user.IssueTime.Format(time.DateOnly), r.Manifest.IsRevoked(user.ID))
+		t.addRow(user.Name, user.ID, user.IssueTime.Format(time.DateOnly), user.IsRevoked, formatUTC(user.ExpiryTime))
 	}
 	return t.Flush()
+}
+
+// formatUTC returns the empty string for the zero time.
+func formatUTC(value time.Time) string {
+	if value.IsZero() {
+		return ""
+	}
+	return value.UTC().Format(time.RFC3339)
+}
+
+// addPolicy adds a row for each setting and list entry that differs from a new network's.
+func (t table) addPolicy(manifest *identity.Manifest) {
+	for _, issuer := range manifest.Issuers {
+		t.addRow("Issuer", issuer.Name)
+	}
+	addNonzeroRows(t, "Required sender", manifest.SenderRelease.Required)
+	addNonzeroRows(t, "Available sender", manifest.SenderRelease.Available)
+	addNonzeroRows(t, "Required relay", manifest.RelayRelease.Required)
+	addNonzeroRows(t, "Available relay", manifest.RelayRelease.Available)
+	addNonzeroRows(t, "Flow log retention", manifest.FlowLogRetention)
+	addNonzeroRows(t, "Banned relay", manifest.Policy.BannedRelays...)
+	addNonzeroRows(t, "Banned prefix", manifest.Policy.BannedPrefixes...)
+	addNonzeroRows(t, "Denied domain", manifest.Policy.DeniedDomains...)
+	addNonzeroRows(t, "Denied prefix", manifest.Policy.DeniedPrefixes...)
+	addNonzeroRows(t, "Denied port", manifest.Policy.DeniedPorts...)
+}
+
+func addNonzeroRows[T comparable](t table, label string, values ...T) {
+	for _, value := range values {
+		if value != *new(T) {
+			t.addRow(label, value)
+		}
+	}
 }

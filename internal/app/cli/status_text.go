@@ -79,6 +79,7 @@ func formatTime(timestamp machine.Time) string {
 func (t table) addDetails(status *daemon.Status) {
 	t.addField("Node", "%s %s, up %s", status.Role, status.Version, time.Since(status.StartTime).Round(time.Second))
 	t.addRow("State", describeState(status))
+	addNonzeroRows(t, "Warning", status.Warnings...)
 	t.addRow("Listen address", status.ListenAddress)
 	switch {
 	case status.Sender != nil:

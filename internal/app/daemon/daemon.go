@@ -70,8 +70,9 @@ func Run(ctx context.Context, node NodeConfig, role RoleConfig) error {
 	}
 	defer server.Close()
 	addressPath := filepath.Join(node.StateDirectory, processFileName)
-	if err := writeProcessFile(addressPath, server.GetAddress()); err != nil {
-		return err
+	processFileError := writeProcessFile(addressPath, server.GetAddress())
+	if processFileError != nil {
+		node.Logger.Warn("`lirra status` can find this node only with --admin", "error", processFileError)
 	}
 	defer os.Remove(addressPath)
 	started, err := role.startService(ctx, node)
@@ -83,6 +84,7 @@ func Run(ctx context.Context, node NodeConfig, role RoleConfig) error {
 	getStatus := func() Status {
 		status := Status{Role: role.GetRole(), Version: node.Version, StartTime: startTime, ListenAddress: started.address}
 		status.DroppedLogRecords = logqueue.GetDroppedCount(node.Logger)
+		status.addWarning(processFileError)
 		started.fillStatus(&status)
 		status.Ready = status.NotReadyReason == ""
 		return status

@@ -3,13 +3,11 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
+	"errors"
 	"fmt"
-	"log/slog"
 	"net/netip"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +30,8 @@ const (
 	pushTimeout = 5 * time.Second
 )
 
+var errUnconfirmedManifest = errors.New("fewer than half of the directories have confirmed that the manifest is current")
+
 // GatewayConfig holds the parameters of a gateway.
 type GatewayConfig struct {
 	ManifestSource
@@ -52,58 +52,54 @@ type GatewayConfig struct {
 // GetRole implements RoleConfig.
 func (*GatewayConfig) GetRole() Role { return RoleGateway }
 
-func findGatewayEntry(manifest *identity.Manifest, signingKey ed25519.PublicKey) int {
-	return slices.IndexFunc(manifest.Gateways, func(entry identity.GatewayEntry) bool { return signingKey.Equal(entry.SigningKey) })
-}
-
+// gatewayService runs a gateway under one manifest entry.
 type gatewayService struct {
 	*operatorIdentity
 	config  GatewayConfig
-	logger  *slog.Logger
+	address netip.AddrPort
 	entry   identity.GatewayEntry
 	loops   []*netio.Loop
 	gateway *gateway.Gateway
 	// summary belongs to the latest table, and pushTime to the latest one that a directory accepted.
-	summary  atomic.Pointer[discovery.CellSummary]
-	pushTime atomic.Int64
+	summary   atomic.Pointer[discovery.CellSummary]
+	pushTime  atomic.Int64
+	pushError atomic.Pointer[error]
+	// The tasks run until lifetime ends, which stop causes.
+	tasks    *errgroup.Group
+	lifetime context.Context
+	stop     context.CancelFunc
 }
 
-func (c *GatewayConfig) startService(ctx context.Context, node NodeConfig) (*service, error) {
-	if err := egress.SourcePool(c.EgressSources).Check(); err != nil {
-		return nil, fmt.Errorf("--egress-source: %w", err)
+func (s *gatewayService) start(address netip.AddrPort) (err error) {
+	if err := egress.SourcePool(s.config.EgressSources).Check(); err != nil {
+		return fmt.Errorf("--egress-source: %w", err)
 	}
-	self, err := c.loadIdentity(ctx, RoleGateway, node.StateDirectory, findGatewayEntry)
-	if err != nil {
-		return nil, err
-	}
-	s := &gatewayService{operatorIdentity: self, config: *c, logger: node.Logger, entry: self.store.Get().Gateways[self.entryIndex]}
 	s.summary.Store(&discovery.CellSummary{})
-	if limit := computeFlowLimit(getDescriptorLimit()); limit < c.Limits.MaxFlowCount {
+	if limit := computeFlowLimit(getDescriptorLimit()); limit < s.config.Limits.MaxFlowCount {
 		s.config.Limits.MaxFlowCount = limit
 		s.logger.Warn("the descriptor limit lowers --max-flows", "descriptor_limit", getDescriptorLimit(), "max_flows", limit)
 	}
-	address, err := s.bindShards(selectListenAddress(node.ListenAddress, s.entry.Addresses))
-	if err != nil {
+	if s.address, err = s.bindShards(address); err != nil {
 		for _, loop := range s.loops {
 			loop.Close()
 		}
-		return nil, err
+		return err
 	}
+	s.lifetime, s.stop = context.WithCancel(context.Background())
+	s.tasks, s.lifetime = errgroup.WithContext(s.lifetime)
+	s.startTasks(s.lifetime, s.tasks)
+	return nil
+}
 
-	// The tasks outlive ctx by the drain.
-	lifetime, stop := context.WithCancel(context.Background())
-	tasks, lifetime := errgroup.WithContext(lifetime)
-	s.startTasks(lifetime, tasks)
-	return &service{address: address.String(), fillStatus: s.fillStatus, run: func(ctx context.Context) error {
-		select {
-		case <-ctx.Done():
-			s.drainFlows(lifetime)
-		case <-lifetime.Done():
-		}
-		s.loops[0].Call(s.gateway.Close)
-		stop()
-		return tasks.Wait()
-	}}, nil
+// close breaks the remaining flows and returns the fatal error, if there was one.
+func (s *gatewayService) close() error {
+	s.loops[0].Call(s.gateway.Close)
+	s.stop()
+	return s.tasks.Wait()
+}
+
+func (s *gatewayService) applyManifest() {
+	s.loops[0].Post(func(machine.Time) { s.gateway.SetManifest(s.store.Get()) })
 }
 
 // bindShards creates the loops and the gateway, and returns the bound address.
@@ -154,20 +150,17 @@ func (s *gatewayService) startTasks(ctx context.Context, tasks *errgroup.Group) 
 	for _, loop := range s.loops {
 		tasks.Go(func() error { return loop.Run(ctx) })
 	}
-	s.store.Subscribe(func(manifest *identity.Manifest) {
-		s.logger.Info("manifest loaded", "serial", manifest.Serial)
-		s.loops[0].Post(func(machine.Time) { s.gateway.SetManifest(manifest) })
-	})
 	tasks.Go(func() error {
 		maintainHugePages(ctx)
 		return nil
 	})
 	tasks.Go(func() error {
-		s.buildPublisher().Run(ctx)
-		return nil
-	})
-	tasks.Go(func() error {
-		discovery.PollManifest(ctx, s.store, s.bootstrap, nil, s.logger)
+		// The gateway accepts sessions after its first push, and a manifest from an old disk may lack revocations.
+		select {
+		case <-s.replicator.Confirmed():
+			s.buildPublisher().Run(ctx)
+		case <-ctx.Done():
+		}
 		return nil
 	})
 }
@@ -186,6 +179,7 @@ func (s *gatewayService) buildPublisher() discovery.Publisher {
 			s.pushTime.Store(int64(netio.Now()))
 			loop.Call(func(now machine.Time) { s.gateway.SetCells(now, cells) })
 		},
+		HandlePushError: func(err error) { s.pushError.Store(&err) },
 		HandleIntroductions: func(introductions []discovery.Introduction) {
 			loop.Call(func(now machine.Time) {
 				for _, introduction := range introductions {
@@ -199,19 +193,24 @@ func (s *gatewayService) buildPublisher() discovery.Publisher {
 func (s *gatewayService) fillStatus(status *Status) {
 	manifest := s.store.Get()
 	snapshot := &GatewayStatus{
-		Status: s.gateway.GetStatus(), Name: s.entry.Name, ManifestSerial: manifest.Serial,
+		Status: s.gateway.GetStatus(), Name: s.entry.Name, ManifestSerial: manifest.GetLatestSerial(),
 		MaxFlowCount: s.config.Limits.MaxFlowCount, Cell: *s.summary.Load(),
 	}
 	for _, loop := range s.loops {
 		loop.Call(func(machine.Time) { snapshot.Loops = append(snapshot.Loops, loop.GetCounters()) })
 	}
 	status.Gateway = snapshot
+	status.addWarning(s.store.GetStorageError())
 	switch {
-	case snapshot.Draining:
-		status.NotReadyReason = "draining"
 	case manifest.FindGateway(s.entry.ID) == nil:
 		status.NotReadyReason = "the manifest no longer lists this gateway"
+	case snapshot.Draining:
+		status.NotReadyReason = "draining"
 	case netio.Now().Sub(machine.Time(s.pushTime.Load())) > pushTimeout:
-		status.NotReadyReason = "no directory accepts the relay table"
+		cause := errUnconfirmedManifest
+		if err := s.pushError.Load(); err != nil {
+			cause = *err
+		}
+		status.NotReadyReason = "no directory accepts the relay table: " + cause.Error()
 	}
 }

@@ -5,9 +5,11 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
@@ -24,18 +26,19 @@ type ManifestSource struct {
 
 // operatorIdentity is the key of a gateway or directory and a manifest that lists it.
 type operatorIdentity struct {
-	key       identity.NodeKey
-	store     *identity.ManifestStore
-	bootstrap []identity.DirectoryEntry
-	// entryIndex refers to the manifest that store held when it was loaded.
-	entryIndex int
+	key        identity.NodeKey
+	store      *identity.ManifestStore
+	bootstrap  []identity.DirectoryEntry
+	replicator *discovery.Replicator
+	logger     *slog.Logger
 }
 
 // findEntryFunc returns the index of the manifest entry with signingKey, or -1.
 type findEntryFunc func(manifest *identity.Manifest, signingKey ed25519.PublicKey) int
 
 // loadIdentity contacts the directories only if no local manifest lists the node.
-func (s ManifestSource) loadIdentity(ctx context.Context, role Role, stateDirectory string, findEntry findEntryFunc) (*operatorIdentity, error) {
+func (s ManifestSource) loadIdentity(ctx context.Context, role Role, node NodeConfig, findEntry findEntryFunc) (*operatorIdentity, error) {
+	stateDirectory := node.StateDirectory
 	key, err := LoadOrCreateKey(stateDirectory)
 	if err != nil {
 		return nil, err
@@ -44,7 +47,7 @@ func (s ManifestSource) loadIdentity(ctx context.Context, role Role, stateDirect
 	if err != nil {
 		return nil, err
 	}
-	signingKey := key.Signing.Public().(ed25519.PublicKey)
+	signingKey := identity.GetPublicKey(key.Signing)
 	var fetchError error
 	if store.Get() == nil || findEntry(store.Get(), signingKey) < 0 {
 		fetchError = discovery.FetchManifest(ctx, store, bootstrap)
@@ -52,12 +55,25 @@ func (s ManifestSource) loadIdentity(ctx context.Context, role Role, stateDirect
 	if store.Get() == nil {
 		return nil, errors.Join(errors.New("no directory of --network delivered the manifest"), fetchError)
 	}
-	entryIndex := findEntry(store.Get(), signingKey)
-	if entryIndex < 0 {
+	if findEntry(store.Get(), signingKey) < 0 {
 		return nil, errors.Join(fmt.Errorf("manifest %d lists no %s with the key in %s; run: lirra network add-%[2]s NAME --address IP:PORT --key %[4]s",
 			store.Get().Serial, role, stateDirectory, key.EncodePublic()), fetchError)
 	}
-	return &operatorIdentity{key, store, bootstrap, entryIndex}, nil
+	return &operatorIdentity{key, store, bootstrap, discovery.NewReplicator(key.Signing, store, node.Logger), node.Logger}, nil
+}
+
+// addReplication returns a function that calls run, and keeps the manifest and policy current until that returns.
+func (o *operatorIdentity) addReplication(run func(ctx context.Context) error) func(ctx context.Context) error {
+	return func(ctx context.Context) error {
+		var tasks sync.WaitGroup
+		defer tasks.Wait()
+		lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
+		defer stop()
+		tasks.Go(func() { o.replicator.Run(lifetime) })
+		// Polling needs no directory's key, so it also works after all of them were replaced.
+		tasks.Go(func() { discovery.PollManifest(lifetime, o.store, o.bootstrap, o.replicator.IsIsolated, o.logger) })
+		return run(ctx)
+	}
 }
 
 func (s ManifestSource) openStore(stateDirectory string) (*identity.ManifestStore, []identity.DirectoryEntry, error) {
@@ -68,7 +84,7 @@ func (s ManifestSource) openStore(stateDirectory string) (*identity.ManifestStor
 			return nil, nil, err
 		}
 	}
-	store, err := identity.OpenManifestStore(filepath.Join(stateDirectory, identity.ManifestFileName), network.RootKey)
+	store, err := network.OpenStore(filepath.Join(stateDirectory, identity.ManifestFileName))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -78,7 +94,7 @@ func (s ManifestSource) openStore(stateDirectory string) (*identity.ManifestStor
 			err = store.Update(signed)
 		}
 		// The file stays in the node's configuration while newer manifests arrive over the network.
-		if err != nil && !errors.Is(err, identity.ErrOutdatedManifest) {
+		if err != nil && !errors.Is(err, identity.ErrOutdatedManifest) && !errors.Is(err, identity.ErrConflict) {
 			return nil, nil, fmt.Errorf("--manifest %s: %w", s.ManifestPath, err)
 		}
 	}

@@ -27,7 +27,13 @@ func LockStateDirectory(directory string) (io.Closer, error) {
 		return nil, fmt.Errorf("create state directory %q: %w", directory, err)
 	}
 	lock := flock.New(filepath.Join(directory, lockFileName))
-	if isLocked, err := identity.AcquireLock(lock); err != nil {
+	isLocked, err := identity.AcquireLock(lock)
+	if _, statError := os.Stat(lock.Path()); err != nil && statError != nil {
+		// A full or read-only disk cannot create the lock file.
+		lock = flock.New(directory, flock.SetFlag(os.O_RDONLY))
+		isLocked, err = identity.AcquireLock(lock)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("lock state directory %s: %w", directory, err)
 	} else if !isLocked {
 		return nil, fmt.Errorf("state directory %s is in use by another lirra process; select another with --state-dir", directory)
@@ -55,7 +61,7 @@ func writeProcessFile(path string, adminAddress netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
-	return identity.WriteFileAtomically(path, append(content, '\n'))
+	return identity.ReplaceFile(path, append(content, '\n'))
 }
 
 // ReadProcessInfo returns the ProcessInfo that a node wrote to stateDirectory.

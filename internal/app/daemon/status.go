@@ -20,18 +20,26 @@ import (
 
 // Status is the document at admin.StatusPath. Of the four role fields, only that of Role is set.
 type Status struct {
-	Role              Role      `json:"role"`
-	Version           string    `json:"version"`
-	StartTime         time.Time `json:"start_time"`
-	ListenAddress     string    `json:"listen_address"`
-	Ready             bool      `json:"ready"`
-	NotReadyReason    string    `json:"not_ready_reason,omitempty"`
-	DroppedLogRecords uint64    `json:"dropped_log_records,omitempty"`
+	Role           Role      `json:"role"`
+	Version        string    `json:"version"`
+	StartTime      time.Time `json:"start_time"`
+	ListenAddress  string    `json:"listen_address"`
+	Ready          bool      `json:"ready"`
+	NotReadyReason string    `json:"not_ready_reason,omitempty"`
+	// Warnings holds what the node's owner should know, although the node works.
+	Warnings          []string `json:"warnings,omitempty"`
+	DroppedLogRecords uint64   `json:"dropped_log_records,omitempty"`
 
 	Sender    *SenderStatus     `json:"sender,omitempty"`
 	Relay     *volunteer.Status `json:"relay,omitempty"`
 	Gateway   *GatewayStatus    `json:"gateway,omitempty"`
 	Directory *directory.Status `json:"directory,omitempty"`
+}
+
+func (s *Status) addWarning(err error) {
+	if err != nil {
+		s.Warnings = append(s.Warnings, err.Error())
+	}
 }
 
 // SenderStatus adds the local ports to a sender's status.

@@ -62,14 +62,8 @@ func Provision(plan Plan) (*Network, error) {
 	}
 	manifest := &identity.Manifest{Serial: 1, RootKey: root.Signing.Public().(ed25519.PublicKey)}
 	manifestPath := filepath.Join(plan.StateDirectory, identity.ManifestFileName)
-	if plan.Random == nil {
-		store, err := identity.OpenManifestStore(manifestPath, manifest.RootKey)
-		if err != nil {
-			return nil, err
-		}
-		if previous := store.Get(); previous != nil {
-			manifest.Serial, manifest.RevokedUsers = previous.Serial+1, previous.RevokedUsers
-		}
+	if _, err := os.Stat(manifestPath); err == nil && plan.Random == nil {
+		return plan.replaceNodes(root.Signing)
 	}
 	if err := plan.addEntries(manifest); err != nil {
 		return nil, err
@@ -79,6 +73,23 @@ func Provision(plan Plan) (*Network, error) {
 		return nil, err
 	}
 	return &Network{manifest, root.Signing, plan, signed}, identity.WriteFileAtomically(manifestPath, signed)
+}
+
+// replaceNodes keeps the keys and the policy of an earlier run.
+func (p Plan) replaceNodes(root ed25519.PrivateKey) (*Network, error) {
+	network, err := operator.OpenNetwork(p.StateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close()
+	if err := network.UpdateManifest(func(manifest *identity.Manifest) error {
+		manifest.Gateways, manifest.Directories = nil, nil
+		return p.addEntries(manifest)
+	}); err != nil {
+		return nil, err
+	}
+	manifest, signed, err := operator.ReadManifest(network.GetManifestPath())
+	return &Network{manifest, root, p, signed}, err
 }
 
 func (p Plan) addEntries(manifest *identity.Manifest) error {
@@ -123,7 +134,11 @@ func (p Plan) provisionKey(relativePath string) (identity.NodeKey, error) {
 
 // IssueInvitation returns an invitation string for user.
 func (n *Network) IssueInvitation(user wire.UserID) (string, error) {
-	credential, err := identity.IssueCredential(n.RootKey, user, rand.Reader)
+	certificate := identity.Certificate{Subject: uint64(user)}
+	if n.Manifest.RootChain.Len() > 1 {
+		certificate.Issuer = identity.GetIssuerID(n.Manifest.RootKey) // Only the first root key can choose user IDs.
+	}
+	credential, err := certificate.Sign(n.RootKey, rand.Reader)
 	return identity.Invitation{Network: n.Manifest.GetNetwork(), Credential: credential}.Encode(), err
 }
 

@@ -1,15 +1,15 @@
-// Package operator maintains a network's root key, signed manifest and user list
-// in a state directory. Nothing in it uses the network, so the root key can stay offline.
+// Package operator maintains a network's keys, signed manifest, policy and user list in
+// a state directory. Nothing in it uses the network, so the root key can stay offline.
 package operator
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -17,35 +17,35 @@ import (
 )
 
 const (
-	// RootKeyFileName is the name of the root key in the operator's state directory.
-	RootKeyFileName = "root.key"
-	lockFileName    = "network.lock"
+	lockFileName = "network.lock"
+	// ReplacedManifestFileName keeps a manifest whose unpublished changes Import has discarded.
+	ReplacedManifestFileName = "manifest.replaced.json"
 )
 
-// Network is the operator's state directory, locked until Close.
+// Network is the operator's state directory, locked until Close. Each change needs only its own keys to be there.
 type Network struct {
 	directory string
 	lock      *flock.Flock
-	rootKey   ed25519.PrivateKey
-	store     *identity.ManifestStore
+	manifest  *identity.Manifest
+	signed    []byte
 }
 
-// CreateNetwork creates a root key and an empty manifest in directory. It replaces neither.
+// CreateNetwork creates the keys and an empty manifest in directory. It replaces no root key and no manifest.
 func CreateNetwork(directory string) (*Network, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create state directory %q: %w", directory, err)
 	}
-	if _, err := os.Stat(filepath.Join(directory, identity.ManifestFileName)); err == nil {
-		return nil, fmt.Errorf("state directory %s already holds a network", directory)
-	}
-	network, err := loadNetwork(directory, identity.LoadOrCreateNodeKey)
-	if err != nil {
-		return nil, err
-	}
-	if err := network.updateManifest(func(*identity.Manifest) error { return nil }); err != nil {
-		return nil, errors.Join(err, network.Close())
-	}
-	return network, nil
+	return lockNetwork(directory, func(n *Network) error {
+		if _, err := os.Stat(n.GetManifestPath()); err == nil {
+			return fmt.Errorf("state directory %s already holds a network", directory)
+		}
+		root, err := identity.LoadOrCreateNodeKey(n.getPath(RootKeyFileName))
+		if err != nil {
+			return err
+		}
+		n.manifest = &identity.Manifest{RootKey: identity.GetPublicKey(root.Signing)}
+		return n.UpdateManifest(func(*identity.Manifest) error { return nil })
+	})
 }
 
 // OpenNetwork opens the network in directory. It waits while another process has it open.
@@ -53,51 +53,141 @@ func OpenNetwork(directory string) (*Network, error) {
 	if _, err := os.Stat(filepath.Join(directory, identity.ManifestFileName)); errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("state directory %s holds no network: run `lirra network init`, or set --state-dir", directory)
 	}
-	return loadNetwork(directory, identity.LoadNodeKey)
+	return lockNetwork(directory, func(n *Network) (err error) {
+		if n.manifest, n.signed, err = ReadManifest(n.GetManifestPath()); err != nil {
+			return err
+		}
+		return n.settleKeyFiles()
+	})
 }
 
-func loadNetwork(directory string, loadKey func(path string) (identity.NodeKey, error)) (*Network, error) {
+func lockNetwork(directory string, load func(*Network) error) (*Network, error) {
 	network := &Network{directory: directory, lock: flock.New(filepath.Join(directory, lockFileName))}
 	if err := network.lock.Lock(); err != nil {
 		return nil, fmt.Errorf("lock state directory %s: %w", directory, err)
 	}
-	key, err := loadKey(filepath.Join(directory, RootKeyFileName))
-	if err == nil {
-		network.rootKey = key.Signing
-		network.store, err = identity.OpenManifestStore(network.GetManifestPath(), key.Signing.Public().(ed25519.PublicKey))
-	}
-	if err != nil {
+	if err := load(network); err != nil {
 		return nil, errors.Join(err, network.Close())
 	}
 	return network, nil
 }
 
+// ReadManifest reads a signed manifest, and trusts the root key that it names.
+func ReadManifest(path string) (*identity.Manifest, []byte, error) {
+	signed, err := os.ReadFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	manifest, err := identity.VerifyManifest(signed, nil)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return manifest, signed, nil
+}
+
 // Close unlocks the state directory.
 func (n *Network) Close() error { return n.lock.Close() }
 
-// GetManifest returns the current manifest.
-func (n *Network) GetManifest() *identity.Manifest { return n.store.Get() }
+// GetManifest returns the current manifest and its policy.
+func (n *Network) GetManifest() *identity.Manifest { return n.manifest }
 
-// GetManifestPath returns the path of the signed manifest, which is public.
-func (n *Network) GetManifestPath() string {
-	return filepath.Join(n.directory, identity.ManifestFileName)
-}
+// GetManifestPath returns the path of the signed manifest and policy, which hold no secret.
+func (n *Network) GetManifestPath() string { return n.getPath(identity.ManifestFileName) }
 
-// updateManifest passes a copy of the manifest with the next serial to edit, and signs and stores the result.
-func (n *Network) updateManifest(edit func(*identity.Manifest) error) error {
-	var manifest identity.Manifest
-	if current := n.store.Get(); current != nil {
-		manifest = *current
-		manifest.Gateways, manifest.Directories = slices.Clone(current.Gateways), slices.Clone(current.Directories)
-		manifest.RevokedUsers = slices.Clone(current.RevokedUsers)
-	}
-	manifest.Serial++
-	if err := edit(&manifest); err != nil {
+func (n *Network) getPath(fileName string) string { return filepath.Join(n.directory, fileName) }
+
+var errNoPolicy = errors.New("the manifest lacks its policy, as a sender's or relay's copy does: use that of a directory or gateway")
+
+// UpdateManifest passes a copy of the manifest with the next serial to edit, and signs and stores the result.
+// It needs the root key and the policy key. It converts a manifest of format 1.
+func (n *Network) UpdateManifest(edit func(*identity.Manifest) error) error {
+	next := n.manifest.BuildSuccessor()
+	next.Serial = next.Policy.Serial
+	if err := edit(&next); err != nil {
 		return err
 	}
-	signed, err := identity.SignManifest(manifest, n.rootKey)
+	root, err := n.loadKey(rootRole, &next)
+	if err == nil && next.RootChain == nil {
+		err = n.appendRoot(&next, root)
+	}
 	if err != nil {
 		return err
 	}
-	return n.store.Update(signed)
+	signed, err := identity.SignManifest(next, root)
+	if err != nil {
+		return err
+	}
+	return n.commitPolicy(&next, signed)
+}
+
+// updatePolicy is UpdateManifest for a change that needs only the policy key.
+func (n *Network) updatePolicy(edit func(*identity.Policy) error) error {
+	if n.manifest.RootChain == nil {
+		return n.UpdateManifest(func(manifest *identity.Manifest) error { return edit(&manifest.Policy) })
+	}
+	next := n.manifest.BuildSuccessor()
+	if err := edit(&next.Policy); err != nil {
+		return err
+	}
+	return n.commitPolicy(&next, n.signed)
+}
+
+func (n *Network) commitPolicy(next *identity.Manifest, signedManifest []byte) error {
+	if !n.manifest.HasPolicy() {
+		return fmt.Errorf("%s: %w", n.GetManifestPath(), errNoPolicy)
+	}
+	key, err := n.loadKey(policyRole, next)
+	if err != nil {
+		return err
+	}
+	next.Policy.Revocations.RemoveExpired(time.Now())
+	signed, err := identity.SignPolicy(signedManifest, next.Policy, key)
+	if err != nil {
+		return err
+	}
+	return n.storeManifest(signed)
+}
+
+// storeManifest is the one write that commits a change.
+func (n *Network) storeManifest(signed []byte) error {
+	manifest, err := identity.VerifyManifest(signed, nil)
+	if err == nil {
+		err = identity.WriteFileAtomically(n.GetManifestPath(), signed)
+	}
+	if err != nil {
+		return err
+	}
+	n.manifest, n.signed = manifest, signed
+	return n.settleKeyFiles()
+}
+
+// Import replaces the manifest with signed, unless it already has all changes of signed. If both have
+// changes of their own, it signs the local revocations again, discards the other local changes and returns true.
+func (n *Network) Import(signed []byte) (hasDiverged bool, err error) {
+	local := n.manifest
+	imported, err := identity.VerifyManifest(signed, local.GetNetwork().RootKey)
+	switch {
+	case err != nil:
+		return false, err
+	case !imported.HasPolicy():
+		return false, errNoPolicy
+	case local.DescendsFrom(imported.GetVersion()):
+		return false, nil
+	case imported.DescendsFrom(local.GetVersion()):
+		return false, n.storeManifest(signed)
+	}
+	if err := identity.WriteFileAtomically(n.getPath(ReplacedManifestFileName), n.signed); err != nil {
+		return true, err
+	}
+	published := imported.ListRevocations()
+	merged := published
+	if merged.Add(local.ListRevocations()...); slices.Equal(merged, published) {
+		return true, n.storeManifest(signed)
+	}
+	base := Network{n.directory, n.lock, imported, signed}
+	if err := base.updatePolicy(func(policy *identity.Policy) error { policy.Revocations = merged; return nil }); err != nil {
+		return true, err
+	}
+	*n = base
+	return true, nil
 }

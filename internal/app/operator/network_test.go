@@ -6,26 +6,27 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"lirra.example/lirra/internal/identity"
 )
 
-func requireSuccess(t *testing.T, err error) {
+func requireSuccess(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func generateNode(t *testing.T, name string, port uint16) Node {
+func generateNode(t testing.TB, name string, port uint16) Node {
 	key, err := identity.GenerateNodeKey(rand.Reader)
 	requireSuccess(t, err)
-	return Node{name, key.EncodePublic(), []netip.AddrPort{netip.AddrPortFrom(netip.IPv6Loopback(), port)}}
+	return Node{name, key.EncodePublic(), []netip.AddrPort{netip.AddrPortFrom(netip.IPv6Loopback(), port)}, nil}
 }
 
-func createNetwork(t *testing.T) *Network {
+func createNetwork(t testing.TB) *Network {
 	network, err := CreateNetwork(t.TempDir())
 	requireSuccess(t, err)
 	t.Cleanup(func() { requireSuccess(t, network.Close()) })
@@ -35,17 +36,17 @@ func createNetwork(t *testing.T) *Network {
 
 func TestRefusedChangesKeepManifest(t *testing.T) {
 	network, gateway := createNetwork(t), generateNode(t, "gateway", 2)
-	requireSuccess(t, network.AddGateway(gateway, "eu"))
+	requireSuccess(t, network.AddGateway(gateway))
 	manifest, sameKey := network.GetManifest(), generateNode(t, "other", 3)
 	sameKey.PublicKey = gateway.PublicKey
 	for expected, err := range map[string]error{
-		"already lists a node named": network.AddGateway(generateNode(t, "directory", 3), ""),
-		"already has the address":    network.AddGateway(generateNode(t, "other", 1), ""),
+		"already lists a node named": network.AddGateway(generateNode(t, "directory", 3)),
+		"already has the address":    network.AddGateway(generateNode(t, "other", 1)),
 		"already has this key":       network.AddDirectory(sameKey),
 		"printable":                  network.AddDirectory(generateNode(t, "a\nb", 3)),
-		"must start with":            network.AddDirectory(Node{"other", "key", sameKey.Addresses}),
+		"must start with":            network.AddDirectory(Node{"other", "key", sameKey.Addresses, nil}),
 		"no gateway named":           network.RemoveGateway("directory"),
-		"no user":                    network.RevokeUser("alice"),
+		"no user":                    network.revokeNames("alice"),
 	} {
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error %v lacks %q", err, expected)
@@ -58,10 +59,10 @@ func TestRefusedChangesKeepManifest(t *testing.T) {
 
 func TestGatewayIDsAreNotReused(t *testing.T) {
 	network := createNetwork(t)
-	requireSuccess(t, network.AddGateway(generateNode(t, "gateway", 2), ""))
+	requireSuccess(t, network.AddGateway(generateNode(t, "gateway", 2)))
 	previous := network.GetManifest().Gateways[0].ID
 	requireSuccess(t, network.RemoveGateway("gateway"))
-	requireSuccess(t, network.AddGateway(generateNode(t, "gateway", 2), ""))
+	requireSuccess(t, network.AddGateway(generateNode(t, "gateway", 2)))
 	if network.GetManifest().FindGateway(previous) != nil {
 		t.Errorf("the new gateway has the removed gateway's ID %d", previous)
 	}
@@ -70,21 +71,13 @@ func TestGatewayIDsAreNotReused(t *testing.T) {
 func TestNameCanBeInvitedAgainOnlyAfterRevocation(t *testing.T) {
 	network := createNetwork(t)
 	for range 2 {
-		text, err := network.InviteUser("alice")
-		requireSuccess(t, err)
-		invitation, err := identity.ParseInvitation(text)
-		requireSuccess(t, err)
-		certificate := invitation.Credential.Certificate
-		if !certificate.Verify(network.GetManifest().RootKey, invitation.Credential.Key.Public) || network.GetManifest().IsRevoked(certificate.User) {
-			t.Fatal("the new invitation is invalid")
-		}
-		if _, err := network.InviteUser("alice"); err == nil {
+		invitation := network.inviteUser("alice", InviteOptions{})
+		network.expectResults(t, time.Now(), nil, invitation)
+		if _, err := network.InviteUsers([]string{"alice"}, InviteOptions{}); err == nil {
 			t.Fatal("a name received two valid invitations")
 		}
-		requireSuccess(t, network.RevokeUser("alice"))
-		if !network.GetManifest().IsRevoked(certificate.User) {
-			t.Fatal("the invitation is not revoked")
-		}
+		requireSuccess(t, network.revokeNames("alice"))
+		network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
 	}
 }
 
@@ -100,17 +93,17 @@ func TestConcurrentCommandsLoseNoChange(t *testing.T) {
 				return err
 			}
 			defer network.Close()
-			if _, err := network.InviteUser(fmt.Sprint("user-", index)); err != nil {
+			if _, err := network.InviteUsers([]string{fmt.Sprint("user-", index)}, InviteOptions{}); err != nil {
 				return err
 			}
-			return network.RevokeUser(fmt.Sprint("user-", index))
+			return network.revokeNames(fmt.Sprint("user-", index))
 		})
 	}
 	requireSuccess(t, commands.Wait())
 	network, err := OpenNetwork(created.directory)
 	requireSuccess(t, err)
 	defer network.Close()
-	if count := len(network.GetManifest().RevokedUsers); count != userCount {
+	if count := len(network.GetManifest().Policy.Revocations); count != userCount {
 		t.Errorf("%d users are revoked, expected %d", count, userCount)
 	}
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"net/netip"
@@ -18,83 +19,130 @@ const (
 	maxAddressCount = 8
 )
 
-// Node describes a gateway or directory that is to be added.
+// Node describes a gateway or directory that is to be added. In an update, empty fields keep their values.
 type Node struct {
 	Name string
 	// PublicKey is the result of identity.NodeKey.EncodePublic.
 	PublicKey string
 	Addresses []netip.AddrPort
+	Region    *string
 }
 
-func validateName(name string) error {
+// ValidateName checks the name of a node, issuer or user.
+func ValidateName(name string) error {
 	isUnprintable := func(character rune) bool { return !unicode.IsPrint(character) || character == utf8.RuneError }
 	if name == "" || len(name) > maxNameLength || name != strings.TrimSpace(name) || strings.ContainsFunc(name, isUnprintable) {
-		return fmt.Errorf("name %q must be 1 to %d bytes of printable text without surrounding spaces", name, maxNameLength)
+		return fmt.Errorf("name %.200q must be 1 to %d bytes of printable text without surrounding spaces", name, maxNameLength)
 	}
 	return nil
 }
 
-// parseKeys returns the node's public keys, unless the node is invalid or conflicts with one in manifest.
-func (n Node) parseKeys(manifest *identity.Manifest) (exchangeKey wire.PublicKey, signingKey ed25519.PublicKey, err error) {
-	if err := validateName(n.Name); err != nil {
-		return exchangeKey, nil, err
-	}
-	if len(n.Addresses) == 0 || len(n.Addresses) > maxAddressCount {
-		return exchangeKey, nil, fmt.Errorf("node %q has %d addresses, expected 1 to %d", n.Name, len(n.Addresses), maxAddressCount)
-	}
-	exchangeKey, signingKey, err = identity.ParseNodePublicKeys(n.PublicKey)
-	checkConflict := func(name string, key ed25519.PublicKey, addresses []netip.AddrPort) {
-		sharedIndex := slices.IndexFunc(addresses, func(address netip.AddrPort) bool { return slices.Contains(n.Addresses, address) })
-		switch {
-		case err != nil:
-		case name == n.Name:
-			err = fmt.Errorf("the manifest already lists a node named %q", name)
-		case key.Equal(signingKey):
-			err = fmt.Errorf("node %q already has this key; each node needs its own state directory", name)
-		case sharedIndex >= 0:
-			err = fmt.Errorf("node %q already has the address %s", name, addresses[sharedIndex])
-		}
-	}
-	for _, entry := range manifest.Gateways {
-		checkConflict(entry.Name, entry.SigningKey, entry.Addresses)
-	}
-	for _, entry := range manifest.Directories {
-		checkConflict(entry.Name, entry.SigningKey, entry.Addresses)
-	}
-	return exchangeKey, signingKey, err
+// nodeFields points to the fields of a manifest entry.
+type nodeFields struct {
+	name, region *string
+	addresses    *[]netip.AddrPort
+	exchangeKey  *wire.PublicKey
+	signingKey   *ed25519.PublicKey
 }
 
-// AddGateway adds a gateway in region, which may be empty. Its ID is the new serial, so no ID is ever reused.
-func (n *Network) AddGateway(node Node, region string) error {
-	return n.updateManifest(func(manifest *identity.Manifest) error {
-		exchangeKey, signingKey, err := node.parseKeys(manifest)
-		manifest.Gateways = append(manifest.Gateways, identity.GatewayEntry{
-			ID: wire.GatewayID(manifest.Serial), Name: node.Name, Region: strings.TrimSpace(region),
-			Addresses: node.Addresses, ExchangeKey: exchangeKey, SigningKey: signingKey,
-		})
-		return err
+func listGatewayFields(manifest *identity.Manifest) (entries []nodeFields) {
+	for index := range manifest.Gateways {
+		entry := &manifest.Gateways[index]
+		entries = append(entries, nodeFields{&entry.Name, &entry.Region, &entry.Addresses, &entry.ExchangeKey, &entry.SigningKey})
+	}
+	return entries
+}
+
+func listDirectoryFields(manifest *identity.Manifest) (entries []nodeFields) {
+	for index := range manifest.Directories {
+		entry := &manifest.Directories[index]
+		entries = append(entries, nodeFields{&entry.Name, &entry.Region, &entry.Addresses, new(wire.PublicKey), &entry.SigningKey})
+	}
+	return entries
+}
+
+// updateEntry copies the node to the last of entries that has its name. It fails if the result conflicts with another node of manifest.
+func (n Node) updateEntry(manifest *identity.Manifest, role string, entries []nodeFields) (err error) {
+	var entry nodeFields
+	for _, candidate := range entries {
+		if *candidate.name == n.Name {
+			entry = candidate
+		}
+	}
+	if entry.name == nil {
+		return fmt.Errorf("the manifest lists no %s named %q", role, n.Name)
+	}
+	if n.Region != nil {
+		*entry.region = strings.TrimSpace(*n.Region)
+	}
+	if len(n.Addresses) > 0 {
+		*entry.addresses = n.Addresses
+	}
+	if n.PublicKey != "" || *entry.signingKey == nil {
+		*entry.exchangeKey, *entry.signingKey, err = identity.ParseNodePublicKeys(n.PublicKey)
+	}
+	return cmp.Or(ValidateName(n.Name), err, entry.checkConflicts(manifest))
+}
+
+func (f nodeFields) checkConflicts(manifest *identity.Manifest) error {
+	if count := len(*f.addresses); count == 0 || count > maxAddressCount {
+		return fmt.Errorf("node %q has %d addresses, expected 1 to %d", *f.name, count, maxAddressCount)
+	}
+	for _, other := range slices.Concat(listGatewayFields(manifest), listDirectoryFields(manifest)) {
+		sharedIndex := slices.IndexFunc(*other.addresses, func(address netip.AddrPort) bool { return slices.Contains(*f.addresses, address) })
+		switch {
+		case other.name == f.name:
+		case *other.name == *f.name:
+			return fmt.Errorf("the manifest already lists a node named %q", *f.name)
+		case other.signingKey.Equal(*f.signingKey):
+			return fmt.Errorf("node %q already has this key; each node needs its own state directory", *other.name)
+		case sharedIndex >= 0:
+			return fmt.Errorf("node %q already has the address %s", *other.name, (*other.addresses)[sharedIndex])
+		}
+	}
+	return nil
+}
+
+// AddGateway adds a gateway. Its ID is the new serial, so no ID is ever reused.
+func (n *Network) AddGateway(node Node) error {
+	return n.UpdateManifest(func(manifest *identity.Manifest) error {
+		manifest.Gateways = append(manifest.Gateways, identity.GatewayEntry{ID: wire.GatewayID(manifest.Serial), Name: node.Name})
+		return node.updateEntry(manifest, "gateway", listGatewayFields(manifest))
+	})
+}
+
+// UpdateGateway changes the gateway with the node's name, which keeps its ID.
+func (n *Network) UpdateGateway(node Node) error {
+	return n.UpdateManifest(func(manifest *identity.Manifest) error {
+		return node.updateEntry(manifest, "gateway", listGatewayFields(manifest))
 	})
 }
 
 // AddDirectory adds a directory replica.
 func (n *Network) AddDirectory(node Node) error {
-	return n.updateManifest(func(manifest *identity.Manifest) error {
-		_, signingKey, err := node.parseKeys(manifest)
-		manifest.Directories = append(manifest.Directories, identity.DirectoryEntry{Name: node.Name, Addresses: node.Addresses, SigningKey: signingKey})
-		return err
+	return n.UpdateManifest(func(manifest *identity.Manifest) error {
+		manifest.Directories = append(manifest.Directories, identity.DirectoryEntry{Name: node.Name})
+		return node.updateEntry(manifest, "directory", listDirectoryFields(manifest))
+	})
+}
+
+// UpdateDirectory changes the directory with the node's name.
+func (n *Network) UpdateDirectory(node Node) error {
+	return n.UpdateManifest(func(manifest *identity.Manifest) error {
+		return node.updateEntry(manifest, "directory", listDirectoryFields(manifest))
 	})
 }
 
 // RemoveGateway removes the gateway called name.
 func (n *Network) RemoveGateway(name string) error {
-	return n.updateManifest(func(manifest *identity.Manifest) error {
+	return n.UpdateManifest(func(manifest *identity.Manifest) error {
 		return removeEntry(&manifest.Gateways, "gateway", name, func(entry identity.GatewayEntry) bool { return entry.Name == name })
 	})
 }
 
 // RemoveDirectory removes the directory called name.
 func (n *Network) RemoveDirectory(name string) error {
-	return n.updateManifest(func(manifest *identity.Manifest) error {
+	return n.UpdateManifest(func(manifest *identity.Manifest) error {
 		return removeEntry(&manifest.Directories, "directory", name, func(entry identity.DirectoryEntry) bool { return entry.Name == name })
 	})
 }

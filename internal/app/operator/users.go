@@ -1,14 +1,11 @@
 package operator
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 	"slices"
 	"strconv"
 	"time"
@@ -22,11 +19,22 @@ const (
 	usersFileVersion = 1
 )
 
-// User records one invitation. Its name never leaves the operator's state directory.
+// User records one invitation. Its name never leaves the state directory.
 type User struct {
-	Name      string      `json:"name"`
-	ID        wire.UserID `json:"id,string"`
-	IssueTime time.Time   `json:"issue_time"`
+	Name       string            `json:"name"`
+	ID         wire.UserID       `json:"id,string"`
+	IssueTime  time.Time         `json:"issue_time"`
+	ExpiryTime time.Time         `json:"expiry_time,omitzero"`
+	Issuer     identity.IssuerID `json:"issuer,string,omitzero"`
+}
+
+// Check returns the reason for which manifest refuses the invitation at now, or nil.
+func (u User) Check(manifest *identity.Manifest, now time.Time) error {
+	certificate := identity.Certificate{Issuer: u.Issuer, User: u.ID}
+	if u.Issuer != 0 {
+		certificate.IssueTime, certificate.ExpiryTime = identity.NewTimestamp(u.IssueTime), identity.NewTimestamp(u.ExpiryTime)
+	}
+	return manifest.CheckCertificate(&certificate, now)
 }
 
 type usersFile struct {
@@ -34,9 +42,9 @@ type usersFile struct {
 	Users         []User `json:"users"`
 }
 
-// ListUsers returns all invited users, including the revoked ones.
+// ListUsers returns all invitations of this state directory, oldest first, including the revoked ones.
 func (n *Network) ListUsers() ([]User, error) {
-	path := filepath.Join(n.directory, usersFileName)
+	path := n.getPath(usersFileName)
 	var file usersFile
 	content, err := os.ReadFile(path)
 	if err == nil {
@@ -54,50 +62,41 @@ func (n *Network) ListUsers() ([]User, error) {
 	}
 }
 
-// InviteUser records a new user and returns the invitation string, which is not stored.
-func (n *Network) InviteUser(name string) (string, error) {
-	users, err := n.ListUsers()
-	if err = errors.Join(err, validateName(name)); err != nil {
-		return "", err
-	}
-	manifest := n.GetManifest()
-	if len(manifest.Directories) == 0 {
-		return "", errors.New("an invitation needs a directory: run `lirra network add-directory` first")
-	}
-	if slices.ContainsFunc(users, func(user User) bool { return user.Name == name && !manifest.IsRevoked(user.ID) }) {
-		return "", fmt.Errorf("user %q already has an invitation: revoke it, or select another name", name)
-	}
-	// Random IDs stay unique if the state directory is restored from a backup.
-	var id [8]byte
-	_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
-	user := User{name, wire.UserID(binary.BigEndian.Uint64(id[:])), time.Now().UTC().Truncate(time.Second)}
-	credential, err := identity.IssueCredential(n.rootKey, user.ID, rand.Reader)
-	if err != nil {
-		return "", err
-	}
-	content, err := json.MarshalIndent(usersFile{usersFileVersion, append(users, user)}, "", "  ")
-	if err == nil {
-		err = identity.WriteFileAtomically(filepath.Join(n.directory, usersFileName), content)
-	}
-	if err != nil {
-		return "", err
-	}
-	return identity.Invitation{Network: manifest.GetNetwork(), Credential: credential}.Encode(), nil
-}
-
-// RevokeUser revokes the latest invitation whose name or decimal user ID is nameOrID.
-func (n *Network) RevokeUser(nameOrID string) error {
-	users, err := n.ListUsers()
+func (n *Network) storeUsers(users []User) error {
+	content, err := json.MarshalIndent(usersFile{usersFileVersion, users}, "", "  ")
 	if err != nil {
 		return err
 	}
-	for _, user := range slices.Backward(users) {
-		if user.Name == nameOrID || strconv.FormatUint(uint64(user.ID), 10) == nameOrID {
-			return n.updateManifest(func(manifest *identity.Manifest) error {
-				manifest.RevokedUsers = append(manifest.RevokedUsers, user.ID)
-				return nil
-			})
+	return identity.WriteFileAtomically(n.getPath(usersFileName), content)
+}
+
+func groupByName(users []User) map[string][]User {
+	groups := make(map[string][]User, len(users))
+	for _, user := range users {
+		groups[user.Name] = append(groups[user.Name], user)
+	}
+	return groups
+}
+
+// FindUsers returns the invitations of each name or decimal user ID.
+func (n *Network) FindUsers(namesOrIDs []string) ([][]User, error) {
+	users, err := n.ListUsers()
+	if err != nil {
+		return nil, err
+	}
+	groups, names := groupByName(users), make(map[wire.UserID]string, len(users))
+	for _, user := range users {
+		names[user.ID] = user.Name
+	}
+	found := make([][]User, len(namesOrIDs))
+	for index, text := range namesOrIDs {
+		found[index] = groups[text]
+		if id, err := strconv.ParseUint(text, 10, 64); err == nil && found[index] == nil {
+			found[index] = slices.DeleteFunc(slices.Clone(groups[names[wire.UserID(id)]]), func(user User) bool { return user.ID != wire.UserID(id) })
+		}
+		if len(found[index]) == 0 {
+			return nil, fmt.Errorf("no user has the name or ID %q; `lirra network show` lists them, and --id accepts the ID of a user who was invited elsewhere", text)
 		}
 	}
-	return fmt.Errorf("no user has the name or ID %q; `lirra network show` lists them", nameOrID)
+	return found, nil
 }

@@ -102,7 +102,7 @@ func loadManifest(ctx context.Context, stateDirectory string, network identity.N
 		}
 		path = filepath.Join(stateDirectory, identity.ManifestFileName)
 	}
-	store, err := identity.OpenManifestStore(path, network.RootKey)
+	store, err := network.OpenStore(path)
 	if err == nil && store.Get() == nil {
 		err = discovery.FetchManifest(ctx, store, network.Directories)
 	}

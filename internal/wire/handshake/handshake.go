@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/flynn/noise"
 
@@ -52,8 +53,7 @@ func (i *Initiator) start() (err error) {
 	if i.state, err = newState(i.credential.Key, i.gateway[:], i.seed); err != nil {
 		return err
 	}
-	certificate := i.credential.Certificate
-	payload := append(wire.AppendUint([]byte{wire.ProtocolVersion}, uint64(certificate.User), 8), certificate.Signature[:]...)
+	payload := i.credential.Certificate.Append([]byte{wire.ProtocolVersion})
 	i.request, _, _, err = i.state.WriteMessage(nil, payload)
 	return err
 }
@@ -96,15 +96,16 @@ func (i *Initiator) Erase() { clear(i.seed[:]) }
 
 // Acceptance is the gateway's result of a handshake. Unless Reason is ReasonNone, Response is a refusal.
 type Acceptance struct {
-	User     wire.UserID
-	Reason   wire.Reason
-	Keys     Keys
-	Response []byte
+	User        wire.UserID
+	Certificate *identity.Certificate
+	Reason      wire.Reason
+	Keys        Keys
+	Response    []byte
 }
 
 // Respond answers request. It refuses a wrong version or credential, and
 // otherwise applies refusal. It is safe for concurrent use.
-func Respond(key identity.KeyPair, manifest *identity.Manifest, request []byte, session wire.SessionID, refusal wire.Reason, seed [32]byte) (Acceptance, error) {
+func Respond(now time.Time, key identity.KeyPair, manifest *identity.Manifest, request []byte, session wire.SessionID, refusal wire.Reason, seed [32]byte) (Acceptance, error) {
 	state, err := newState(key, nil, seed)
 	if err != nil {
 		return Acceptance{}, err
@@ -114,12 +115,11 @@ func Respond(key identity.KeyPair, manifest *identity.Manifest, request []byte, 
 		return Acceptance{}, fmt.Errorf("read handshake request: %w", err)
 	}
 	reader := wire.NewReader(payload)
-	version, certificate := reader.ReadUint(1), identity.Certificate{User: wire.UserID(reader.ReadUint(8))}
-	reader.ReadInto(certificate.Signature[:])
-	acceptance := Acceptance{User: certificate.User, Reason: refusal}
+	version, certificate := reader.ReadUint(1), identity.ReadCertificate(&reader)
+	acceptance := Acceptance{User: certificate.User, Certificate: &certificate, Reason: refusal}
 	if version != wire.ProtocolVersion {
 		acceptance.Reason = wire.ReasonVersionMismatch
-	} else if !certificate.Verify(manifest.RootKey, wire.PublicKey(state.PeerStatic())) || manifest.IsRevoked(certificate.User) {
+	} else if manifest.VerifyCertificate(&certificate, wire.PublicKey(state.PeerStatic()), now) != nil {
 		acceptance.Reason = wire.ReasonUnauthorized
 	}
 	response, receive, send, err := state.WriteMessage(nil, wire.AppendUint([]byte{wire.ProtocolVersion, byte(acceptance.Reason)}, uint64(session), 4))

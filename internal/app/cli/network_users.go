@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lirra.example/lirra/internal/app/config"
+	"lirra.example/lirra/internal/app/operator"
+	"lirra.example/lirra/internal/wire"
+)
+
+// checkUserArguments refuses a second argument, which is more likely the rest of an unquoted name than another user.
+var checkUserArguments = cobra.MatchAll(checkEntryArguments, cobra.MaximumNArgs(1))
+
+var dayCountPattern = regexp.MustCompile(`(?i)^\s*(\d{1,5})\s*(d|days?)\s*$`)
+
+// parseLongDuration is config.ParseDuration with days.
+func parseLongDuration(text string) (time.Duration, error) {
+	if match := dayCountPattern.FindStringSubmatch(text); match != nil {
+		dayCount, err := strconv.Atoi(match[1])
+		return time.Duration(dayCount) * 24 * time.Hour, err
+	}
+	return config.ParseDuration(text)
+}
+
+// parseTime takes a time without an offset as UTC.
+func parseTime(text string) (time.Time, error) {
+	text = strings.Replace(strings.TrimSuffix(strings.ToUpper(strings.TrimSpace(text)), " UTC"), " ", "T", 1)
+	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04:05 -0700", "2006-01-02T15:04:05", "2006-01-02T15:04", time.DateOnly} {
+		if parsed, err := time.Parse(layout, text); err == nil {
+			return parsed, nil
+		}
+	}
+	return time.Time{}, errors.New("expected a time such as 2030-01-31T14:05:00+01:00, or 2030-01-31 13:05 in UTC")
+}
+
+func parseExpiry(text string) (time.Time, error) {
+	now := time.Now()
+	expiry, _ := parseTime(text)
+	if duration, err := parseLongDuration(text); err == nil {
+		expiry = now.Add(duration)
+	}
+	if !expiry.After(now) {
+		return time.Time{}, errors.New("expected a positive duration such as 12h or 30d, or a future UTC date as YYYY-MM-DD")
+	}
+	return expiry, nil
+}
+
+func (n *networkCommands) newInviteCommand() *cobra.Command {
+	var options operator.InviteOptions
+	command := n.newCommand("invite {NAME | --from-file FILE}", "Print a secret invitation for each new user; it works without 'publish'", checkUserArguments,
+		func(command *cobra.Command, network *operator.Network, arguments []string) error {
+			names, err := readEntries(command, arguments, operator.ValidateName)
+			if err != nil {
+				return err
+			}
+			previous := network.GetManifest()
+			invitations, err := network.InviteUsers(names, options)
+			if err != nil {
+				return err
+			}
+			rows := [][]string{invitations}
+			if len(arguments) == 0 {
+				rows = make([][]string, len(names))
+				for index, name := range names {
+					rows[index] = []string{name, invitations[index]}
+				}
+			}
+			if err := csv.NewWriter(command.OutOrStdout()).WriteAll(rows); err != nil {
+				return fmt.Errorf("the users are recorded, but their invitations are lost; repeat the command with --reissue: %w", err)
+			}
+			if network.GetManifest() != previous {
+				return writeChangeNotice(command.ErrOrStderr(), network)
+			}
+			return nil
+		})
+	command.Long = command.Short + ".\nWith --from-file it prints each name and invitation as a CSV row, and invites all of the users or none."
+	addEntryFileFlag(command, "name")
+	command.Flags().Var(config.NewValue(&options.ExpiryTime, "WHEN", "", parseExpiry), "expires", "a duration such as 30d, or a UTC date (default: never)")
+	config.AddBoolean(command.Flags(), &options.Reissues, "reissue", false, "also invite users who have an invitation, and revoke that one with the next 'publish'")
+	return command
+}
+
+func addUserIDFlag(command *cobra.Command, takesIDs *bool) {
+	config.AddBoolean(command.Flags(), takesIDs, "id", false, "take user IDs instead of names, also those of users who were invited elsewhere")
+}
+
+// findUsers returns the invitations of each entry. With takesIDs it needs no record of them.
+func findUsers(network *operator.Network, entries []string, takesIDs bool) ([][]operator.User, error) {
+	if !takesIDs {
+		return network.FindUsers(entries)
+	}
+	groups := make([][]operator.User, len(entries))
+	for index, entry := range entries {
+		id, err := strconv.ParseUint(entry, 10, 64)
+		if err != nil {
+			return nil, fmt.Errorf("%q is not a decimal user ID", entry)
+		}
+		groups[index] = []operator.User{{ID: wire.UserID(id)}}
+	}
+	return groups, nil
+}
+
+func (n *networkCommands) newRevokeCommand() *cobra.Command {
+	var takesIDs bool
+	command := n.newEditCommand("revoke {NAME | --from-file FILE}", "Revoke the invitations of all named users, or of none", checkUserArguments,
+		func(command *cobra.Command, network *operator.Network, arguments []string) error {
+			entries, err := readEntries(command, arguments, operator.ValidateName)
+			if err != nil {
+				return err
+			}
+			groups, err := findUsers(network, entries, takesIDs)
+			if err != nil {
+				return err
+			}
+			invalidCount, err := network.RevokeUsers(groups)
+			if err == nil && invalidCount > 0 && !takesIDs {
+				command.PrintErrf("%d of %d users had no valid invitation on record. Any later one from the same key is now revoked too.\n", invalidCount, len(groups))
+			}
+			return err
+		})
+	addEntryFileFlag(command, "name")
+	addUserIDFlag(command, &takesIDs)
+	return command
+}

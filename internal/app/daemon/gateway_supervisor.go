@@ -1,0 +1,122 @@
+package daemon
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"lirra.example/lirra/internal/identity"
+)
+
+// gatewaySupervisor runs one gatewayService at a time, for the entry that the manifest currently has for the node's key.
+type gatewaySupervisor struct {
+	*operatorIdentity
+	config  *GatewayConfig
+	node    NodeConfig
+	current atomic.Pointer[gatewayService]
+	// updates receives a value after each change of the manifest.
+	updates chan struct{}
+}
+
+func (c *GatewayConfig) startService(ctx context.Context, node NodeConfig) (*service, error) {
+	self, err := c.loadIdentity(ctx, RoleGateway, node, (*identity.Manifest).FindGatewayIndex)
+	if err != nil {
+		return nil, err
+	}
+	s := &gatewaySupervisor{operatorIdentity: self, config: c, node: node, updates: make(chan struct{}, 1)}
+	if err := s.startGateway(*s.findEntry()); err != nil {
+		return nil, err
+	}
+	s.store.Subscribe(func(manifest *identity.Manifest) {
+		s.current.Load().applyManifest()
+		select {
+		case s.updates <- struct{}{}:
+		default:
+		}
+		node.Logger.Info("manifest loaded", "serial", manifest.GetLatestSerial())
+	})
+	return &service{
+		address: s.current.Load().address.String(), run: self.addReplication(s.run),
+		fillStatus: func(status *Status) { s.current.Load().fillStatus(status) },
+	}, nil
+}
+
+// findEntry returns nil if the manifest does not list the node's key.
+func (s *gatewaySupervisor) findEntry() *identity.GatewayEntry {
+	manifest := s.store.Get()
+	if index := manifest.FindGatewayIndex(identity.GetPublicKey(s.key.Signing)); index >= 0 {
+		return &manifest.Gateways[index]
+	}
+	return nil
+}
+
+func (s *gatewaySupervisor) startGateway(entry identity.GatewayEntry) error {
+	started := &gatewayService{operatorIdentity: s.operatorIdentity, config: *s.config, entry: entry}
+	if err := started.start(selectListenAddress(s.node.ListenAddress, entry.Addresses)); err != nil {
+		return err
+	}
+	s.current.Store(started)
+	started.applyManifest()
+	return nil
+}
+
+func (s *gatewaySupervisor) run(ctx context.Context) error {
+	for {
+		running := s.current.Load()
+		isReplaced := s.serveEntry(ctx, running)
+		if err := running.close(); err != nil || !isReplaced {
+			return err
+		}
+		entry := s.waitForEntry(ctx)
+		if entry == nil {
+			return nil
+		}
+		s.logger.Info("restarting with the manifest's new entry", "name", entry.Name, "id", entry.ID)
+		if err := s.startGateway(*entry); err != nil {
+			return err
+		}
+	}
+}
+
+// serveEntry returns when running must be closed, and reports whether a change of its entry is the reason.
+func (s *gatewaySupervisor) serveEntry(ctx context.Context, running *gatewayService) bool {
+	for {
+		select {
+		case <-ctx.Done():
+			running.drainFlows(running.lifetime)
+			return false
+		case <-running.lifetime.Done():
+			return false
+		case <-s.updates:
+		}
+		if entry := s.findEntry(); entry == nil {
+			// A removed gateway receives no revocations, so it must not keep its users. Adding it again ends the drain.
+			drainContext, cancel := context.WithCancel(running.lifetime)
+			var waiter sync.WaitGroup
+			waiter.Go(func() {
+				s.waitForEntry(drainContext)
+				cancel()
+			})
+			running.drainFlows(drainContext)
+			cancel()
+			waiter.Wait()
+			return true
+		} else if entry.ID != running.entry.ID || selectListenAddress(s.node.ListenAddress, entry.Addresses) != selectListenAddress(s.node.ListenAddress, running.entry.Addresses) {
+			return true
+		}
+	}
+}
+
+// waitForEntry returns nil if ctx ends first.
+func (s *gatewaySupervisor) waitForEntry(ctx context.Context) *identity.GatewayEntry {
+	for ctx.Err() == nil {
+		if entry := s.findEntry(); entry != nil {
+			return entry
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.updates:
+		}
+	}
+	return nil
+}

@@ -1,0 +1,156 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"lirra.example/lirra/internal/identity"
+)
+
+// InviteOptions holds the parameters of InviteUsers.
+type InviteOptions struct {
+	// ExpiryTime is zero for invitations that never expire.
+	ExpiryTime time.Time
+	// Reissues permits names that have a valid invitation, and revokes it.
+	Reissues bool
+}
+
+// loadIssuingKey returns the state directory's issuing key, or the root key if it has none.
+func (n *Network) loadIssuingKey() (ed25519.PrivateKey, error) {
+	if _, err := os.Stat(n.getPath(issuerKeyFileName)); err == nil {
+		return n.loadKey(issuerRole, n.manifest)
+	}
+	return n.loadKey(rootRole, n.manifest)
+}
+
+// prepareCertificate derives the user from the name. A revocation by name
+// therefore also covers invitations whose records a restored backup lacks.
+func prepareCertificate(key ed25519.PrivateKey, name string) identity.Certificate {
+	hash := hmac.New(sha256.New, key.Seed())
+	hash.Write([]byte("lirra subject 1" + name))
+	issuer, subject := identity.GetIssuerID(identity.GetPublicKey(key)), binary.BigEndian.Uint64(hash.Sum(nil))
+	return identity.Certificate{Issuer: issuer, Subject: subject, User: issuer.DeriveUserID(subject)}
+}
+
+// InviteUsers records all of names or none, and returns their invitation strings, which are not stored.
+func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, error) {
+	users, listError := n.ListUsers()
+	key, err := n.loadIssuingKey()
+	if err = errors.Join(listError, err); err != nil {
+		return nil, err
+	}
+	if len(n.manifest.Directories) == 0 {
+		return nil, errors.New("an invitation needs a directory: run `lirra network add-directory` first")
+	}
+	now, groups, isListed := time.Now(), groupByName(users), make(map[string]bool, len(names))
+	certificates := make([]identity.Certificate, len(names))
+	var revocations []identity.Revocation
+	for index, name := range names {
+		if err := ValidateName(name); err != nil {
+			return nil, err
+		}
+		valid := n.selectValid(groups[name], now)
+		if isListed[name] {
+			return nil, fmt.Errorf("the name %q is listed twice", name)
+		} else if len(valid) > 0 && !options.Reissues {
+			return nil, fmt.Errorf("user %q already has an invitation: replace it with --reissue, or select another name", name)
+		}
+		c, replaced := prepareCertificate(key, name), buildRevocations(valid, now)
+		// The certificate must be newer than every revocation of the user, even if a clock was ahead.
+		c.IssueTime, c.ExpiryTime = max(identity.NewTimestamp(now), n.manifest.Policy.Revocations.Find(c.User).IssuedBefore), identity.NewTimestamp(options.ExpiryTime)
+		for _, revocation := range replaced {
+			c.IssueTime = max(c.IssueTime, revocation.IssuedBefore)
+		}
+		isListed[name], certificates[index], revocations = true, c, append(revocations, replaced...)
+		users = append(users, User{name, c.User, c.IssueTime.Time(), c.ExpiryTime.Time(), c.Issuer})
+	}
+	invitations, err := signInvitations(n.manifest.GetNetwork(), key, certificates)
+	if err == nil {
+		err = n.recordInvitations(users, revocations)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return invitations, nil
+}
+
+// recordInvitations revokes last, so that a crash leaves no user without a valid invitation.
+func (n *Network) recordInvitations(users []User, revocations []identity.Revocation) error {
+	if len(revocations) == 0 {
+		return n.storeUsers(users)
+	}
+	if _, err := n.loadKey(policyRole, n.manifest); err != nil && n.manifest.PolicyKey != nil {
+		return fmt.Errorf("revoke the earlier invitations: %w", err)
+	}
+	return n.updatePolicy(func(policy *identity.Policy) error {
+		policy.Revocations.Add(revocations...)
+		return n.storeUsers(users)
+	})
+}
+
+func signInvitations(network identity.Network, key ed25519.PrivateKey, certificates []identity.Certificate) ([]string, error) {
+	invitations, workerCount := make([]string, len(certificates)), runtime.GOMAXPROCS(0)
+	var workers errgroup.Group
+	for firstIndex := range workerCount {
+		workers.Go(func() error {
+			for index := firstIndex; index < len(certificates); index += workerCount {
+				credential, err := certificates[index].Sign(key, rand.Reader)
+				if err != nil {
+					return err
+				}
+				invitations[index] = identity.Invitation{Network: network, Credential: credential}.Encode()
+			}
+			return nil
+		})
+	}
+	return invitations, workers.Wait()
+}
+
+func (n *Network) selectValid(users []User, now time.Time) []User {
+	return slices.DeleteFunc(slices.Clone(users), func(user User) bool { return user.Check(n.manifest, now) != nil })
+}
+
+func buildRevocations(users []User, now time.Time) (revocations []identity.Revocation) {
+	for _, user := range users {
+		issuedBefore := max(identity.NewTimestamp(now), identity.NewTimestamp(user.IssueTime)) + 1
+		revocations = append(revocations, identity.Revocation{User: user.ID, IssuedBefore: issuedBefore, ExpiryTime: identity.NewTimestamp(user.ExpiryTime)})
+	}
+	return revocations
+}
+
+// RevokeUsers revokes all of the users that FindUsers has returned, or none. A user who was invited
+// elsewhere needs only an ID. It returns the number of users who had no valid invitation on record.
+func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
+	now := time.Now()
+	key, keyError := n.loadIssuingKey()
+	var revocations []identity.Revocation
+	for _, users := range groups {
+		if valid := n.selectValid(users, now); len(valid) > 0 {
+			revocations = append(revocations, buildRevocations(valid, now)...)
+			continue
+		}
+		// The operator means an invitation whose record is lost, so its expiry is unknown.
+		invalidCount++
+		latest := users[len(users)-1]
+		unrecorded := []User{{ID: latest.ID}}
+		if keyError == nil && latest.Name != "" {
+			unrecorded = append(unrecorded, User{ID: prepareCertificate(key, latest.Name).User})
+		}
+		revocations = append(revocations, buildRevocations(unrecorded, now)...)
+	}
+	return invalidCount, n.updatePolicy(func(policy *identity.Policy) error {
+		policy.Revocations.Add(revocations...)
+		return nil
+	})
+}

@@ -1,0 +1,185 @@
+package operator
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"lirra.example/lirra/internal/identity"
+)
+
+// The names of the keys in the operator's state directory.
+const (
+	RootKeyFileName      = "root.key"
+	SuccessorKeyFileName = "next-root.key"
+	PolicyKeyFileName    = "policy.key"
+	issuerKeyFileName    = "issuer.key"
+)
+
+// A replacement key has newSuffix until the manifest names it, and its predecessor then gets oldSuffix.
+// A crash at any point therefore leaves the keys of the stored manifest.
+const (
+	newSuffix = ".new"
+	oldSuffix = ".old"
+)
+
+type keyRole struct {
+	fileName  string
+	isCurrent func(manifest *identity.Manifest, key ed25519.PublicKey) bool
+}
+
+var (
+	rootRole      = keyRole{RootKeyFileName, func(m *identity.Manifest, key ed25519.PublicKey) bool { return key.Equal(m.RootKey) }}
+	successorRole = keyRole{SuccessorKeyFileName, func(m *identity.Manifest, key ed25519.PublicKey) bool { return m.RootChain.IsSuccessor(key) }}
+	policyRole    = keyRole{PolicyKeyFileName, func(m *identity.Manifest, key ed25519.PublicKey) bool { return key.Equal(m.PolicyKey) }}
+	issuerRole    = keyRole{issuerKeyFileName, func(m *identity.Manifest, key ed25519.PublicKey) bool {
+		return slices.ContainsFunc(m.Issuers, func(issuer identity.Issuer) bool { return key.Equal(issuer.Key) })
+	}}
+)
+
+// readKey fails unless the file at path holds the key that has the role in manifest.
+func (r keyRole) readKey(path string, manifest *identity.Manifest) (identity.NodeKey, error) {
+	key, err := identity.LoadNodeKey(path)
+	if err == nil && !r.isCurrent(manifest, identity.GetPublicKey(key.Signing)) {
+		err = fmt.Errorf("the manifest does not name the key in %s", path)
+	}
+	if err != nil {
+		return identity.NodeKey{}, fmt.Errorf("this command needs the network's current %s: %w", r.fileName, err)
+	}
+	return key, nil
+}
+
+func (n *Network) loadKey(role keyRole, manifest *identity.Manifest) (_ ed25519.PrivateKey, err error) {
+	var key identity.NodeKey
+	for _, suffix := range []string{newSuffix, oldSuffix, ""} {
+		if key, err = role.readKey(n.getPath(role.fileName+suffix), manifest); err == nil {
+			break
+		}
+	}
+	return key.Signing, err
+}
+
+// ListSigningKeys returns the root keys and policy keys in the state directory, including replaced ones.
+func (n *Network) ListSigningKeys() (keys []ed25519.PrivateKey) {
+	for _, name := range []string{PolicyKeyFileName, RootKeyFileName, PolicyKeyFileName + oldSuffix, RootKeyFileName + oldSuffix} {
+		if key, err := identity.LoadNodeKey(n.getPath(name)); err == nil {
+			keys = append(keys, key.Signing)
+		}
+	}
+	return keys
+}
+
+// settleKeyFiles gives the keys that the manifest names their plain file names.
+func (n *Network) settleKeyFiles() error {
+	for _, role := range []keyRole{rootRole, successorRole, policyRole} {
+		path := n.getPath(role.fileName)
+		var renames [][2]string
+		if _, err := role.readKey(path+oldSuffix, n.manifest); err == nil {
+			renames = append(renames, [2]string{oldSuffix, newSuffix}) // Import has discarded a rotation.
+		} else if _, err := role.readKey(path+newSuffix, n.manifest); err != nil {
+			continue
+		}
+		for _, suffixes := range append(renames, [2]string{"", oldSuffix}, [2]string{newSuffix, ""}) {
+			if err := os.Rename(path+suffixes[0], path+suffixes[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (n *Network) generateKey(role keyRole) (ed25519.PublicKey, error) {
+	key, err := identity.GenerateNodeKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	return identity.GetPublicKey(key.Signing), identity.SaveNodeKey(n.getPath(role.fileName+newSuffix), key)
+}
+
+// appendRoot makes root the root key of manifest, with a new successor and a new policy key.
+func (n *Network) appendRoot(manifest *identity.Manifest, root ed25519.PrivateKey) error {
+	successor, err := n.generateKey(successorRole)
+	if err != nil {
+		return err
+	}
+	manifest.RootKey, manifest.RootChain, manifest.PolicyKeyIndex = identity.GetPublicKey(root), manifest.RootChain.Extend(root, successor), 0
+	manifest.PolicyKey, err = n.generateKey(policyRole)
+	return err
+}
+
+// RotateRoot replaces the root key with its successor, which the file at successorPath holds, and replaces the
+// policy key. The previous root key becomes the issuer with the returned name, so that its invitations stay valid.
+func (n *Network) RotateRoot(successorPath string) (issuerName string, err error) {
+	if n.manifest.RootChain == nil {
+		return "", errors.New("the manifest names no successor yet: run `lirra network rotate-policy-key` and publish first")
+	}
+	root, err := successorRole.readKey(successorPath, n.manifest)
+	if err != nil {
+		return "", err
+	}
+	issuerName = fmt.Sprint(retiredRootPrefix, n.manifest.RootChain.Len())
+	return issuerName, n.UpdateManifest(func(manifest *identity.Manifest) error {
+		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: issuerName, Key: manifest.RootKey})
+		return errors.Join(identity.SaveNodeKey(n.getPath(RootKeyFileName+newSuffix), root), n.appendRoot(manifest, root.Signing))
+	})
+}
+
+// RotatePolicyKey replaces the policy key. It does not need the previous one.
+func (n *Network) RotatePolicyKey() error {
+	return n.UpdateManifest(func(manifest *identity.Manifest) (err error) {
+		if manifest.PolicyKeyIndex == math.MaxUint16 {
+			return errors.New("this root key has no further policy key: run `lirra network rotate-root`")
+		}
+		manifest.PolicyKeyIndex++
+		manifest.PolicyKey, err = n.generateKey(policyRole)
+		return err
+	})
+}
+
+// LoadOrCreateIssuerKey returns the public key string of the issuing key in directory, which need not hold a network.
+func LoadOrCreateIssuerKey(directory string) (string, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", fmt.Errorf("create state directory %q: %w", directory, err)
+	}
+	key, err := identity.LoadOrCreateNodeKey(filepath.Join(directory, issuerKeyFileName))
+	if err != nil {
+		return "", err
+	}
+	return key.EncodePublic(), nil
+}
+
+const retiredRootPrefix = "root-"
+
+// AddIssuer lets the key with the string publicKey sign invitations.
+func (n *Network) AddIssuer(name, publicKey string) error {
+	_, key, err := identity.ParseNodePublicKeys(publicKey)
+	if err = errors.Join(err, ValidateName(name)); err != nil {
+		return err
+	}
+	if strings.HasPrefix(name, retiredRootPrefix) {
+		return fmt.Errorf("names that start with %q are reserved for earlier root keys", retiredRootPrefix)
+	}
+	return n.UpdateManifest(func(manifest *identity.Manifest) error {
+		for _, issuer := range manifest.Issuers {
+			if issuer.Name == name || key.Equal(issuer.Key) {
+				return fmt.Errorf("issuer %q already has this name or key", issuer.Name)
+			}
+		}
+		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: name, Key: key})
+		return nil
+	})
+}
+
+// RemoveIssuer invalidates every invitation of the issuer called name.
+func (n *Network) RemoveIssuer(name string) error {
+	return n.UpdateManifest(func(manifest *identity.Manifest) error {
+		return removeEntry(&manifest.Issuers, "issuer", name, func(issuer identity.Issuer) bool { return issuer.Name == name })
+	})
+}

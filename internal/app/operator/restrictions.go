@@ -1,0 +1,89 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/idna"
+
+	"lirra.example/lirra/internal/app/config"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
+)
+
+const relayIDLength = 16
+
+var (
+	// domainPattern requires a letter at the start of the last label, so that a mistyped address or port is an error.
+	domainPattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)*[a-z][a-z0-9-]{0,62}$`)
+	domainProfile = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
+)
+
+// parsePrefix converts an IPv4-mapped prefix, because addresses are compared in their IPv4 form.
+func parsePrefix(text string) (netip.Prefix, error) {
+	prefix, err := config.ParsePrefix(text)
+	if prefix.Addr().Is4In6() {
+		prefix = netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-96)
+	}
+	return prefix, err
+}
+
+// ParseBan adds a relay ID, an IP address or a prefix to entries.
+func ParseBan(entries *identity.Restrictions, text string) error {
+	if id, err := strconv.ParseUint(text, 16, 64); err == nil && len(text) == relayIDLength {
+		entries.BannedRelays = append(entries.BannedRelays, wire.RelayID(id))
+	} else if prefix, err := parsePrefix(text); err == nil {
+		entries.BannedPrefixes = append(entries.BannedPrefixes, prefix)
+	} else {
+		return fmt.Errorf("%q is not a relay ID of %d hexadecimal digits, an IP address or a prefix", text, relayIDLength)
+	}
+	return nil
+}
+
+// ParseDenial adds a port, an IP address, a prefix or a domain to entries.
+func ParseDenial(entries *identity.Restrictions, text string) error {
+	if port, err := strconv.ParseUint(strings.TrimPrefix(text, ":"), 10, 16); err == nil {
+		entries.DeniedPorts = append(entries.DeniedPorts, uint16(port))
+	} else if prefix, err := parsePrefix(text); err == nil {
+		entries.DeniedPrefixes = append(entries.DeniedPrefixes, prefix)
+	} else if domain, err := domainProfile.ToASCII(strings.Trim(strings.TrimPrefix(text, "*."), ".")); err == nil && domainPattern.MatchString(domain) {
+		entries.DeniedDomains = append(entries.DeniedDomains, domain)
+	} else {
+		return fmt.Errorf("%q is not one domain, IP address, prefix or port, such as example.com, 192.0.2.0/24 or 6667", text)
+	}
+	return nil
+}
+
+// EditRestrictions adds entries to the policy, or removes them.
+func (n *Network) EditRestrictions(entries identity.Restrictions, removes bool) error {
+	return n.updatePolicy(func(policy *identity.Policy) error {
+		return errors.Join(
+			editList(&policy.BannedRelays, entries.BannedRelays, removes), editList(&policy.BannedPrefixes, entries.BannedPrefixes, removes),
+			editList(&policy.DeniedDomains, entries.DeniedDomains, removes), editList(&policy.DeniedPrefixes, entries.DeniedPrefixes, removes),
+			editList(&policy.DeniedPorts, entries.DeniedPorts, removes))
+	})
+}
+
+func editList[T comparable](list *[]T, entries []T, removes bool) error {
+	if !removes {
+		*list = append(*list, entries...)
+		return nil
+	}
+	isKept := make(map[T]bool, len(*list))
+	for _, entry := range *list {
+		isKept[entry] = true
+	}
+	for _, entry := range entries {
+		if _, isListed := isKept[entry]; !isListed {
+			return fmt.Errorf("the policy has no entry %v; `lirra network show` lists them", entry)
+		}
+		isKept[entry] = false
+	}
+	*list = slices.DeleteFunc(*list, func(entry T) bool { return !isKept[entry] })
+	return nil
+}

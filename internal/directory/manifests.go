@@ -1,0 +1,93 @@
+package directory
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+)
+
+// maxUploadBytes bounds the manifest uploads in progress, which anyone may start.
+const maxUploadBytes = 4 * identity.MaxManifestSize
+
+// manifestDownloads holds the compressed forms of one manifest, which are built at their first use.
+type manifestDownloads struct{ getPublic, getWithPolicy func() []byte }
+
+// manifestService serves the endpoints through which the manifest and the policy spread.
+type manifestService struct {
+	uploadBytes *semaphore.Weighted
+	downloads   atomic.Pointer[manifestDownloads]
+}
+
+func newManifestService(store *identity.ManifestStore) *manifestService {
+	service := &manifestService{uploadBytes: semaphore.NewWeighted(maxUploadBytes)}
+	store.Subscribe(func(*identity.Manifest) {
+		signed := store.GetSigned()
+		service.downloads.Store(&manifestDownloads{
+			getPublic:     sync.OnceValue(func() []byte { return discovery.CompressManifest(identity.StripPolicy(signed)) }),
+			getWithPolicy: sync.OnceValue(func() []byte { return discovery.CompressManifest(signed) }),
+		})
+	})
+	return service
+}
+
+// isOperator reports whether the request comes from a gateway, a directory, or the holder of a signing key.
+func (s *Server) isOperator(request *apiRequest) bool {
+	return discovery.VerifyOperatorAuthorization(request.Header.Get("Authorization"), s.config.Store.Get(), s.publicKey)
+}
+
+func (s *Server) getVersion() ([]byte, error) { return json.Marshal(s.config.Store.Get().GetVersion()) }
+
+// getNewerManifest returns the compressed manifest, unless the body holds a revision that is at least as high.
+func (s *Server) getNewerManifest(request *apiRequest) ([]byte, error) {
+	body, err := request.readBody(discovery.MaxRequestSize)
+	if err != nil {
+		return nil, err
+	}
+	if revision, err := strconv.ParseUint(string(body), 10, 64); err == nil && revision >= s.config.Store.Get().GetRevision() {
+		return nil, nil
+	}
+	if s.isOperator(request) {
+		return s.manifests.downloads.Load().getWithPolicy(), nil
+	}
+	return s.manifests.downloads.Load().getPublic(), nil
+}
+
+// storeManifest succeeds only once the manifest is durable, because `publish` counts the successes.
+func (s *Server) storeManifest(request *apiRequest) error {
+	size, store, isOperator := min(max(request.ContentLength, 0), identity.MaxManifestSize), s.config.Store, s.isOperator(request)
+	// Operator nodes are exempt, so that stalled anonymous uploads cannot keep a manifest from spreading.
+	if size > discovery.MaxRequestSize && !isOperator {
+		if !s.manifests.uploadBytes.TryAcquire(size) {
+			return &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "too many manifest uploads are in progress", RetryAfter: overloadRetryDelay}
+		}
+		defer s.manifests.uploadBytes.Release(size)
+	}
+	body, err := request.readBody(identity.MaxManifestSize)
+	if err != nil {
+		return err
+	}
+	// Verifying here keeps unauthenticated uploads away from the store's lock.
+	if uploaded, err := identity.VerifyManifest(body, store.Get().GetNetwork().RootKey); err != nil {
+		return err
+	} else if !uploaded.HasPolicy() {
+		return errors.New("the manifest lacks its policy, as a sender's or relay's copy does")
+	}
+	if err := store.Update(body); errors.Is(err, identity.ErrConflict) {
+		return &discovery.StatusError{Code: http.StatusConflict, Message: err.Error()}
+	} else if err != nil || isOperator {
+		return err // A node that passes on a manifest must not wait for this disk.
+	}
+	if err := store.Flush(); err != nil {
+		s.config.Logger.Warn("cannot store the manifest", "error", err)
+		return &discovery.StatusError{Code: http.StatusInsufficientStorage, Message: "the directory uses the manifest, but cannot write it to its disk"}
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package discovery
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/identity"
+)
+
+// minorityDelay is how long a command waits for the other directories once more than half have succeeded.
+const minorityDelay = 2 * time.Second
+
+var errLateAnswer = fmt.Errorf("no answer within %v of the majority's", minorityDelay)
+
+// askMajority calls ask for each of count directories at once. It returns
+// their errors, and an error of its own unless more than half succeeded.
+func askMajority(ctx context.Context, count int, action string, ask func(ctx context.Context, index int) error) ([]error, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	results, finished := make([]error, count), make(chan int)
+	for index := range count {
+		go func() {
+			results[index] = ask(ctx, index)
+			finished <- index
+		}()
+	}
+	successCount := 0
+	for range count {
+		if results[<-finished] != nil {
+			continue
+		}
+		if successCount++; successCount == count/2+1 {
+			defer time.AfterFunc(minorityDelay, func() { cancel(errLateAnswer) }).Stop()
+		}
+	}
+	if successCount <= count/2 {
+		return results, fmt.Errorf("%d of %d directories %s, but more than half must", successCount, count, action)
+	}
+	return results, nil
+}
+
+func parseVersion(content []byte, err error) (version identity.Version, _ error) {
+	if err == nil {
+		err = json.Unmarshal(content, &version)
+	}
+	return version, err
+}
+
+// PublishManifest uploads a signed manifest to one directory. It succeeds once the directory's disk holds it.
+func PublishManifest(ctx context.Context, directory identity.DirectoryEntry, signed []byte) error {
+	replica := NewReplica(directory, "", nil)
+	defer replica.Close()
+	_, err := replica.Call(ctx, http.MethodPut, ManifestPath, signed)
+	return err
+}
+
+// PublishToMajority uploads signed, which encodes manifest, and returns the result of each of its directories.
+// It uploads nothing unless more than half of them hold predecessors, so a change that was once published stays.
+// isForced omits that check; each directory still refuses a conflict that no key rotation outranks.
+func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed []byte, isForced bool) ([]error, error) {
+	directories := manifest.Directories
+	checks, err := askMajority(ctx, len(directories), "can accept it", func(ctx context.Context, index int) error {
+		replica := NewReplica(directories[index], "", nil)
+		defer replica.Close()
+		switch version, err := parseVersion(replica.Call(ctx, http.MethodGet, VersionPath, nil)); {
+		case err != nil || isForced || manifest.DescendsFrom(version):
+			return err
+		case version.Serial > manifest.GetLatestSerial():
+			return fmt.Errorf("%w, which has serial %d", identity.ErrOutdatedManifest, version.Serial)
+		default:
+			return fmt.Errorf("%w, which has serial %d", identity.ErrConflict, version.Serial)
+		}
+	})
+	if err != nil {
+		return checks, fmt.Errorf("manifest %d was not sent: %w", manifest.GetLatestSerial(), err)
+	}
+	results, err := askMajority(ctx, len(directories), "stored it", func(ctx context.Context, index int) error {
+		if checks[index] != nil {
+			return checks[index]
+		}
+		return PublishManifest(ctx, directories[index], signed)
+	})
+	if err != nil {
+		err = fmt.Errorf("manifest %d may or may not take effect: %w", manifest.GetLatestSerial(), err)
+	}
+	return results, err
+}
+
+// FetchPublished returns the newest manifest, with its policy, that more than half of the directories of
+// local report. One of keys must be the published manifest's root key or policy key.
+func FetchPublished(ctx context.Context, local *identity.Manifest, keys []ed25519.PrivateKey) ([]byte, error) {
+	directories, root := local.Directories, local.GetNetwork().RootKey
+	contents, manifests := make([][]byte, len(directories)), make([]*identity.Manifest, len(directories))
+	results, err := askMajority(ctx, len(directories), "sent their manifest", func(ctx context.Context, index int) error {
+		for _, key := range keys {
+			replica := NewReplica(directories[index], BuildOperatorAuthorization(key, directories[index].SigningKey), nil)
+			signed, err := replica.downloadManifest(ctx, 0)
+			if replica.Close(); err != nil {
+				return err
+			}
+			if manifest, err := identity.VerifyManifest(signed, root); err != nil || manifest.HasPolicy() {
+				contents[index], manifests[index] = signed, manifest
+				return err
+			}
+		}
+		return errors.New("the directory accepts neither the root key nor the policy key of the state directory")
+	})
+	if err != nil {
+		return nil, errors.Join(append([]error{err}, results...)...)
+	}
+	// The newest one supersedes the most answers, even if a minority holds a conflicting change.
+	scores := make([]int, len(manifests))
+	for index, manifest := range manifests {
+		for _, other := range manifests {
+			if manifest != nil && other != nil && manifest.Supersedes(other.GetVersion()) {
+				scores[index]++
+			}
+		}
+	}
+	return contents[slices.Index(scores, slices.Max(scores))], nil
+}

@@ -1,0 +1,110 @@
+package identity
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	versionHashSize = 8
+	// maxHistoryLength bounds the predecessors that a policy names. Older ones are judged by their serial alone.
+	maxHistoryLength = 1 << 14
+)
+
+var (
+	// ErrOutdatedManifest reports a valid manifest that the stored one has replaced.
+	ErrOutdatedManifest = errors.New("manifest is older than the stored one")
+	// ErrConflict reports a valid manifest that lacks a change of the stored one, as after the restore of a backup.
+	ErrConflict = errors.New("manifest does not descend from the stored one")
+)
+
+// Version identifies one change of a network: a manifest together with its policy.
+// A manifest whose policy is absent has the zero Version.
+type Version struct {
+	// Epoch grows with each rotation of the root key or the policy key.
+	Epoch  uint32 `json:"epoch"`
+	Serial uint64 `json:"serial"`
+	Hash   uint64 `json:"hash,string"`
+}
+
+// getEpoch puts the root chain first, so that nothing signed with a leaked key outranks its replacement.
+func (m *Manifest) getEpoch() uint32 {
+	return uint32(max(m.RootChain.Len()-1, 0))<<16 | uint32(m.PolicyKeyIndex)
+}
+
+// GetRevision orders the manifests of a network, without regard to their policies.
+func (m *Manifest) GetRevision() uint64 { return uint64(m.getEpoch())<<32 | m.Serial }
+
+// GetLatestSerial returns the serial of the last change to the manifest or its policy.
+func (m *Manifest) GetLatestSerial() uint64 { return max(m.Serial, m.Policy.Serial) }
+
+// HasPolicy reports whether the manifest came with its revocations. Senders and relays receive none.
+func (m *Manifest) HasPolicy() bool { return m.PolicyKey == nil || m.policyHash != 0 }
+
+// GetVersion returns the version of a verified manifest.
+func (m *Manifest) GetVersion() Version {
+	if !m.HasPolicy() {
+		return Version{}
+	}
+	return Version{m.getEpoch(), m.GetLatestSerial(), m.policyHash}
+}
+
+func computeVersionHash(policyContent []byte) uint64 {
+	digest := sha256.Sum256(policyContent)
+	return binary.BigEndian.Uint64(digest[:]) | 1
+}
+
+// DescendsFrom reports whether version is that of the manifest or of one of its predecessors.
+func (m *Manifest) DescendsFrom(version Version) bool {
+	own, history := m.GetVersion(), m.Policy.History
+	if version.Serial >= own.Serial || version.Epoch > own.Epoch {
+		return version == own
+	}
+	distance := own.Serial - version.Serial
+	return distance > uint64(len(history)/versionHashSize) ||
+		binary.BigEndian.Uint64(history[len(history)-int(distance)*versionHashSize:]) == version.Hash
+}
+
+// Supersedes reports whether a node that holds version may replace it with the manifest.
+// A key rotation needs no ancestry, because the replaced key may have signed anything.
+func (m *Manifest) Supersedes(version Version) bool {
+	return version.Epoch < m.GetVersion().Epoch || m.DescendsFrom(version)
+}
+
+// checkSuccessor fails unless next may replace the manifest.
+func (m *Manifest) checkSuccessor(next *Manifest) error {
+	cause := ErrConflict
+	switch {
+	case next.GetRevision() >= m.GetRevision() && (!next.HasPolicy() || next.Supersedes(m.GetVersion())):
+		return nil
+	case !m.HasPolicy() || m.Supersedes(next.GetVersion()):
+		cause = ErrOutdatedManifest
+	}
+	return fmt.Errorf("%w: serial %d, stored %d", cause, next.GetLatestSerial(), m.GetLatestSerial())
+}
+
+// BuildSuccessor returns a copy for editing, whose policy has the next serial and descends from the manifest.
+// It moves the revocations of format 1 into that policy.
+func (m *Manifest) BuildSuccessor() Manifest {
+	next := *m
+	next.Gateways, next.Directories, next.Issuers = slices.Clone(m.Gateways), slices.Clone(m.Directories), slices.Clone(m.Issuers)
+	next.Policy.Revocations, next.RevokedUsers = m.ListRevocations(), nil
+	next.Policy.Normalize()
+	history := binary.BigEndian.AppendUint64(slices.Clip(m.Policy.History), m.policyHash)
+	next.Policy.Serial, next.Policy.History = m.GetLatestSerial()+1, history[max(len(history)-maxHistoryLength*versionHashSize, 0):]
+	return next
+}
+
+// ListRevocations returns a copy of the revocations, in whichever format the manifest holds them.
+func (m *Manifest) ListRevocations() RevocationList {
+	var permanent []Revocation
+	for _, user := range m.RevokedUsers {
+		permanent = append(permanent, Revocation{User: user, IssuedBefore: maxTimestamp})
+	}
+	revocations := m.Policy.Revocations
+	revocations.Add(permanent...)
+	return revocations
+}
