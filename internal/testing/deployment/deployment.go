@@ -11,6 +11,7 @@ import (
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/wire"
 )
@@ -19,9 +20,8 @@ const servicePort, probePort = 443, 444
 
 // Placement locates one gateway or directory.
 type Placement struct {
-	World   *simulation.World
-	Address netip.Addr
-	// Region applies to gateways.
+	World       *simulation.World
+	Address     netip.Addr
 	Region      string
 	ClockOffset time.Duration
 }
@@ -39,6 +39,10 @@ type Config struct {
 	HandleUnknownMessage gateway.MessageHandler
 	Dial                 DialFunc
 	Seed                 [32]byte
+	// IsDualStack gives every node link.GetIPv6Address of its address too.
+	IsDualStack bool
+	// GetRegionDelay, unless nil, returns the one-way delay between a gateway and a directory.
+	GetRegionDelay func(firstRegion, secondRegion string) time.Duration
 }
 
 // Deployment is the operator's part of a network.
@@ -65,18 +69,18 @@ func Start(config Config) (*Deployment, error) {
 		if err != nil {
 			return nil, fmt.Errorf("generate the key of gateway %d: %w", index, err)
 		}
-		g := &Gateway{Node: newNode(placement, entropy), ID: wire.GatewayID(index + 1), deployment: d, key: key}
+		g := &Gateway{Node: d.newNode(placement, entropy), ID: wire.GatewayID(index + 1), deployment: d, key: key}
 		d.Gateways = append(d.Gateways, g)
 		manifest.Gateways = append(manifest.Gateways, identity.GatewayEntry{
-			ID: g.ID, Name: fmt.Sprint("gateway-", index), Region: placement.Region, Addresses: []netip.AddrPort{g.Address},
+			ID: g.ID, Name: fmt.Sprint("gateway-", index), Region: placement.Region, Addresses: g.listAddresses(),
 			ExchangeKey: key.Exchange.Public, SigningKey: ed25519.PublicKey(key.Signing[ed25519.SeedSize:]),
 		})
 	}
 	for index, placement := range config.Directories {
-		replica := &Directory{Node: newNode(placement, entropy)}
+		replica := &Directory{Node: d.newNode(placement, entropy)}
 		d.Directories = append(d.Directories, replica)
 		manifest.Directories = append(manifest.Directories, identity.DirectoryEntry{
-			Name: fmt.Sprint("directory-", index), Addresses: []netip.AddrPort{replica.Address},
+			Name: fmt.Sprint("directory-", index), Addresses: replica.listAddresses(),
 		})
 		replica.Start()
 	}
@@ -94,6 +98,8 @@ type Node struct {
 
 	// supervisor is never killed, so that other worlds can address it.
 	supervisor  *simulation.Process
+	config      *Config
+	region      string
 	clockOffset time.Duration
 	entropy     *rand.ChaCha8
 }
@@ -104,10 +110,10 @@ func DrawSeed(entropy *rand.ChaCha8) (seed [32]byte) {
 	return seed
 }
 
-func newNode(placement Placement, entropy *rand.ChaCha8) Node {
+func (d *Deployment) newNode(placement Placement, entropy *rand.ChaCha8) Node {
 	return Node{
 		Address: netip.AddrPortFrom(placement.Address, servicePort), supervisor: placement.World.NewProcess(0),
-		clockOffset: placement.ClockOffset, entropy: rand.NewChaCha8(DrawSeed(entropy)),
+		config: &d.config, region: placement.Region, clockOffset: placement.ClockOffset, entropy: rand.NewChaCha8(DrawSeed(entropy)),
 	}
 }
 
@@ -124,5 +130,24 @@ func (n *Node) listen(port uint16) *simulation.Endpoint {
 	if err != nil {
 		panic(err)
 	}
+	if n.config.IsDualStack {
+		endpoint.ListenIPv6(link.GetIPv6Address(n.Address.Addr()))
+	}
 	return endpoint
+}
+
+func (n *Node) listAddresses() []netip.AddrPort {
+	if n.config.IsDualStack {
+		return []netip.AddrPort{n.Address, netip.AddrPortFrom(link.GetIPv6Address(n.Address.Addr()), n.Address.Port())}
+	}
+	return []netip.AddrPort{n.Address}
+}
+
+// callNode runs callback in the world of target, after the delay between the two regions.
+func (n *Node) callNode(target *Node, callback func(now machine.Time)) {
+	var delay time.Duration
+	if n.config.GetRegionDelay != nil {
+		delay = n.config.GetRegionDelay(n.region, target.region)
+	}
+	n.supervisor.GetWorld().Call(target.supervisor, delay, callback)
 }

@@ -74,7 +74,7 @@ func (d *Directory) findCell(id wire.GatewayID) int {
 }
 
 func (d *Directory) callGateway(target *Gateway, callback func(now machine.Time)) {
-	d.supervisor.GetWorld().Call(target.supervisor, 0, func(machine.Time) {
+	d.callNode(&target.Node, func(machine.Time) {
 		if !target.IsPartitioned {
 			target.Post(callback)
 		}

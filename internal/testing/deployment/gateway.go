@@ -76,6 +76,6 @@ func (g *Gateway) pushTable(now machine.Time) {
 	}
 	record := newCellRecord(g, g.Machine.BuildTable(now))
 	for _, replica := range g.deployment.Directories {
-		g.supervisor.GetWorld().Call(replica.supervisor, 0, func(now machine.Time) { replica.storeCell(now, record) })
+		g.callNode(&replica.Node, func(now machine.Time) { replica.storeCell(now, record) })
 	}
 }

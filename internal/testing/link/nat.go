@@ -148,7 +148,7 @@ func (n *nat) bindMapping(opened *mapping) (err error) {
 	}
 	if pool := n.firstPortPool; pool != nil {
 		n.firstPortPool = nil
-		if opened.endpoint = pool.bindPort(network, address); opened.endpoint != nil {
+		if opened.endpoint = pool.bindPort(network, address, n.host.config.Ports); opened.endpoint != nil {
 			opened.portPool = pool
 			return nil
 		}

@@ -35,13 +35,15 @@ type PortPool struct {
 // NewPortPool takes ownership of ports.
 func NewPortPool(ports []uint16) *PortPool { return &PortPool{ports} }
 
-// bindPort binds the first free port that no other socket uses. It returns nil if there is none.
-func (p *PortPool) bindPort(network Network, address netip.Addr) Endpoint {
+// bindPort binds the first free port that no other socket uses and that is congruent to those of pattern. It returns nil if there is none.
+func (p *PortPool) bindPort(network Network, address netip.Addr, pattern PortRange) Endpoint {
 	for range len(p.freePorts) {
 		port := p.freePorts[0]
 		p.freePorts = p.freePorts[1:]
-		if endpoint, err := network.ListenUDP(netip.AddrPortFrom(address, port)); err == nil {
-			return endpoint
+		if (int(port)-pattern.First)%max(pattern.Stride, 1) == 0 {
+			if endpoint, err := network.ListenUDP(netip.AddrPortFrom(address, port)); err == nil {
+				return endpoint
+			}
 		}
 		p.releasePort(port)
 	}

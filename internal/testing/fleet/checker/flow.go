@@ -38,10 +38,11 @@ type FlowMonitor struct {
 	// source is the gateway's address as the origin sees it.
 	source netip.Addr
 	// stalls holds the longest stall so far for each query of StallSeconds.
-	stalls      []longestStall
-	isOpen      bool
-	isCorrupt   bool
-	isTruncated bool
+	stalls          []longestStall
+	isOpen          bool
+	isCorrupt       bool
+	isTruncated     bool
+	isResetByOrigin bool
 }
 
 type longestStall struct {
@@ -110,10 +111,24 @@ func (f *FlowMonitor) RecordEnd(now machine.Time, brokenReason string) {
 		f.proxy.isEndDeferred = true
 		f.resumeEnd()
 	}
-	if brokenReason != "" {
+	if brokenReason != "" && !f.isResetByOrigin {
 		f.addCount(BrokenFlows, lifetime[1])
 		f.recordIncident(now, "broken flow", brokenReason)
 	}
+}
+
+// RecordOriginReset records that the origin has reset the flow as the scenario asks. A later error is then no broken flow.
+func (f *FlowMonitor) RecordOriginReset() { f.isResetByOrigin = f.isOpen }
+
+// IsResetByOrigin reports whether RecordOriginReset was called before the flow's end.
+func (f *FlowMonitor) IsResetByOrigin() bool { return f.isResetByOrigin }
+
+// GetIdleTime returns for how long, with a ready reader and a working access link, no byte has been sent or received.
+func (f *FlowMonitor) GetIdleTime(now machine.Time) time.Duration {
+	if f.Download.isReaderBlocked {
+		return 0
+	}
+	return f.user.getUpDuration(max(f.Upload.waitTime, f.Download.waitTime), now)
 }
 
 func (f *FlowMonitor) getLifetime() scenario.Window {

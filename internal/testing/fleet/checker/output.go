@@ -7,7 +7,7 @@ import (
 
 const (
 	// OutputVersion is the format version of a stored Output.
-	OutputVersion = 1
+	OutputVersion = 2
 	// maxMessageCount bounds each list of messages in an Output.
 	maxMessageCount = 40
 )

@@ -48,6 +48,8 @@ const (
 	StallSeconds
 	CompletionSeconds
 	IdealSeconds
+	// IdealRatio is a request's completion time divided by its own ideal time.
+	IdealRatio
 	RefusalSeconds
 	EvictionSeconds
 	RelayUtilization
@@ -138,7 +140,7 @@ func ListQueries(s *scenario.Scenario) []Query {
 		addSummaries(class.Name, Requests, FailedRequests, LateRequests, OfferedBytes, GoodputBytes, CompletionSeconds)
 	}
 	if s.FindTrafficClass(scenario.ProbeClassName) >= 0 {
-		addSummaries(scenario.ProbeClassName, IdealSeconds)
+		addSummaries(scenario.ProbeClassName, IdealSeconds, IdealRatio)
 	}
 	for _, class := range s.RelayClasses {
 		addSummaries(class.Name, RelayUplinkBytes, RelayCapacityBytes, RelayMilliseconds, CollapsedMilliseconds)

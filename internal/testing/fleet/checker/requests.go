@@ -48,21 +48,21 @@ func (u *UserMonitor) RecordRequest(outcome RequestOutcome) {
 	if hasFailed || (outcome.Interval > 0 && completion > outcome.Interval) {
 		r.addAmount(LateRequests, scopes, u.Index, seconds, 1)
 	}
+	completionS, isMeasured := completion.Seconds(), r.scenario.Run.GetMeasurementWindow().Contains(seconds)
 	if hasFailed {
+		completionS = math.Inf(1)
 		r.progress.FailedRequestCount++
 		r.output.FailureReasons[outcome.FailureReason]++
 		r.addAmount(FailedRequests, scopes, u.Index, seconds, 1)
-		r.addSample(CompletionSeconds, scopes, seconds, math.Inf(1))
-		return
+	} else {
+		r.progress.CompletedRequestCount++
 	}
-	r.progress.CompletedRequestCount++
-	r.addSample(CompletionSeconds, scopes, seconds, completion.Seconds())
-	if !r.scenario.Run.GetMeasurementWindow().Contains(seconds) {
-		return
+	r.addSample(CompletionSeconds, scopes, seconds, completionS)
+	r.addSample(IdealRatio, scopes, seconds, completionS/max(outcome.Ideal.GetTotal().Seconds(), histogramResolution))
+	if transfers := r.output.Transfers; isMeasured && !hasFailed {
+		transfers[outcome.ClassIndex] = addVectors(transfers[outcome.ClassIndex], []int64{outcome.ByteCount, completion.Microseconds()})
 	}
-	transfers := r.output.Transfers
-	transfers[outcome.ClassIndex] = addVectors(transfers[outcome.ClassIndex], []int64{outcome.ByteCount, completion.Microseconds()})
-	if r.scenario.TrafficClasses[outcome.ClassIndex].Name == scenario.ProbeClassName {
+	if isMeasured && r.scenario.TrafficClasses[outcome.ClassIndex].Name == scenario.ProbeClassName {
 		u.recordProbe(outcome)
 	}
 }
@@ -72,13 +72,14 @@ type ProbeField = int
 
 // The fields of a probe bin. Each of ProbeActual and ProbeIdeal starts three
 // sums of microseconds in the order of Phases. ProbeNAT starts one count for
-// each scenario.NAT, and ProbeUserClass one for each user class.
+// each scenario.NAT, and ProbeUserClass one for each user class. Failed probes are in the last bin, without times.
 const (
 	ProbeCount     ProbeField = 0
 	ProbeActual    ProbeField = 1
 	ProbeIdeal     ProbeField = 4
 	ProbeNAT       ProbeField = 7
-	ProbeUserClass ProbeField = 10
+	ProbeFailed    ProbeField = 10
+	ProbeUserClass ProbeField = 11
 )
 
 // probeBinsPerLogUnit makes probe bins 4% wide.
@@ -90,8 +91,13 @@ func (u *UserMonitor) recordProbe(outcome RequestOutcome) {
 	setPhases := func(first ProbeField, phases Phases) {
 		copy(fields[first:], []int64{phases.Connect.Microseconds(), phases.FirstByte.Microseconds(), phases.Transfer.Microseconds()})
 	}
-	setPhases(ProbeActual, outcome.Actual)
-	setPhases(ProbeIdeal, outcome.Ideal)
-	bin := int(math.Floor(math.Log(max(outcome.Actual.GetTotal().Seconds(), histogramResolution)) * probeBinsPerLogUnit))
+	bin := math.MaxInt16
+	if outcome.FailureReason == "" {
+		setPhases(ProbeActual, outcome.Actual)
+		setPhases(ProbeIdeal, outcome.Ideal)
+		bin = int(math.Floor(math.Log(max(outcome.Actual.GetTotal().Seconds(), histogramResolution)) * probeBinsPerLogUnit))
+	} else {
+		fields[ProbeFailed] = 1
+	}
 	u.recorder.output.ProbeBins[bin] = addVectors(u.recorder.output.ProbeBins[bin], fields)
 }

@@ -34,6 +34,7 @@ type connection struct {
 	hasEOF           bool
 	isWriteBlocked   bool
 	shouldCloseWrite bool
+	shouldReset      bool
 	isWriteClosed    bool
 	isReleased       bool
 }
@@ -150,9 +151,10 @@ func (c *connection) receiveUpload(now machine.Time, data []byte) {
 func (c *connection) receiveEOF(now machine.Time) {
 	c.hasEOF = true
 	if c.exchange == nil {
-		// Every flow sends its tag before a clean close.
 		if c.tagLength > 0 {
 			c.server.recorder.RecordUnattributedViolation(now, checker.SilentTruncations, "EOF within a flow's first bytes")
+		} else {
+			c.server.emptyEOFCount++
 		}
 		c.releaseSocket(c.socket.Reset)
 		return
@@ -182,14 +184,14 @@ func (c *connection) scheduleResponses(now machine.Time) {
 // sendResponses starts the due responses in order and writes as much as the socket accepts.
 func (c *connection) sendResponses(now machine.Time) {
 	exchange := c.exchange
-	for len(exchange.requests) > 0 && exchange.requests[0].responseTime != 0 {
+	for !c.shouldReset && len(exchange.requests) > 0 && exchange.requests[0].responseTime != 0 {
 		request := exchange.requests[0]
 		if request.responseTime > now {
 			c.server.timers.ScheduleEarlier(&c.timer, request.responseTime)
 			break
 		}
 		exchange.Monitor.Download.RecordSend(now, request.ResponseBytes)
-		exchange.requests, c.shouldCloseWrite = exchange.requests[1:], request.ResponseEndsWithEOF
+		exchange.requests, c.shouldCloseWrite, c.shouldReset = exchange.requests[1:], request.ResponseEndsWithEOF, request.ResponseEndsWithReset
 	}
 	if err := c.writePendingBytes(now); err != nil {
 		c.handleFailure(now)
@@ -248,6 +250,9 @@ func (c *connection) writePendingBytes(now machine.Time) error {
 		}
 		c.isWriteBlocked = count < len(data)
 	}
+	if c.shouldReset {
+		return c.resetConnection(now)
+	}
 	// A proxy still has reports to send after the last response.
 	if isComplete := c.hasEOF && len(c.exchange.requests) == 0; isComplete && !c.server.usesProxy() {
 		c.releaseSocket(c.socket.Close)
@@ -256,4 +261,18 @@ func (c *connection) writePendingBytes(now machine.Time) error {
 		return c.socket.CloseWrite()
 	}
 	return nil
+}
+
+// resetConnection ends the flow as the scenario asks. A Proxy resets at a reference without bytes.
+func (c *connection) resetConnection(now machine.Time) error {
+	if c.isWriteClosed {
+		return nil
+	}
+	c.isWriteClosed = true
+	if c.exchange.Monitor.RecordOriginReset(); !c.server.usesProxy() {
+		c.releaseSocket(c.socket.Reset)
+		return nil
+	}
+	c.prepareOutput(now)
+	return c.writePendingBytes(now)
 }

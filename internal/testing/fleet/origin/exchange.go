@@ -16,6 +16,8 @@ type Request struct {
 	Delay time.Duration
 	// EndsWithEOF and ResponseEndsWithEOF make EOF the delimiter of the request or the response.
 	EndsWithEOF, ResponseEndsWithEOF bool
+	// ResponseEndsWithReset resets the connection once ResponseBytes have been written.
+	ResponseEndsWithReset bool
 
 	responseTime machine.Time
 }
@@ -54,18 +56,37 @@ func (e *Exchange) drainConnection(now machine.Time) {
 
 // CheckDelivered compares the system's count for an ended flow with the bytes that the origin's kernel has received so far.
 func (e *Exchange) CheckDelivered(now machine.Time, deliveredBytes int64, endedCleanly bool) {
+	e.drainDelivered(now, deliveredBytes)
+	e.Monitor.CheckDelivered(now, deliveredBytes, endedCleanly)
+}
+
+// SampleDelivered is CheckDelivered for an open flow. It records only an overcount, and nothing with a Proxy, whose reports are late.
+func (e *Exchange) SampleDelivered(now machine.Time, deliveredBytes int64) {
+	isAhead := func() bool {
+		return deliveredBytes > e.Monitor.Upload.GetReceivedBytes() && !e.Monitor.IsResetByOrigin()
+	}
+	if e.server.usesProxy() || !isAhead() {
+		return
+	}
+	if e.drainDelivered(now, deliveredBytes); isAhead() {
+		e.Monitor.CheckDelivered(now, deliveredBytes, false)
+	}
+}
+
+func (e *Exchange) drainDelivered(now machine.Time, deliveredBytes int64) {
 	if e.connection == nil && deliveredBytes > 0 && !e.server.usesProxy() {
 		e.server.drainUntagged(now)
 	}
 	e.drainConnection(now)
-	e.Monitor.CheckDelivered(now, deliveredBytes, endedCleanly)
 }
 
 // Release reads what has arrived for the flow, then stops accepting a connection for it
 // unless its evaluation waits for the reports of a Proxy.
 func (e *Exchange) Release(now machine.Time) {
 	e.drainConnection(now)
-	e.releaseTime = now
+	if e.releaseTime = now; e.Monitor.Upload.GetSentBytes() == 0 {
+		e.server.emptyFlowCount++
+	}
 	e.deleteIfEvaluated()
 }
 

@@ -15,6 +15,7 @@ import (
 
 const (
 	// A reference replaces response bytes between a Server and a Proxy: a 32-bit payload seed, then a 64-bit length.
+	// A length of 0 stands for a reset.
 	referenceSize = 12
 	// maxAwaitedDialDuration is how long after a flow's end a Server waits for its connection at the end of a run.
 	maxAwaitedDialDuration = 30 * time.Second
@@ -269,8 +270,9 @@ func (f *proxiedFlow) updateGateway(now machine.Time) {
 func (f *proxiedFlow) expandReferences() {
 	for references := &f.server.input; references.Len() >= referenceSize && f.gateway.canWrite(); {
 		payload := checker.NewPayload(binary.BigEndian.Uint32(references.Bytes()))
-		length := getReferenceLength(references.Bytes())
-		if f.expandedBytes += int64(f.gateway.writeBytes(payload.GetBytes(f.expandedBytes, length-f.expandedBytes))); f.expandedBytes == length {
+		if length := getReferenceLength(references.Bytes()); length == 0 {
+			f.gateway.hasFailed = true
+		} else if f.expandedBytes += int64(f.gateway.writeBytes(payload.GetBytes(f.expandedBytes, length-f.expandedBytes))); f.expandedBytes == length {
 			references.Next(referenceSize)
 			f.expandedBytes = 0
 		}

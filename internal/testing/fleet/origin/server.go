@@ -34,9 +34,11 @@ type Server struct {
 	// hasConnected is indexed by serial number minus one, and outlives the exchanges.
 	hasConnected    []bool
 	connectionCount int
-	proxyClocks     map[netip.Addr]*proxyClock
-	readBuffers     [][]byte
-	writeBuffers    [][]byte
+	// emptyEOFCount connections ended cleanly before their first byte, and emptyFlowCount flows ended without sending one.
+	emptyEOFCount, emptyFlowCount int
+	proxyClocks                   map[netip.Addr]*proxyClock
+	readBuffers                   [][]byte
+	writeBuffers                  [][]byte
 }
 
 // NewServer returns a server that uses host for its timers.
@@ -101,6 +103,10 @@ func (s *Server) Finish(now machine.Time) {
 		detail := fmt.Sprintf("%d connections for %d flows", s.connectionCount, len(s.hasConnected))
 		s.recorder.RecordUnattributedViolation(now, checker.IntegrityErrors, detail)
 	}
+	for range s.emptyEOFCount - s.emptyFlowCount {
+		s.recorder.RecordUnattributedViolation(now, checker.SilentTruncations, "EOF before a flow's first byte")
+	}
+	s.recorder.AddDiagnostic("fleet.empty_eof_count", float64(s.emptyEOFCount))
 }
 
 // HandleDatagram implements machine.Machine. The server has no UDP socket.

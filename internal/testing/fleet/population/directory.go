@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// directoryRoundTrips covers the TCP handshake, the TLS handshake and the request.
-	directoryRoundTrips = 3
+	// DirectoryRoundTrips covers the TCP handshake, the TLS handshake and the request.
+	DirectoryRoundTrips = 3
 	// A directory client spends replicaTimeout on each of up to maxReplicaAttempts unreachable replicas.
 	replicaTimeout     = 3 * time.Second
 	maxReplicaAttempts = 3
@@ -31,6 +31,8 @@ var errDirectoryBlocked = errors.New("directory blocked by the scenario")
 type DirectoryMeter struct {
 	// Credential authorizes the user's requests.
 	Credential identity.Credential
+	User       *scenario.User
+	topology   *topology
 	address    atomic.Pointer[netip.Addr]
 	byteCount  atomic.Int64
 	// retryCount is the number of attempts minus the requests already recorded.
@@ -39,6 +41,12 @@ type DirectoryMeter struct {
 
 // GetAddress returns the user's current external address.
 func (m *DirectoryMeter) GetAddress() netip.Addr { return *m.address.Load() }
+
+// GetRegionRTT returns the round-trip time from the user's region to that of the directory at address.
+// The client adds it to each of a request's round trips, because it selects the directory.
+func (m *DirectoryMeter) GetRegionRTT(address netip.AddrPort) time.Duration {
+	return 2 * m.topology.delays[m.User.Link.RegionIndex][m.topology.operatorNodes.Get(address).regionIndex]
+}
 
 // AddBytes counts bytes to or from a directory.
 func (m *DirectoryMeter) AddBytes(byteCount int) { m.byteCount.Add(int64(byteCount)) }
@@ -60,7 +68,7 @@ func newDirectoryAccess(user *userSlot) *directoryAccess {
 
 // Send implements machine.Host. A sender's only datagrams to the operator are address requests to directories.
 func (a *directoryAccess) Send(destination netip.AddrPort, datagram []byte) {
-	if a.user.blockCount == 0 || !a.user.population.operatorAddresses.Get(destination) {
+	if a.user.blockCount == 0 || !a.user.population.topology.operatorNodes.Get(destination).exists {
 		a.Host.Send(destination, datagram)
 	}
 }
@@ -83,8 +91,8 @@ func (a *directoryAccess) startRequest(transmit func(), fail func(now machine.Ti
 	startTime := p.config.Network.Now()
 	p.config.Recorder.RecordDirectoryRequest(startTime, user.parameters.Index)
 	wasBlocked := a.isBlocked(startTime)
-	rtt := user.parameters.Link.RTT + scenario.ConvertMilliseconds(p.config.Scenario.Run.OperatorRTTMs)
-	p.scheduler.scheduleCallback(startTime.Add(directoryRoundTrips*rtt), func(now machine.Time) {
+	rtt := user.getLinkState(startTime).RTT + scenario.ConvertMilliseconds(p.config.Scenario.Run.OperatorRTTMs)
+	p.scheduler.scheduleCallback(startTime.Add(DirectoryRoundTrips*rtt), func(now machine.Time) {
 		switch {
 		case user.host != a.Host:
 		case wasBlocked || a.isBlocked(now):

@@ -75,11 +75,7 @@ func (p *Population) scheduleEvents() {
 		case NeedsRanking(event):
 			p.rankedTargets[eventIndex] = ListTargets(s, event)
 		case isPopulationEvent(event):
-			targets := ListTargets(s, event)
-			selected := SelectRandom(s, eventIndex, len(targets))
-			for position, targetIndex := range selected {
-				selected[position] = targets[targetIndex]
-			}
+			selected := selectRandom(s, eventIndex, ListTargets(s, event))
 			p.scheduleAt(event.AtS, func(now machine.Time) { p.ApplyEvent(now, eventIndex, selected) })
 		}
 	}

@@ -39,10 +39,11 @@ type Config struct {
 	// StartTime is second 0 of the scenario.
 	StartTime machine.Time
 	// WarmUp precedes StartTime. Relays start during its first quarter, and senders during its second half.
-	WarmUp    time.Duration
-	Network   link.Network
-	Addresses Addresses
-	Manifest  *identity.Manifest
+	WarmUp          time.Duration
+	Network         link.Network
+	Addresses       Addresses
+	Manifest        *identity.Manifest
+	OperatorRegions OperatorRegions
 	// SocketLimit is that of link.Emulator.
 	SocketLimit int
 	// IsSimulated means that the loop runs in virtual time.
@@ -75,8 +76,8 @@ type Population struct {
 
 	relaysByIndex, usersByIndex map[int]eventTarget
 
-	portPools         map[wire.GatewayID]*link.PortPool
-	operatorAddresses *link.AddressMap[bool]
+	portPools map[wire.GatewayID]*link.PortPool
+	topology  *topology
 	// rankedTargets holds, per event that needs ranking, the indexes that match its target.
 	rankedTargets  [][]int
 	sampledSeconds float64
@@ -91,14 +92,14 @@ func Start(config Config) *Population {
 		config.GroupIdentities = NewGroupIdentities(s)
 	}
 	p := &Population{
-		config:            config,
-		emulator:          link.NewEmulator(config.Network, config.Recorder.RecordLinkLag),
-		scheduler:         newScheduler(config.Network),
-		resources:         transport.NewResources(baseMemoryBytes + memoryBytesPerUser*int64(len(partition.UserIndexes))),
-		relaysByIndex:     map[int]eventTarget{},
-		usersByIndex:      map[int]eventTarget{},
-		portPools:         map[wire.GatewayID]*link.PortPool{},
-		operatorAddresses: listOperatorAddresses(config.Manifest),
+		config:        config,
+		emulator:      link.NewEmulator(config.Network, config.Recorder.RecordLinkLag),
+		scheduler:     newScheduler(config.Network),
+		resources:     transport.NewResources(baseMemoryBytes + memoryBytesPerUser*int64(len(partition.UserIndexes))),
+		relaysByIndex: map[int]eventTarget{},
+		usersByIndex:  map[int]eventTarget{},
+		portPools:     map[wire.GatewayID]*link.PortPool{},
+		topology:      newTopology(&config),
 	}
 	p.emulator.SocketLimit = config.SocketLimit
 	if config.IsSimulated {
@@ -124,7 +125,7 @@ func Start(config Config) *Population {
 		}
 	}
 	for _, index := range partition.UserIndexes {
-		slot := &userSlot{population: p, parameters: s.GetUser(index)}
+		slot := newUserSlot(p, index)
 		p.users, p.usersByIndex[index] = append(p.users, slot), slot
 		p.scheduleAt(warmUpS*(s.NewRandom("user start", index).Float64()-1)/2-minIntervalS, slot.startSender)
 	}
@@ -181,35 +182,17 @@ func (p *Population) makeLinkConfig(parameters *scenario.Link, crossingsPerRound
 		scenario.NATCone:      wire.ReachabilityCone,
 		scenario.NATSymmetric: wire.ReachabilitySymmetric,
 	}
-	_, sharesAddress := p.config.Addresses.(SharedAddress)
-	return link.Config{
+	config := link.Config{
 		UplinkRate: wire.Rate(parameters.UplinkBytesPerS), DownlinkRate: wire.Rate(parameters.DownlinkBytesPerS),
 		QueueDuration: parameters.Queue, Delay: parameters.RTT / crossingsPerRoundTrip, Jitter: parameters.Jitter,
 		LossFraction: parameters.LossFraction, LossBurstPackets: parameters.LossBurstPackets, MTU: run.MTUBytes,
-		NAT:           link.NATConfig{Kind: kinds[parameters.NAT], Filtering: run.NATFiltering, IdleTimeout: parameters.NATIdleTimeout},
-		LocatePeer:    p.locatePeer,
-		SharesAddress: sharesAddress,
+		NAT: link.NATConfig{
+			Kind: kinds[parameters.NAT], Filtering: run.NATFiltering, IdleTimeout: parameters.NATIdleTimeout, GrantsPortMapping: parameters.GrantsPortMapping,
+		},
+		IsDualStack: parameters.IsDualStack,
 	}
-}
-
-func listOperatorAddresses(manifest *identity.Manifest) *link.AddressMap[bool] {
-	addresses := &link.AddressMap[bool]{}
-	for _, gateway := range manifest.Gateways {
-		for _, address := range gateway.Addresses {
-			addresses.Set(address, true)
-		}
+	if _, config.SharesAddress = p.config.Addresses.(SharedAddress); config.SharesAddress {
+		config.Ports = p.topology.getSharedPorts(parameters.RegionIndex)
 	}
-	for _, directory := range manifest.Directories {
-		for _, address := range directory.Addresses {
-			addresses.Set(address, true)
-		}
-	}
-	return addresses
-}
-
-func (p *Population) locatePeer(peer netip.AddrPort) link.PeerLocation {
-	if p.operatorAddresses.Get(peer) {
-		return link.PeerLocation{Delay: scenario.ConvertMilliseconds(p.config.Scenario.Run.OperatorRTTMs) / 2, IsOperator: true}
-	}
-	return link.PeerLocation{}
+	return config
 }

@@ -79,7 +79,7 @@ func TestColludersKnowEveryIdentityOfTheirGroupOnly(t *testing.T) {
 func TestSharesRoundUp(t *testing.T) {
 	for share, expected := range map[float64]int{0: 0, 0.001: 1, 0.07: 7, 0.075: 8, 1: 100} {
 		s := &scenario.Scenario{Events: []scenario.Event{{Share: share}}}
-		if count := len(SelectRandom(s, 0, 100)); count != expected {
+		if count := len(selectRandom(s, 0, listIndexes(100))); count != expected {
 			t.Errorf("share %g selects %d of 100, expected %d", share, count, expected)
 		}
 	}

@@ -31,28 +31,39 @@ func GetSelectedCount(event *scenario.Event, targetCount int) int {
 	return int(math.Ceil(event.Share*float64(targetCount) - roundingError))
 }
 
-// SelectRandom returns the indexes, from 0 to targetCount - 1, that the event at eventIndex selects.
-func SelectRandom(s *scenario.Scenario, eventIndex, targetCount int) []int {
-	return s.NewRandom("event", eventIndex).Perm(targetCount)[:GetSelectedCount(&s.Events[eventIndex], targetCount)]
+// selectRandom returns the targets that the event at eventIndex selects.
+func selectRandom(s *scenario.Scenario, eventIndex int, targets []int) []int {
+	selected := s.NewRandom("event", eventIndex).Perm(len(targets))[:GetSelectedCount(&s.Events[eventIndex], len(targets))]
+	for position, targetIndex := range selected {
+		selected[position] = targets[targetIndex]
+	}
+	return selected
 }
 
 // SelectOperatorNodes returns the indexes of the gateways or directories that the event at eventIndex selects.
 // getCounters returns nil for a gateway that is down. If getCounters is nil, every selection is random.
-func SelectOperatorNodes(s *scenario.Scenario, eventIndex, gatewayCount, directoryCount int, getCounters func(gatewayIndex int) *transport.Counters) []int {
+func SelectOperatorNodes(s *scenario.Scenario, eventIndex int, regions OperatorRegions, getCounters func(gatewayIndex int) *transport.Counters) []int {
 	event := &s.Events[eventIndex]
 	if !scenario.IsGatewayAction(event.Action) {
-		return SelectRandom(s, eventIndex, directoryCount)
+		return selectRandom(s, eventIndex, listOperatorTargets(s, event, regions.Directories))
 	}
+	targets := listOperatorTargets(s, event, regions.Gateways)
 	if event.Selection != scenario.SelectionTopForwardedBytes || getCounters == nil {
-		return SelectRandom(s, eventIndex, gatewayCount)
+		return selectRandom(s, eventIndex, targets)
 	}
-	var targets []Traffic
-	for index := range gatewayCount {
+	var traffic []Traffic
+	for _, index := range targets {
 		if counters := getCounters(index); counters != nil {
-			targets = append(targets, Traffic{Index: index, ForwardedBytes: counters.SentBytes + counters.ReceivedBytes})
+			traffic = append(traffic, Traffic{Index: index, ForwardedBytes: counters.SentBytes + counters.ReceivedBytes})
 		}
 	}
-	return SelectTop(targets, GetSelectedCount(event, gatewayCount))
+	return SelectTop(traffic, GetSelectedCount(event, len(targets)))
+}
+
+func listOperatorTargets(s *scenario.Scenario, event *scenario.Event, regionIndexes []int) []int {
+	return slices.DeleteFunc(listIndexes(len(regionIndexes)), func(index int) bool {
+		return event.Target != scenario.All && event.Target != s.GetRegionName(regionIndexes[index])
+	})
 }
 
 // SelectTop sorts targets and returns the indexes of the count busiest.
@@ -70,11 +81,15 @@ func SelectTop(targets []Traffic, count int) []int {
 // ListTargets returns the indexes of all relays or users that match an event's
 // target. A relay class includes the hostile relays that use its link.
 func ListTargets(s *scenario.Scenario, event *scenario.Event) []int {
-	hostCount, isMatch := s.Population.UserCount, func(index int) bool { return s.GetUser(index).Class.Name == event.Target }
+	hostCount, isMatch := s.Population.UserCount, func(index int) bool {
+		user := s.GetUser(index)
+		return user.Class.Name == event.Target || s.GetRegionName(user.Link.RegionIndex) == event.Target
+	}
 	if IsRelayAction(event.Action) {
 		hostCount, isMatch = s.Population.RelayCount, func(index int) bool {
 			relay := s.GetRelay(index)
-			return relay.Class.Name == event.Target || relay.Group != nil && relay.Group.Name == event.Target
+			return relay.Class.Name == event.Target || relay.Group != nil && relay.Group.Name == event.Target ||
+				s.GetRegionName(relay.Link.RegionIndex) == event.Target
 		}
 	}
 	var indexes []int

@@ -2,6 +2,7 @@ package population
 
 import (
 	"math/rand/v2"
+	"net/netip"
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
@@ -21,6 +22,7 @@ const userCrossingsPerRoundTrip = 2
 type userSlot struct {
 	population *Population
 	parameters scenario.User
+	conditions linkConditions
 	// generation counts restarts, and addressGeneration address changes.
 	generation, addressGeneration int
 	// host, sender and stopProxy are nil during a restart.
@@ -38,6 +40,32 @@ type userSlot struct {
 	outageEndTime                         machine.Time
 }
 
+func newUserSlot(p *Population, index int) *userSlot {
+	u := &userSlot{population: p, parameters: p.config.Scenario.GetUser(index)}
+	u.meter.User, u.meter.topology = &u.parameters, p.topology
+	u.conditions = linkConditions{population: p, class: &u.parameters.Class.LinkClass, onChange: u.applyConditions}
+	u.conditions.start(&u.parameters.Link, func(purpose string) *rand.Rand { return p.config.Scenario.NewRandom("user "+purpose, index) })
+	return u
+}
+
+func (u *userSlot) applyConditions(now machine.Time) {
+	u.conditions.applyToHost(now, u.host, userCrossingsPerRoundTrip, 1)
+}
+
+// getLinkState includes the queueing delay of the competing transfers, but never that of Lirra's own packets.
+func (u *userSlot) getLinkState(now machine.Time) workload.LinkState {
+	parameters, conditions := &u.parameters.Link, &u.conditions
+	state := workload.LinkState{
+		RTT:               parameters.RTT + conditions.extraRTT,
+		UplinkBytesPerS:   parameters.UplinkBytesPerS * conditions.rateFactor / float64(1+conditions.uplinkFlowCount),
+		DownlinkBytesPerS: parameters.DownlinkBytesPerS * conditions.rateFactor / float64(1+conditions.downlinkFlowCount),
+	}
+	if u.host != nil {
+		state.RTT += u.host.GetCrossTrafficDelay(now)
+	}
+	return state
+}
+
 func (u *userSlot) startSender(now machine.Time) {
 	p, index := u.population, u.parameters.Index
 	s := p.config.Scenario
@@ -47,9 +75,12 @@ func (u *userSlot) startSender(now machine.Time) {
 	}
 	linkConfig := p.makeLinkConfig(&u.parameters.Link, userCrossingsPerRoundTrip)
 	linkConfig.Seed = s.NewRandom("user link", index, u.generation).Uint64()
+	topology, regionIndex := p.topology, u.parameters.Link.RegionIndex
+	linkConfig.LocatePeer = func(peer netip.AddrPort) link.PeerLocation { return topology.locateUserPeer(regionIndex, peer) }
 	u.host = p.emulator.NewHost(linkConfig)
 	u.sampler.startHost(now)
 	u.applyAddress(now)
+	u.applyConditions(now)
 
 	u.meter.Credential = credential
 	access := newDirectoryAccess(u)
@@ -60,7 +91,7 @@ func (u *userSlot) startSender(now machine.Time) {
 	u.host.SetHandlerMemory(prefetch.GetBytes(access), prefetch.GetBytes(u.sender))
 	u.host.Start(u.sender)
 	if u.applications == nil {
-		u.applications = p.generator.AddUser(index, u.newDialer())
+		u.applications = p.generator.AddUser(index, u.newDialer(), u.getLinkState)
 	} else {
 		u.applications.Resume(now, u.newDialer())
 	}

@@ -45,6 +45,8 @@ func evaluateCriterion(s *scenario.Scenario, output *checker.Output, criterion s
 	if criterion.Operator == ">=" {
 		passed = value >= criterion.Limit
 	}
+	// A system that refuses no flow, or never sends into a blackhole, meets these limits. Any other criterion needs samples.
+	passed = passed && (hasSamples || criterion.Metric == "refusal_s" || criterion.Metric == "eviction_s")
 	return Criterion{Criterion: criterion, Value: Number(value), Passed: passed, NoSamples: !hasSamples}
 }
 

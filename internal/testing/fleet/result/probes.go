@@ -9,9 +9,11 @@ import (
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
 
-// ProbeBreakdown says where a set of completed probes spent their time, and whose they were.
+// ProbeBreakdown says where a set of probes spent their time, and whose they were.
 type ProbeBreakdown struct {
-	Count  int64        `json:"count"`
+	Count       int64  `json:"count"`
+	FailedShare Number `json:"failed_share"`
+	// Phases describes those that completed.
 	Phases []ProbePhase `json:"phases"`
 	// UserClassShares and NATShares each sum to 1.
 	UserClassShares map[string]Number `json:"user_class_shares"`
@@ -47,8 +49,12 @@ func buildProbeBreakdown(s *scenario.Scenario, output *checker.Output, fraction 
 		}
 		remainingCount -= count
 	}
+	breakdown.FailedShare = means[checker.ProbeFailed]
+	getMeanS := func(field checker.ProbeField) Number {
+		return Number(ComputeRatio(float64(means[field]), float64(1-breakdown.FailedShare))) / 1e6
+	}
 	for index, name := range []string{"connect", "first_byte", "transfer"} {
-		breakdown.Phases = append(breakdown.Phases, ProbePhase{name, means[checker.ProbeActual+index] / 1e6, means[checker.ProbeIdeal+index] / 1e6})
+		breakdown.Phases = append(breakdown.Phases, ProbePhase{name, getMeanS(checker.ProbeActual + index), getMeanS(checker.ProbeIdeal + index)})
 	}
 	for nat := scenario.NATPublic; nat <= scenario.NATSymmetric; nat++ {
 		breakdown.NATShares[nat.String()] = means[checker.ProbeNAT+int(nat)]

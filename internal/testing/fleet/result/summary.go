@@ -17,6 +17,9 @@ type Summary struct {
 	OperatorRSSBytes            Number `json:"operator_rss_bytes"`
 	OperatorBytesPerGoodputByte Number `json:"operator_bytes_per_goodput_byte"`
 
+	// ProbeRatioP50 and ProbeRatioP99 are quantiles of each probe's time divided by its own ideal time.
+	ProbeRatioP50             Number `json:"probe_ratio_p50"`
+	ProbeRatioP99             Number `json:"probe_ratio_p99"`
 	FailedRequestFraction     Number `json:"failed_request_fraction"`
 	RelayBytesPerGoodputByte  Number `json:"relay_bytes_per_goodput_byte"`
 	SwallowedByteFraction     Number `json:"swallowed_byte_fraction"`
@@ -107,6 +110,8 @@ func buildSummary(s *scenario.Scenario, output *checker.Output) Summary {
 		ProbeP50S:      probes.getQuantile(checker.CompletionSeconds, 0.5),
 		ProbeP99S:      probes.getQuantile(checker.CompletionSeconds, 0.99),
 		IdealProbeP99S: probes.getQuantile(checker.IdealSeconds, 0.99),
+		ProbeRatioP50:  probes.getQuantile(checker.IdealRatio, 0.5),
+		ProbeRatioP99:  probes.getQuantile(checker.IdealRatio, 0.99),
 		OfferedMbitS:   all.getRate(checker.OfferedBytes) / BytesPerMbit,
 		GoodputMbitS:   all.getRate(checker.GoodputBytes) / BytesPerMbit,
 		OpenFlowCount:  all.getRate(checker.OpenFlowMilliseconds) / 1000,

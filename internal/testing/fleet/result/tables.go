@@ -70,12 +70,13 @@ func (r *Result) BuildDetailTables() []Table {
 func (r *Result) buildProbeTable() Table {
 	slowest, all := r.Summary.SlowestProbes, r.Summary.AllProbes
 	table := Table{
-		Title:   "The slowest 1% of completed probes",
+		Title:   "The slowest 1% of probes",
 		Columns: []string{"probes", fmt.Sprint("slowest ", slowest.Count), "their ideal", fmt.Sprint("all ", all.Count), "their ideal"},
 	}
 	if all.Count == 0 {
 		return table
 	}
+	table.addRow("share that failed", slowest.FailedShare, "", all.FailedShare, "")
 	for index, phase := range slowest.Phases {
 		table.addRow(phase.Name+" (mean s)", phase.MeanS, phase.IdealS, all.Phases[index].MeanS, all.Phases[index].IdealS)
 	}
@@ -93,14 +94,19 @@ func (r *Result) ListHeadlines() []string {
 	s := &r.Summary
 	var lines []string
 	if s.IdealProbeP99S > 0 {
-		lines = append(lines, fmt.Sprintf("Probes: p50 %v s, p99 %v s, %v x the ideal p99 of %v s",
-			s.ProbeP50S, s.ProbeP99S, s.ProbeP99S/s.IdealProbeP99S, s.IdealProbeP99S))
+		lines = append(lines, fmt.Sprintf("Probes: p50 %v s, p99 %v s, %v x the ideal p99 of %v s; each over its own ideal: p50 %v x, p99 %v x",
+			s.ProbeP50S, s.ProbeP99S, s.ProbeP99S/s.IdealProbeP99S, s.IdealProbeP99S, s.ProbeRatioP50, s.ProbeRatioP99))
 	}
-	return append(lines,
+	lines = append(lines,
 		fmt.Sprintf("Traffic: goodput %v of %v Mbit/s offered, %v open flows, %v of %v flows broken",
 			s.GoodputMbitS, s.OfferedMbitS, s.OpenFlowCount, s.BrokenFlowCount, s.AcceptedFlowCount),
 		fmt.Sprintf("Relays: %v wire bytes per goodput byte, %v%% swallowed, eviction p99 %v s and max %v s",
 			s.RelayBytesPerGoodputByte, s.SwallowedByteFraction*100, s.EvictionP99S, s.EvictionMaxS),
+	)
+	if s.OperatorRSSBytes == 0 { // Virtual time measures no process.
+		return lines
+	}
+	return append(lines,
 		fmt.Sprintf("Operator: %v Gbit/s per core, %v MiB resident", s.OperatorGbitSPerCore, s.OperatorRSSBytes/(1<<20)),
 		fmt.Sprintf("Harness: p99 lag %v ms (load) and %v ms (links), busiest host at %v%% CPU",
 			s.GeneratorLagP99S*1000, s.LinkLagP99S*1000, s.HostCPUFractionMax*100),

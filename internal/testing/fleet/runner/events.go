@@ -84,7 +84,7 @@ func (o *operatorNodes) selectNodes(ctx context.Context, eventIndex int) []*oper
 			return nil
 		}
 	}
-	indexes := population.SelectOperatorNodes(s, eventIndex, len(layout.gateways), len(layout.directories), getCounters)
+	indexes := population.SelectOperatorNodes(s, eventIndex, layout.regions, getCounters)
 	return slices.DeleteFunc(nodes, func(node *operatorNode) bool { return !slices.Contains(indexes, node.index) })
 }
 

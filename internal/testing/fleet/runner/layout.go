@@ -14,8 +14,7 @@ import (
 
 const (
 	relaysPerGateway = 1000
-	// flowsPerGateway and descriptorsPerWorker leave a margin below a limit of 20,000 descriptors.
-	flowsPerGateway      = 16_000
+	// descriptorsPerWorker leaves a margin below a limit of 20,000 descriptors.
 	descriptorsPerWorker = 12_000
 	minFaultGatewayCount = 4
 	minDirectoryCount    = 2
@@ -37,6 +36,7 @@ type nodePlacement struct {
 type layout struct {
 	hosts                 []Host
 	gateways, directories []nodePlacement
+	regions               population.OperatorRegions
 	// shareOwners holds, for each equal share of the relays and users, the index of its host.
 	shareOwners   []int
 	reservedPorts []int
@@ -44,28 +44,41 @@ type layout struct {
 
 func divideRoundingUp(dividend, divisor float64) int { return int(math.Ceil(dividend / divisor)) }
 
-// getGatewayCount returns enough gateways for the cell size, and for the open flows after the largest partial failure.
-func getGatewayCount(s *scenario.Scenario) int {
-	flowCount := s.Population.ExpectedOpenFlowCount
+func getPeakFlowCount(s *scenario.Scenario) float64 {
 	if slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Action == scenario.ActionScaleArrivalRate && e.Value > 1 }) {
 		// A surge must reach the relays' capacity before the descriptor limit.
-		flowCount *= 1.6
+		return 1.6 * s.Population.ExpectedOpenFlowCount
 	}
-	neededForFlows := divideRoundingUp(flowCount, flowsPerGateway)
-	count := max(1, neededForFlows, int(math.Round(float64(s.Population.RelayCount)/relaysPerGateway)))
+	return s.Population.ExpectedOpenFlowCount
+}
+
+// getGatewayCount returns enough gateways for the cell size, for the regions, and for the open flows after the largest partial failure.
+func getGatewayCount(s *scenario.Scenario) int {
+	flowCount := getPeakFlowCount(s)
+	neededForFlows := divideRoundingUp(flowCount, scenario.FlowsPerGateway)
+	count := len(s.PlaceNodes(max(1, neededForFlows, int(math.Round(float64(s.Population.RelayCount)/relaysPerGateway))), flowCount))
 	limit := max(minFaultGatewayCount, 3*count)
-	for index := range s.Events {
-		event := &s.Events[index]
+	for index, event := range s.Events {
 		if !scenario.IsGatewayAction(event.Action) {
 			continue
 		}
-		count = max(count, minFaultGatewayCount)
-		for event.Action != scenario.ActionPartitionGateways && event.Share < 1 && count < limit &&
-			count-population.GetSelectedCount(event, count) < neededForFlows {
-			count++
+		isPartial := event.Action != scenario.ActionPartitionGateways && (event.Share < 1 || s.FindRegion(event.Target) >= 0)
+		for count = max(count, minFaultGatewayCount); isPartial && count < limit; count++ {
+			regions := population.OperatorRegions{Gateways: s.PlaceNodes(count, flowCount)}
+			if count-len(population.SelectOperatorNodes(s, index, regions, nil)) >= neededForFlows {
+				break
+			}
 		}
 	}
 	return count
+}
+
+// placeOperatorNodes derives a count that is zero from the scenario. It raises a count that is too small for the regions.
+func placeOperatorNodes(s *scenario.Scenario, gatewayCount, directoryCount int) population.OperatorRegions {
+	return population.OperatorRegions{
+		Gateways:    s.PlaceNodes(cmp.Or(gatewayCount, getGatewayCount(s)), getPeakFlowCount(s)),
+		Directories: s.PlaceNodes(cmp.Or(directoryCount, getDirectoryCount(s)), 0),
+	}
 }
 
 func getDirectoryCount(s *scenario.Scenario) int {
@@ -111,6 +124,8 @@ func newLayout(s *scenario.Scenario, hosts []Host, options *RunOptions) (*layout
 	if directoryCount == 0 {
 		directoryCount = max(getDirectoryCount(s), len(directoryHosts))
 	}
+	regions := placeOperatorNodes(s, gatewayCount, directoryCount)
+	gatewayCount, directoryCount = len(regions.Gateways), len(regions.Directories)
 	if len(gatewayHosts) == 0 {
 		gatewayHosts = listHosts(hosts, func(roles Roles) bool { return roles == 0 })
 		gatewayHosts = gatewayHosts[:min(gatewayCount, (len(gatewayHosts)+2)/3)]
@@ -128,7 +143,7 @@ func newLayout(s *scenario.Scenario, hosts []Host, options *RunOptions) (*layout
 		return nil, fmt.Errorf("--base-port %d: ports %d to %d are not all valid", options.BasePort, options.BasePort, lastPort)
 	}
 
-	l := &layout{hosts: hosts, reservedPorts: options.ReservedPorts}
+	l := &layout{hosts: hosts, regions: regions, reservedPorts: options.ReservedPorts}
 	nodeCounts := make([]int, len(hosts))
 	placeNodes := func(count int, hostIndexes []int) []nodePlacement {
 		placements := make([]nodePlacement, count)

@@ -15,6 +15,7 @@ import (
 	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/testing/fleet/population"
+	"lirra.example/lirra/internal/testing/link"
 )
 
 // operatorNode is a gateway or directory on this machine.
@@ -73,17 +74,35 @@ func (o *operatorNodes) startNodes(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	o.addFieldConditions()
 	for index, placement := range r.layout.directories {
 		if placement.hostIndex == r.HostIndex && err == nil {
-			err = o.startNode(ctx, localnet.RoleDirectory, index, nil)
+			err = o.startNode(ctx, localnet.RoleDirectory, index, placement, nil)
 		}
 	}
 	for index, placement := range r.layout.gateways {
 		if placement.hostIndex == r.HostIndex && err == nil {
-			err = o.startNode(ctx, localnet.RoleGateway, index, o.listGatewayFlags(index))
+			err = o.startNode(ctx, localnet.RoleGateway, index, placement, o.listGatewayFlags(index))
 		}
 	}
 	return err
+}
+
+// addFieldConditions adds the gateways' regions and all IPv6 addresses to the manifest.
+func (o *operatorNodes) addFieldConditions() {
+	s, manifest := o.run.scenario, o.network.Manifest
+	addIPv6 := func(addresses *[]netip.AddrPort) {
+		if first := (*addresses)[0]; s.HasIPv6() {
+			*addresses = append(*addresses, netip.AddrPortFrom(link.GetIPv6Address(first.Addr()), first.Port()))
+		}
+	}
+	for index := range manifest.Gateways {
+		manifest.Gateways[index].Region = s.GetRegionName(o.run.layout.regions.Gateways[index])
+		addIPv6(&manifest.Gateways[index].Addresses)
+	}
+	for index := range manifest.Directories {
+		addIPv6(&manifest.Directories[index].Addresses)
+	}
 }
 
 func (o *operatorNodes) listGatewayFlags(index int) []string {
@@ -108,7 +127,10 @@ func (o *operatorNodes) listGatewayFlags(index int) []string {
 	}, r.GatewayArguments...)
 }
 
-func (o *operatorNodes) startNode(ctx context.Context, role localnet.Role, index int, flags []string) error {
+func (o *operatorNodes) startNode(ctx context.Context, role localnet.Role, index int, placement nodePlacement, flags []string) error {
+	if o.run.scenario.HasIPv6() {
+		flags = append(flags, fmt.Sprint("--listen=[::]:", placement.address.Port()))
+	}
 	created, err := o.network.NewNode(role, index, flags...)
 	if err != nil {
 		return err
@@ -116,25 +138,32 @@ func (o *operatorNodes) startNode(ctx context.Context, role localnet.Role, index
 	node := &operatorNode{Node: created, index: index}
 	node.LogPath = o.run.getLogPath(node.Name + ".log")
 	o.nodes = append(o.nodes, node)
-	if role == localnet.RoleGateway && slices.ContainsFunc(o.run.scenario.Events, isPartition) {
-		if err := o.insertGate(ctx, node); err != nil {
-			return fmt.Errorf("prepare %s for partitions: %w", node.Name, err)
-		}
+	if err := o.writeManifest(ctx, node); err != nil {
+		return fmt.Errorf("write the manifest of %s: %w", node.Name, err)
 	}
 	return node.Start(ctx)
 }
 
-// insertGate gives a gateway its own manifest, in which the directories have the addresses of its gate.
-func (o *operatorNodes) insertGate(ctx context.Context, node *operatorNode) error {
-	manifest := *o.network.Manifest
-	manifest.Directories = slices.Clone(manifest.Directories)
-	for index := range manifest.Directories {
-		entry := &manifest.Directories[index]
-		address, err := node.gate.forwardPort(ctx, o.run.privateAddress, entry.Addresses[0])
+// insertGate returns the directories' entries with the addresses of a gateway's gate.
+func (o *operatorNodes) insertGate(ctx context.Context, node *operatorNode) ([]identity.DirectoryEntry, error) {
+	entries, regions := slices.Clone(o.network.Manifest.Directories), &o.run.layout.regions
+	for index := range entries {
+		delay := o.run.scenario.GetRegionRTT(regions.Gateways[node.index], regions.Directories[index]) / 2
+		address, err := node.gate.forwardPort(ctx, o.run.privateAddress, entries[index].Addresses[0], delay)
 		if err != nil {
+			return nil, err
+		}
+		entries[index].Addresses = []netip.AddrPort{address}
+	}
+	return entries, nil
+}
+
+func (o *operatorNodes) writeManifest(ctx context.Context, node *operatorNode) (err error) {
+	s, manifest := o.run.scenario, *o.network.Manifest
+	if node.Role == localnet.RoleGateway && (len(s.Regions) > 1 || slices.ContainsFunc(s.Events, isPartition)) {
+		if manifest.Directories, err = o.insertGate(ctx, node); err != nil {
 			return err
 		}
-		entry.Addresses = []netip.AddrPort{address}
 	}
 	signed, err := identity.SignManifest(manifest, o.network.RootKey)
 	return errors.Join(err, identity.WriteFileAtomically(filepath.Join(node.StateDirectory, identity.ManifestFileName), signed))

@@ -36,8 +36,8 @@ func (r *machineRun) validateOriginProxy() error {
 	}
 	// The proxy holds two descriptors per flow.
 	flowCount := int(r.scenario.Population.ExpectedOpenFlowCount) * slices.Max(gatewayCounts) / len(r.layout.gateways)
-	if flowCount > flowsPerGateway/2 {
-		return fmt.Errorf("--origin-proxy supports %d open flows per gateway machine, but %d are expected", flowsPerGateway/2, flowCount)
+	if flowCount > scenario.FlowsPerGateway/2 {
+		return fmt.Errorf("--origin-proxy supports %d open flows per gateway machine, but %d are expected", scenario.FlowsPerGateway/2, flowCount)
 	}
 	return nil
 }

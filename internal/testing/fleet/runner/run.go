@@ -86,11 +86,20 @@ func Run(ctx context.Context, options RunOptions) (int, error) {
 	if err != nil {
 		return ExitInvalid, err
 	}
+	needsNamespace := s.HasIPv6() && options.HostsPath == ""
+	if needsNamespace && !isInOwnNamespace() {
+		return repeatInOwnNamespace(ctx, &options.Options)
+	}
 	privateAddress, reservation, err := reservePrivateAddress()
 	if err != nil {
 		return ExitInvalid, err
 	}
 	defer func() { _ = reservation.Close() }()
+	if needsNamespace {
+		if privateAddress, err = configureOwnNamespace(ctx); err != nil {
+			return ExitInvalid, err
+		}
+	}
 	r := &machineRun{
 		RunOptions: &options, scenario: s, policy: selectedPolicy, privateAddress: privateAddress,
 		recorder: checker.NewRecorder(s, 0), messages: make(chan workerMessage, 1024), rankings: map[int][]*worker.Ranking{},
@@ -208,7 +217,7 @@ func (r *machineRun) startWorkers(ctx context.Context) error {
 		name := fmt.Sprintf("worker-%d", workerIndex)
 		assignment := &worker.Assignment{
 			Scenario: r.scenario, Policy: r.Policy, Partition: r.partition.GetPart(workerIndex, workerCount), StartTime: r.StartTime, WarmUp: r.WarmUp,
-			Manifest: r.operator.network.Manifest, RootKey: r.operator.network.RootKey,
+			Manifest: r.operator.network.Manifest, RootKey: r.operator.network.RootKey, OperatorRegions: r.layout.regions,
 			MachineAddress: r.layout.hosts[r.HostIndex].Address, SharesAddress: r.HostsPath != "",
 		}
 		assignment.SocketLimit = getSocketLimit(assignment.SharesAddress, workerCount)

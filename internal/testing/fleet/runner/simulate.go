@@ -1,7 +1,6 @@
 package runner
 
 import (
-	"cmp"
 	"context"
 
 	"lirra.example/lirra/internal/testing/fleet/virtual"
@@ -27,8 +26,7 @@ func Simulate(ctx context.Context, options SimulateOptions) (int, error) {
 	output, err := virtual.Run(ctx, virtual.Config{
 		Scenario: s, Policy: selectedPolicy, ThreadCount: options.ThreadCount, WarmUp: options.WarmUp, Progress: printer.printProgress,
 		DisablePooledState: !options.UsesPooledState, HeapBytes: int64(options.HeapGiB) << 30,
-		GatewayCount:   cmp.Or(options.GatewayCount, getGatewayCount(s)),
-		DirectoryCount: cmp.Or(options.DirectoryCount, getDirectoryCount(s)),
+		Regions: placeOperatorNodes(s, options.GatewayCount, options.DirectoryCount),
 	})
 	printer.clearLine()
 	if output == nil {

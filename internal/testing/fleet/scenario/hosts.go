@@ -29,6 +29,9 @@ type Link struct {
 	Queue             time.Duration
 	NAT               NAT
 	NATIdleTimeout    time.Duration
+	RegionIndex       int
+
+	IsDualStack, HasCrossTraffic, GrantsPortMapping bool
 }
 
 func (c *LinkClass) drawLink(random *rand.Rand) Link {
@@ -42,6 +45,18 @@ func (c *LinkClass) drawLink(random *rand.Rand) Link {
 		NAT:              NAT(pickWeighted(shares, func(share *float64) float64 { return *share }, random.Float64())),
 		NATIdleTimeout:   ConvertSeconds(c.NATIdleTimeoutS.Sample(random)),
 	}
+}
+
+// drawFieldConditions has its own random stream, so that these keys change no other draw.
+func (c *LinkClass) drawFieldConditions(link *Link, portMappingShare float64, random *rand.Rand) {
+	link.IsDualStack, link.HasCrossTraffic = random.Float64() < c.IPv6Share, random.Float64() < c.CrossTrafficShare
+	link.GrantsPortMapping = link.NAT == NATCone && random.Float64() < portMappingShare
+}
+
+// HasIPv6 reports whether any class has an ipv6_share.
+func (s *Scenario) HasIPv6() bool {
+	return slices.ContainsFunc(s.RelayClasses, func(class RelayClass) bool { return class.IPv6Share > 0 }) ||
+		slices.ContainsFunc(s.UserClasses, func(class UserClass) bool { return class.IPv6Share > 0 })
 }
 
 // User holds the drawn parameters of one user.
@@ -66,6 +81,8 @@ func (s *Scenario) GetUser(index int) User {
 	link := class.drawLink(random)
 	link.UplinkBytesPerS = class.UplinkKbitS.Sample(random) * BytesPerKbit
 	link.DownlinkBytesPerS = class.DownlinkKbitS.Sample(random) * BytesPerKbit
+	link.RegionIndex = s.pickRegion("user region", index, getUserShare)
+	class.drawFieldConditions(&link, 0, s.NewRandom("user conditions", index))
 	// A random position in each block spreads these users over any partition of the indexes.
 	blockStart := index - index%socksBlockSize
 	blockSize := max(min(socksBlockSize, s.Population.UserCount-blockStart), 1)
@@ -129,6 +146,8 @@ func (s *Scenario) GetRelay(index int) Relay {
 	probability := (float64(relay.MemberIndex) + 0.5) / float64(memberCount)
 	relay.Link.UplinkBytesPerS = relay.Class.UplinkKbitS.GetQuantile(probability) * BytesPerKbit
 	relay.Link.DownlinkBytesPerS = relay.Link.UplinkBytesPerS * relay.Class.DownlinkRatio
+	relay.Link.RegionIndex = s.GetRelayRegion(index)
+	relay.Class.drawFieldConditions(&relay.Link, relay.Class.PortMappingShare, s.NewRandom("relay conditions", index))
 	return relay
 }
 
@@ -183,6 +202,8 @@ func (s *Scenario) ComputeHonestCapacity() float64 {
 // Destination holds the drawn parameters of one destination.
 type Destination struct {
 	RTT time.Duration
+	// InitialWindowBytes is 0 without slow start.
+	InitialWindowBytes int64
 	// ResponseDelayMs is drawn for each request.
 	ResponseDelayMs *Distribution
 }
@@ -195,7 +216,9 @@ func (s *Scenario) GetDestination(index int) Destination {
 	random := s.NewRandom("destination", index)
 	getShare := func(class *DestinationClass) float64 { return class.Share }
 	class := &s.DestinationClasses[pickWeighted(s.DestinationClasses, getShare, random.Float64())]
-	return Destination{RTT: ConvertMilliseconds(class.RTTMs.Sample(random)), ResponseDelayMs: &class.ResponseDelayMs}
+	return Destination{
+		RTT: ConvertMilliseconds(class.RTTMs.Sample(random)), InitialWindowBytes: int64(class.InitialWindowBytes), ResponseDelayMs: &class.ResponseDelayMs,
+	}
 }
 
 // FindRelayClass returns the index of the relay class called name, or -1.

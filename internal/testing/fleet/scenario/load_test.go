@@ -84,7 +84,7 @@ func TestHostileScenariosCoverEveryBehaviorAndOption(t *testing.T) {
 }
 
 func TestEveryKeyScenarioIsComplete(t *testing.T) {
-	text := readScenarioText(t, "ci") + readScenarioText(t, "every-key")
+	text := readScenarioText(t, "ci") + readScenarioText(t, "every-key") + readScenarioText(t, "field") + readScenarioText(t, "every-field-key")
 	var checkType func(reflect.Type)
 	checkType = func(structure reflect.Type) {
 		if structure.Kind() == reflect.Slice {

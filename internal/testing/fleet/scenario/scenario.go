@@ -16,6 +16,8 @@ type Scenario struct {
 	Run                Run                `key:"run"`
 	Population         Population         `key:"population"`
 	LoadPhases         []LoadPhase        `key:"load_phase"`
+	Regions            []Region           `key:"region"`
+	RegionLinks        []RegionLink       `key:"region_link"`
 	RelayClasses       []RelayClass       `key:"relay_class"`
 	UserClasses        []UserClass        `key:"user_class"`
 	DestinationClasses []DestinationClass `key:"destination_class"`
@@ -91,25 +93,42 @@ type LinkClass struct {
 	QueueMs          Distribution `key:"queue_ms"`
 	NATShares        NATShares    `key:"nat_shares"`
 	NATIdleTimeoutS  Distribution `key:"nat_idle_timeout_s"`
+	IPv6Share        float64      `key:"ipv6_share" max:"1"`
+
+	RateFactor          Distribution `key:"rate_factor" default:"1"`
+	RateFactorIntervalS float64      `key:"rate_factor_interval_s"`
+	ExtraRTTMs          Distribution `key:"extra_rtt_ms"`
+	ExtraRTTIntervalS   float64      `key:"extra_rtt_interval_s"`
+
+	CrossTrafficShare     float64      `key:"cross_traffic_share" max:"1"`
+	CrossTrafficDirection string       `key:"cross_traffic_direction" enum:"down,up,both"`
+	CrossTrafficFlowCount Distribution `key:"cross_traffic_flow_count" default:"1"`
+	CrossTrafficActiveS   Distribution `key:"cross_traffic_active_s"`
+	CrossTrafficIdleS     Distribution `key:"cross_traffic_idle_s"`
 }
+
+// Values of LinkClass.CrossTrafficDirection, besides DirectionBoth.
+const (
+	DirectionDown = "down"
+	DirectionUp   = "up"
+)
 
 // RelayClass describes a kind of relay.
 type RelayClass struct {
 	LinkClass
 
-	Name                string       `key:"name"`
-	HonestCount         int          `key:"honest_count"`
-	UplinkKbitS         Distribution `key:"uplink_kbit_s"`
-	DownlinkRatio       float64      `key:"downlink_ratio"`
-	RateConfigured      bool         `key:"rate_configured" default:"true"`
-	RateFactor          Distribution `key:"rate_factor" default:"1"`
-	RateFactorIntervalS float64      `key:"rate_factor_interval_s"`
-	LifetimeS           Distribution `key:"lifetime_s"`
-	SilentExitShare     float64      `key:"silent_exit_share" max:"1"`
-	PauseIntervalS      float64      `key:"pause_interval_s"`
-	PauseDurationS      Distribution `key:"pause_duration_s"`
-	CollapseUserCount   int          `key:"collapse_user_count"`
-	CollapseRateFactor  float64      `key:"collapse_rate_factor" default:"1"`
+	Name               string       `key:"name"`
+	HonestCount        int          `key:"honest_count"`
+	UplinkKbitS        Distribution `key:"uplink_kbit_s"`
+	DownlinkRatio      float64      `key:"downlink_ratio"`
+	RateConfigured     bool         `key:"rate_configured" default:"true"`
+	LifetimeS          Distribution `key:"lifetime_s"`
+	SilentExitShare    float64      `key:"silent_exit_share" max:"1"`
+	PauseIntervalS     float64      `key:"pause_interval_s"`
+	PauseDurationS     Distribution `key:"pause_duration_s"`
+	CollapseUserCount  int          `key:"collapse_user_count"`
+	CollapseRateFactor float64      `key:"collapse_rate_factor" default:"1"`
+	PortMappingShare   float64      `key:"port_mapping_share" max:"1"`
 }
 
 // UserClass describes a kind of access link.
@@ -124,10 +143,11 @@ type UserClass struct {
 
 // DestinationClass describes a kind of origin.
 type DestinationClass struct {
-	Name            string       `key:"name"`
-	Share           float64      `key:"share" max:"1"`
-	RTTMs           Distribution `key:"rtt_ms"`
-	ResponseDelayMs Distribution `key:"response_delay_ms"`
+	Name               string       `key:"name"`
+	Share              float64      `key:"share" max:"1"`
+	RTTMs              Distribution `key:"rtt_ms"`
+	ResponseDelayMs    Distribution `key:"response_delay_ms"`
+	InitialWindowBytes int          `key:"initial_window_bytes"`
 }
 
 // Values of TrafficClass.Arrival, Destination and CloseMode, and the name of the headline class.
@@ -162,6 +182,8 @@ type TrafficClass struct {
 	CloseMode         string       `key:"close_mode" enum:"client_close,server_close,half_close"`
 	ReadLimitKbitS    float64      `key:"read_limit_kbit_s"`
 	CancelShare       float64      `key:"cancel_share" max:"1"`
+	OriginResetShare  float64      `key:"origin_reset_share" max:"1"`
+	TLSHandshake      bool         `key:"tls_handshake"`
 	RequestTimeoutS   float64      `key:"request_timeout_s"`
 	RetryCount        int          `key:"retry_count"`
 	RetryDelayS       Distribution `key:"retry_delay_s"`

@@ -19,7 +19,8 @@ func (s *Scenario) validate() error {
 		validateNames("hostile_group", s.HostileGroups, func(group HostileGroup) string { return group.Name }),
 		validateShares("user_class", s.UserClasses, func(class UserClass) float64 { return class.Share }),
 		validateShares("destination_class", s.DestinationClasses, func(class DestinationClass) float64 { return class.Share }),
-		s.validateHostileGroups(), s.validateEvents(), s.validateCriteria(),
+		validateNames("region", s.Regions, func(region Region) string { return region.Name }),
+		s.validateRegions(), s.validateHostileGroups(), s.validateEvents(), s.validateCriteria(),
 	)
 }
 
@@ -106,8 +107,8 @@ func (s *Scenario) validateEvents() error {
 			found = s.FindUserClass(event.Target) >= 0
 			expected += " or the name of a user_class"
 		}
-		if !found && event.Target != All {
-			return newValueError(path+".target", event.Target, expected)
+		if !found && event.Target != All && s.FindRegion(event.Target) < 0 {
+			return newValueError(path+".target", event.Target, expected+", or the name of a region")
 		}
 		if event.Action == ActionKillRelays && event.Value != 0 && event.Value != 1 {
 			return newValueError(path+".value", event.Value, "1 (same identity) or 0 (new identity)")

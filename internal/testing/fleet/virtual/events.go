@@ -77,7 +77,7 @@ func (f *fleet) addEvents() {
 		case population.IsOperatorAction(event.Action):
 			var indexes []int
 			f.addAction(event.AtS, func() {
-				indexes = population.SelectOperatorNodes(f.Scenario, eventIndex, f.GatewayCount, f.DirectoryCount, f.getGatewayCounters)
+				indexes = population.SelectOperatorNodes(f.Scenario, eventIndex, f.Regions, f.getGatewayCounters)
 				updateFaults(event, indexes, 1)
 			})
 			if !population.IsPermanent(event) {

@@ -38,8 +38,8 @@ const (
 type Config struct {
 	Scenario *scenario.Scenario
 	Policy   policy.Policy
-	// GatewayCount and DirectoryCount default to 1.
-	GatewayCount, DirectoryCount int
+	// Regions has at least one gateway and one directory.
+	Regions population.OperatorRegions
 	// DisablePooledState runs the gateways without pooled state whatever the policy.
 	DisablePooledState bool
 	// WarmUp precedes second 0. It defaults to population.DefaultWarmUp.
@@ -104,18 +104,20 @@ func Run(ctx context.Context, config Config) (*checker.Output, error) {
 func startFleet(config Config) (*fleet, error) {
 	s := config.Scenario
 	workerCount := min(maxWorkerCount, 1+(s.Population.RelayCount+s.Population.UserCount)/hostsPerWorker)
-	config.GatewayCount, config.DirectoryCount = max(config.GatewayCount, 1), max(config.DirectoryCount, 1)
 	config.WarmUp = cmp.Or(config.WarmUp, population.DefaultWarmUp)
 	if config.ThreadCount <= 0 {
-		config.ThreadCount = min(runtime.GOMAXPROCS(0), config.GatewayCount+workerCount)
+		config.ThreadCount = min(runtime.GOMAXPROCS(0), len(config.Regions.Gateways)+workerCount)
 	}
 	f := &fleet{Config: config, startTime: simulation.StartTime.Add(config.WarmUp), workers: make([]*worker, workerCount)}
-	f.group = simulation.NewGroup(config.GatewayCount+workerCount+1, stepDuration, f.findWorldIndex)
+	f.group = simulation.NewGroup(len(config.Regions.Gateways)+workerCount+1, stepDuration, f.findWorldIndex)
 	var err error
 	f.deployment, err = deployment.Start(deployment.Config{
-		Gateways: f.placeNodes(gatewayNetwork, config.GatewayCount), Directories: f.placeNodes(directoryNetwork, config.DirectoryCount),
+		Gateways: f.placeNodes(gatewayNetwork, config.Regions.Gateways), Directories: f.placeNodes(directoryNetwork, config.Regions.Directories),
 		DisablePooledState: config.DisablePooledState || !config.Policy.UsesPooledState(), HandleUnknownMessage: policy.HandleGatewayMessage,
-		Dial: f.dialOrigin, Seed: population.DeriveSeed(s, "operator"),
+		Dial: f.dialOrigin, Seed: population.DeriveSeed(s, "operator"), IsDualStack: s.HasIPv6(),
+		GetRegionDelay: func(first, second string) time.Duration {
+			return s.GetRegionRTT(s.FindRegion(first), s.FindRegion(second)) / 2
+		},
 	})
 	if err != nil {
 		return nil, err
@@ -128,7 +130,7 @@ func startFleet(config Config) (*fleet, error) {
 }
 
 func (f *fleet) startWorker(index int, identities population.GroupIdentities) *worker {
-	process := f.group.Worlds[f.GatewayCount+index].NewProcess(0)
+	process := f.group.Worlds[len(f.Regions.Gateways)+index].NewProcess(0)
 	w, originEndpoint := &worker{process: process, recorder: checker.NewRecorder(f.Scenario, f.startTime)}, process.NewEndpoint()
 	w.origin = origin.NewServer(originEndpoint, w.recorder)
 	originEndpoint.Start(w.origin)
@@ -137,9 +139,12 @@ func (f *fleet) startWorker(index int, identities population.GroupIdentities) *w
 		StartTime: f.startTime, WarmUp: f.WarmUp, Network: link.NewNetwork(process, process.Now, process.ListenUDP),
 		Addresses: population.LoopbackAddresses{Scenario: f.Scenario}, Manifest: f.deployment.Manifest, RootKey: f.deployment.RootKey,
 		Recorder: w.recorder, Origin: w.origin, OriginAddress: netip.AddrPortFrom(originAddress, uint16(index+1)),
-		IsSimulated: true, GroupIdentities: identities,
+		IsSimulated: true, OperatorRegions: f.Regions, GroupIdentities: identities,
 		NewDirectory: func(host machine.Host, meter *population.DirectoryMeter) discovery.Directory {
-			return &deployment.DirectoryClient{Deployment: f.deployment, Process: process, Host: host, OnBytes: meter.AddBytes}
+			// The production client selects a replica at random.
+			replica := f.deployment.Directories[meter.User.Index%len(f.deployment.Directories)]
+			latency := population.DirectoryRoundTrips * meter.GetRegionRTT(replica.Address) / 2
+			return &deployment.DirectoryClient{Deployment: f.deployment, Process: process, Host: host, Latency: latency, OnBytes: meter.AddBytes}
 		},
 	})
 	return w

@@ -9,6 +9,7 @@ import (
 
 	"lirra.example/lirra/internal/testing/fleet/checker"
 	"lirra.example/lirra/internal/testing/fleet/policy"
+	"lirra.example/lirra/internal/testing/fleet/population"
 	"lirra.example/lirra/internal/testing/fleet/result"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
@@ -20,7 +21,11 @@ func loadConfig(t *testing.T, scenarioName string) Config {
 	if err := errors.Join(scenarioError, policyError); err != nil {
 		t.Fatal(err)
 	}
-	return Config{Scenario: s, Policy: adaptive, ThreadCount: 1}
+	return Config{Scenario: s, Policy: adaptive, ThreadCount: 1, Regions: placeNodes(s, 1, 1)}
+}
+
+func placeNodes(s *scenario.Scenario, gatewayCount, directoryCount int) population.OperatorRegions {
+	return population.OperatorRegions{Gateways: s.PlaceNodes(gatewayCount, 0), Directories: s.PlaceNodes(directoryCount, 0)}
 }
 
 func evaluateRun(t *testing.T, config Config) (evaluated *result.Result, encoded string) {
@@ -66,12 +71,31 @@ func TestEveryEventKeepsThePromises(t *testing.T) {
 	}
 	t.Parallel()
 	config := loadConfig(t, "every-key")
-	config.GatewayCount, config.DirectoryCount = 4, 2
+	config.Regions = placeNodes(config.Scenario, 4, 2)
 	evaluated, _ := evaluateRun(t, config)
 	for _, criterion := range evaluated.Criteria {
 		if criterion.Basis == "promise" && !criterion.Passed {
 			t.Errorf("%s = %v; incidents: %q", criterion.Metric, criterion.Value, evaluated.Incidents)
 		}
+	}
+}
+
+func TestScenariosPassAtAReducedScale(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the scenarios have up to 475 hosts and last up to 180 s")
+	}
+	t.Parallel()
+	for _, name := range []string{"peak", "every-field-key"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			config := loadConfig(t, name)
+			if err := config.Scenario.ApplyScale(0.1); err != nil {
+				t.Fatal(err)
+			}
+			if evaluated, _ := evaluateRun(t, config); !evaluated.Passed {
+				t.Errorf("criteria: %q; incidents: %q", evaluated.BuildCriteriaTable().Rows, evaluated.Incidents)
+			}
+		})
 	}
 }
 
@@ -110,7 +134,7 @@ func TestCancellationStopsTheRun(t *testing.T) {
 func TestCellCriteriaSeparateTheUsersOfAKilledGateway(t *testing.T) {
 	t.Parallel()
 	config := loadConfig(t, "ci")
-	config.GatewayCount = 2
+	config.Regions = placeNodes(config.Scenario, 2, 1)
 	s := config.Scenario
 	s.Events = []scenario.Event{{AtS: 4, Action: scenario.ActionKillGateways, Selection: scenario.All, Share: 0.5}}
 	s.Criteria = nil

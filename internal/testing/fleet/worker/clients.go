@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
@@ -15,6 +17,7 @@ import (
 	"lirra.example/lirra/internal/sender/proxy"
 	"lirra.example/lirra/internal/testing/fleet/population"
 	"lirra.example/lirra/internal/testing/fleet/workload"
+	"lirra.example/lirra/internal/testing/link"
 )
 
 const (
@@ -24,31 +27,52 @@ const (
 	tcpHeaderBytes, tcpSegmentBytes, tcpControlSegmentCount = 52, 1400, 7
 )
 
-// meteredConn counts a directory connection's bytes.
+// meteredConn counts a directory connection's bytes, and delays each answer by the round trip between two regions.
 type meteredConn struct {
 	net.Conn
-	meter *population.DirectoryMeter
+	meter     *population.DirectoryMeter
+	regionRTT time.Duration
+	// answerTime is the earliest time of an answer to the last write, in Unix nanoseconds.
+	answerTime atomic.Int64
 }
 
-func (c meteredConn) Read(buffer []byte) (int, error) { return c.countBytes(c.Conn.Read(buffer)) }
-func (c meteredConn) Write(data []byte) (int, error)  { return c.countBytes(c.Conn.Write(data)) }
+func (c *meteredConn) Read(buffer []byte) (int, error) {
+	count, err := c.Conn.Read(buffer)
+	time.Sleep(time.Until(time.Unix(0, c.answerTime.Load())))
+	return c.countBytes(count, err)
+}
 
-func (c meteredConn) countBytes(count int, err error) (int, error) {
+func (c *meteredConn) Write(data []byte) (int, error) {
+	c.answerTime.Store(time.Now().Add(c.regionRTT).UnixNano())
+	return c.countBytes(c.Conn.Write(data))
+}
+
+func (c *meteredConn) countBytes(count int, err error) (int, error) {
 	c.meter.AddBytes(count + 2*tcpHeaderBytes*((count+tcpSegmentBytes-1)/tcpSegmentBytes))
 	return count, err
 }
 
 func (w *worker) newDirectory(host machine.Host, meter *population.DirectoryMeter) discovery.Directory {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		meter.AddAttempt()
-		dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(meter.GetAddress(), 0))}
+		target, source := netip.MustParseAddrPort(address), meter.GetAddress()
+		switch {
+		case target.Addr().Is4():
+			meter.AddAttempt()
+		case meter.User.Link.IsDualStack:
+			source = link.GetIPv6Address(source)
+		default:
+			return nil, syscall.ENETUNREACH
+		}
+		regionRTT := meter.GetRegionRTT(target)
+		time.Sleep(regionRTT)
+		dialer := net.Dialer{LocalAddr: net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))}
 		conn, err := dialer.DialContext(ctx, network, address)
 		if err != nil {
 			meter.AddBytes(2 * tcpHeaderBytes)
 			return nil, err
 		}
 		meter.AddBytes(tcpControlSegmentCount * tcpHeaderBytes)
-		return meteredConn{conn, meter}, nil
+		return &meteredConn{Conn: conn, meter: meter, regionRTT: regionRTT}, nil
 	}
 	return discovery.NewClient(context.Background(), host, identity.NewStaticManifestStore(w.Manifest), meter.Credential, dial)
 }

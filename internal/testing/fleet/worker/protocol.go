@@ -17,10 +17,11 @@ type Assignment struct {
 	Policy    string
 	Partition population.Partition
 	// StartTime is second 0 of the scenario.
-	StartTime time.Time
-	WarmUp    time.Duration
-	Manifest  *identity.Manifest
-	RootKey   ed25519.PrivateKey
+	StartTime       time.Time
+	WarmUp          time.Duration
+	Manifest        *identity.Manifest
+	RootKey         ed25519.PrivateKey
+	OperatorRegions population.OperatorRegions
 	// MachineAddress is where the origin listens. With SharesAddress, all relays
 	// and users use it too; otherwise each has its own loopback address.
 	MachineAddress netip.Addr

@@ -60,7 +60,7 @@ func (a *arrival) configurePoisson(class *scenario.TrafficClass) {
 	}
 	for index := range s.Events {
 		event := &s.Events[index]
-		isTarget := event.Target == scenario.All || event.Target == class.Name ||
+		isTarget := event.Target == scenario.All || event.Target == class.Name || event.Target == s.GetRegionName(user.Link.RegionIndex) ||
 			(event.Target == user.Class.Name && s.FindTrafficClass(event.Target) < 0)
 		if event.Action == scenario.ActionScaleArrivalRate && isTarget && s.NewRandom("arrival event", index, user.Index).Float64() < event.Share {
 			a.rateEvents = append(a.rateEvents, event)
@@ -128,7 +128,7 @@ func (a *arrival) startSession() {
 			requestS += class.RequestIntervalS.SampleResidual(random)
 		}
 		destination := g.drawDestination(random)
-		f.destinationRTT = destination.RTT
+		f.destination = destination
 		f.plan = newRequestPlan(g.config.Scenario, class, destination, random, requestS)
 		f.scheduleOpen(g.getTime(openS), g.getTime(requestS))
 	}

@@ -14,15 +14,15 @@ const reopenDelay = time.Second
 // flow is the application logic of one flow: when it opens, sends, times out,
 // closes and retries. A persistent flow outlives its connections.
 type flow struct {
-	user           *User
-	serial         int
-	class          *scenario.TrafficClass
-	classIndex     int
-	session        *checker.SessionMonitor
-	plan           requestPlan
-	destinationRTT time.Duration
-	linger         time.Duration
-	isPersistent   bool
+	user         *User
+	serial       int
+	class        *scenario.TrafficClass
+	classIndex   int
+	session      *checker.SessionMonitor
+	plan         requestPlan
+	destination  scenario.Destination
+	linger       time.Duration
+	isPersistent bool
 	// isOpenLoop schedules each request from the previous request instead of its response.
 	isOpenLoop bool
 	// attempt is 0 unless the flow repeats failed requests. Only attempt 0 is measured.
@@ -80,7 +80,7 @@ func (f *flow) handleTimer(now machine.Time) {
 			f.closeTime = machine.Never
 			f.socket.closeUpload()
 		}
-		deadline = min(f.socket.updateStreams(now), f.closeTime, f.getTimeoutDeadline())
+		deadline = min(f.socket.updateStreams(now), f.socket.sampleDelivered(now), f.closeTime, f.getTimeoutDeadline())
 	}
 	f.user.generator.timers.ScheduleEarlier(&f.timer, min(deadline, f.requestTime))
 }
@@ -93,15 +93,18 @@ func (f *flow) openConnection(now machine.Time) {
 		f.cancelConnection(now)
 		return
 	}
-	f.socket = newSocket(now, f)
+	if f.socket = newSocket(now, f); f.class.TLSHandshake {
+		f.socket.addHandshake()
+		f.recordOffered(f.openTime, tlsRequestBytes+tlsResponseBytes)
+	}
 	f.socket.connection = f.user.dialer.Open(now, f.user.generator.target, f.socket)
 }
 
 func (f *flow) issueRequest(now machine.Time) {
 	issued := f.plan.popRequest(f.socket != nil && f.socket.uploadEnd == 0)
-	issued.scheduled, f.requestTime = f.requestTime, machine.Never
+	issued.scheduled, issued.ideal, f.requestTime = f.requestTime, f.computeIdeal(now, &issued), machine.Never
 	f.user.generator.config.Recorder.RecordGeneratorLag(now, now.Sub(issued.scheduled))
-	f.recordOffered(&issued)
+	f.recordOffered(issued.scheduled, issued.getOfferedBytes())
 	if f.isOpenLoop {
 		f.scheduleRequest(issued.scheduled.Add(issued.interval))
 	}
@@ -141,7 +144,7 @@ func (f *flow) checkConnection(now machine.Time) {
 	socket := f.socket
 	hasEOF := socket.monitor.Download.HasEOF()
 	switch {
-	case socket.hasReachedCancel():
+	case socket.hasReachedCancel(), socket.endReason != "" && socket.monitor.IsResetByOrigin():
 		f.cancelConnection(now)
 	case socket.hasEnded && !socket.isAccepted():
 		f.failConnection(now, "refused: "+socket.endReason)
@@ -187,7 +190,8 @@ func (f *flow) failConnection(now machine.Time, reason string) {
 		}
 		for _, unsent := range f.plan.peekRequests(f.user.generator.arrivalEnd.Sub(scheduled)) {
 			unsent.scheduled, scheduled = scheduled, scheduled.Add(unsent.interval)
-			f.recordOffered(&unsent)
+			unsent.ideal = f.computeIdeal(now, &unsent)
+			f.recordOffered(unsent.scheduled, unsent.getOfferedBytes())
 			f.recordFailure(&unsent, "unsent")
 			failed = append(failed, unsent)
 		}
@@ -202,7 +206,7 @@ func (f *flow) scheduleRetry(now machine.Time, failed []request) {
 	}
 	retry := &flow{
 		user: f.user, class: f.class, classIndex: f.classIndex, session: f.session, plan: requestPlan{drawn: failed},
-		destinationRTT: f.destinationRTT, linger: f.linger, attempt: f.attempt + 1,
+		destination: f.destination, linger: f.linger, attempt: f.attempt + 1,
 	}
 	retryTime := now.Add(scenario.ConvertSeconds(f.class.RetryDelayS.Sample(f.user.random)))
 	retry.scheduleOpen(retryTime, retryTime)

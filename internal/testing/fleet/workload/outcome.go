@@ -8,16 +8,9 @@ import (
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
 
-func getTransferTime(byteCount int64, bytesPerS float64) time.Duration {
-	if bytesPerS == 0 {
-		return 0
-	}
-	return scenario.ConvertSeconds(float64(byteCount) / bytesPerS)
-}
-
-func (f *flow) recordOffered(offered *request) {
+func (f *flow) recordOffered(scheduled machine.Time, byteCount int64) {
 	if f.attempt == 0 {
-		f.user.monitor.RecordOffered(offered.scheduled, f.classIndex, offered.getOfferedBytes())
+		f.user.monitor.RecordOffered(scheduled, f.classIndex, byteCount)
 	}
 }
 
@@ -25,16 +18,9 @@ func (f *flow) recordOutcome(finished *request, actual checker.Phases, failureRe
 	if f.attempt > 0 {
 		return
 	}
-	link := &f.user.monitor.Link
-	rtt := link.RTT + f.user.generator.idealPathRTT + f.destinationRTT
 	f.user.monitor.RecordRequest(checker.RequestOutcome{
 		ClassIndex: f.classIndex, Scheduled: finished.scheduled, FailureReason: failureReason,
-		Interval: finished.interval, ByteCount: finished.getOfferedBytes(), Actual: actual,
-		Ideal: checker.Phases{
-			Connect:   rtt,
-			FirstByte: rtt + finished.responseDelay + getTransferTime(finished.requestBytes, link.UplinkBytesPerS),
-			Transfer:  getTransferTime(finished.responseBytes, link.DownlinkBytesPerS),
-		},
+		Interval: finished.interval, ByteCount: finished.getOfferedBytes(), Actual: actual, Ideal: finished.ideal,
 	})
 }
 
@@ -58,7 +44,7 @@ func (f *flow) finishRun(now machine.Time) {
 		return
 	}
 	upload, download := &socket.monitor.Upload, &socket.monitor.Download
-	isProgressing := f.class.RequestTimeoutS == 0 && max(upload.GetStall(now), download.GetStall(now)) <= checker.PromisedStall
+	isProgressing := f.class.RequestTimeoutS == 0 && socket.isProgressing(now)
 	for index := range socket.requests {
 		unfinished := &socket.requests[index]
 		if !isProgressing || index >= socket.sentCount {
@@ -81,9 +67,31 @@ func (f *flow) finishRun(now machine.Time) {
 	socket.releaseConnection(now)
 }
 
+// isProgressing is false for a stalled flow, and for one that has no pending bytes but has long waited for a FIN or a reset.
+func (s *Socket) isProgressing(now machine.Time) bool {
+	maxIdleTime := checker.PromisedStall
+	if s.sentCount > 0 && s.requests[0].firstByteTime == machine.Never {
+		maxIdleTime += s.requests[0].responseDelay
+	}
+	return max(s.monitor.Upload.GetStall(now), s.monitor.Download.GetStall(now)) <= checker.PromisedStall && s.monitor.GetIdleTime(now) <= maxIdleTime
+}
+
+// deliveredSampleInterval is the period at which the delivered count of an upload in progress is checked.
+const deliveredSampleInterval = 50 * time.Millisecond
+
+// sampleDelivered detects a count that runs ahead of the origin but is right at the flow's end. It returns the time of the next sample.
+func (s *Socket) sampleDelivered(now machine.Time) machine.Time {
+	deliveredBytes, isKnown := s.connection.GetDeliveredBytes()
+	if !isKnown || !s.monitor.Upload.HasPendingBytes() {
+		return machine.Never
+	}
+	s.exchange.SampleDelivered(now, deliveredBytes)
+	return now.Add(deliveredSampleInterval)
+}
+
 // checkDelivered compares an ended flow's delivered count, if the dialer can read it, with the origin's.
 func (s *Socket) checkDelivered(now machine.Time, endedCleanly bool) {
-	if deliveredBytes, isKnown := s.connection.GetDeliveredBytes(); isKnown && s.isAccepted() {
+	if deliveredBytes, isKnown := s.connection.GetDeliveredBytes(); isKnown && s.isAccepted() && !s.monitor.IsResetByOrigin() {
 		s.exchange.CheckDelivered(now, deliveredBytes, endedCleanly)
 	}
 }

@@ -6,22 +6,36 @@ import (
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
 
+// The sizes of the two flights of a TLS handshake.
+const tlsRequestBytes, tlsResponseBytes = 1800, 4500
+
 // outstandingRequest is a request in a connection's pipeline.
 type outstandingRequest struct {
 	request
 	uploadStart, downloadStart int64
+	originWindow               slowStart
 	// firstByteTime and lastByteTime are machine.Never until that response byte has arrived.
 	sendTime, firstByteTime, lastByteTime machine.Time
 }
 
 func (s *Socket) addRequest(added request) {
 	s.requests = append(s.requests, outstandingRequest{
-		request: added, uploadStart: s.uploadEnd, downloadStart: s.downloadEnd,
+		request: added, uploadStart: s.uploadEnd, downloadStart: s.downloadEnd, originWindow: s.originWindow,
 		firstByteTime: machine.Never, lastByteTime: machine.Never,
 	})
 	s.uploadEnd += added.requestBytes
 	s.downloadEnd += added.responseBytes
+	s.originWindow.skipResponse(added.responseBytes, 0)
+	s.hasAddedRequest = true
 }
+
+// addHandshake must precede the first request.
+func (s *Socket) addHandshake() {
+	s.uploadEnd, s.downloadEnd, s.handshakeEnd = tlsRequestBytes, tlsResponseBytes, tlsResponseBytes
+	s.originWindow.skipResponse(tlsResponseBytes, 0)
+}
+
+func (s *Socket) isInHandshake() bool { return s.monitor.Download.GetReceivedBytes() < s.handshakeEnd }
 
 func (s *Socket) popRequest() outstandingRequest {
 	first := s.requests[0]
@@ -66,17 +80,39 @@ func (s *Socket) closeUpload() {
 	s.pendingEvents |= machine.Readable | machine.PeerClosed
 }
 
-func (s *Socket) sendRequest(now machine.Time, next *outstandingRequest) {
-	announced := origin.Request{
-		EndOffset: next.uploadStart + next.requestBytes, ResponseBytes: next.responseBytes,
-		Delay:               s.flow.destinationRTT + next.responseDelay,
-		EndsWithEOF:         s.usesCloseMode(next, scenario.CloseModeHalf),
-		ResponseEndsWithEOF: s.usesCloseMode(next, scenario.CloseModeServer),
+// sendUpload announces a response to the origin, one round of window at a time, and makes its request readable.
+func (s *Socket) sendUpload(now machine.Time, announced origin.Request, window slowStart) {
+	for {
+		round := origin.Request{
+			EndOffset: announced.EndOffset, EndsWithEOF: announced.EndsWithEOF, Delay: announced.Delay, ResponseBytes: window.takeRound(announced.ResponseBytes),
+		}
+		if round.ResponseBytes == announced.ResponseBytes {
+			break
+		}
+		s.exchange.AddRequest(round)
+		announced.ResponseBytes, announced.Delay = announced.ResponseBytes-round.ResponseBytes, announced.Delay+s.flow.destination.RTT
 	}
 	s.exchange.AddRequest(announced)
-	s.monitor.Upload.RecordSend(now, next.requestBytes)
-	next.sendTime, s.expectsEOF = now, announced.ResponseEndsWithEOF
+	s.monitor.Upload.RecordSend(now, announced.EndOffset-s.monitor.Upload.GetSentBytes())
 	s.pendingEvents |= machine.Readable
+}
+
+func (s *Socket) sendHandshake(now machine.Time) {
+	destination := &s.flow.destination
+	s.sendUpload(now, origin.Request{EndOffset: tlsRequestBytes, ResponseBytes: tlsResponseBytes, Delay: destination.RTT}, slowStart{destination.InitialWindowBytes})
+	s.expectedEnd = s.handshakeEnd
+}
+
+func (s *Socket) sendRequest(now machine.Time, next *outstandingRequest) {
+	announced := origin.Request{
+		EndOffset: next.uploadStart + next.requestBytes, ResponseBytes: min(next.responseBytes, next.resetOffset),
+		Delay:                 s.flow.destination.RTT + next.responseDelay,
+		EndsWithEOF:           s.usesCloseMode(next, scenario.CloseModeHalf),
+		ResponseEndsWithEOF:   s.usesCloseMode(next, scenario.CloseModeServer),
+		ResponseEndsWithReset: next.resetOffset != noCancel,
+	}
+	s.sendUpload(now, announced, next.originWindow)
+	next.sendTime, s.expectsEOF, s.expectedEnd = now, announced.ResponseEndsWithEOF, next.downloadStart+next.responseBytes
 	if announced.EndsWithEOF {
 		s.closeUpload()
 	}
@@ -90,7 +126,10 @@ func (s *Socket) sendRequest(now machine.Time, next *outstandingRequest) {
 // updateStreams sends queued requests, resumes a blocked reader and notifies
 // the system. It returns the time at which it must run again.
 func (s *Socket) updateStreams(now machine.Time) machine.Time {
-	for ; now >= s.readyTime && s.sentCount < len(s.requests); s.sentCount++ {
+	if now >= s.readyTime && s.expectedEnd < s.handshakeEnd {
+		s.sendHandshake(now)
+	}
+	for ; now >= s.readyTime && !s.isInHandshake() && s.sentCount < len(s.requests); s.sentCount++ {
 		s.sendRequest(now, &s.requests[s.sentCount])
 	}
 	if now >= s.resumeTime {

@@ -13,7 +13,7 @@ import (
 const (
 	// maxLookaheadCount bounds how many future requests of a flow are drawn at once.
 	maxLookaheadCount = 1000
-	// noCancel is the cancelOffset of a request that runs to its end.
+	// noCancel is the cancelOffset and the resetOffset of a request that runs to its end.
 	noCancel = math.MaxInt64 / 2
 )
 
@@ -21,17 +21,20 @@ const (
 type request struct {
 	requestBytes, responseBytes int64
 	// cancelOffset counts the request bytes, then response bytes, after which the application aborts.
-	cancelOffset  int64
+	cancelOffset int64
+	// resetOffset counts the response bytes after which the origin resets the connection.
+	resetOffset   int64
 	responseDelay time.Duration
 	// interval separates this request from the next.
 	interval time.Duration
 
 	scheduled machine.Time
+	ideal     checker.Phases
 	isLast    bool
 }
 
 func (r *request) getOfferedBytes() int64 {
-	return min(r.requestBytes+r.responseBytes, r.cancelOffset)
+	return min(r.requestBytes+min(r.responseBytes, r.resetOffset), r.cancelOffset)
 }
 
 // requestPlan is the seeded sequence of a flow's requests.
@@ -60,8 +63,15 @@ func newRequestPlan(s *scenario.Scenario, class *scenario.TrafficClass, destinat
 	if plan.isUnlimited && class.RequestsPerFlow.IsContinuous() {
 		plan.remainingCount, plan.isUnlimited = 1, false // Rounding must not mean unlimited.
 	}
-	if random.Float64() < class.CancelShare {
-		plan.drawCancelOffset(scenario.ConvertSeconds(s.Run.GetArrivalEndS() - startS))
+	switch draw, horizon := random.Float64(), scenario.ConvertSeconds(s.Run.GetArrivalEndS()-startS); {
+	case draw >= 1-class.OriginResetShare:
+		if last, offset := plan.drawAbortOffset(horizon, func(r *request) int64 { return r.responseBytes }); last != nil {
+			last.resetOffset = offset
+		}
+	case draw < class.CancelShare:
+		if last, offset := plan.drawAbortOffset(horizon, (*request).getOfferedBytes); last != nil {
+			last.cancelOffset = offset
+		}
 	}
 	return plan
 }
@@ -76,6 +86,7 @@ func (p *requestPlan) drawRequest() request {
 		requestBytes:  max(p.class.RequestBytes.SampleCount(p.random), 1),
 		responseBytes: max(p.class.ResponseBytes.SampleCount(p.random), 1),
 		cancelOffset:  noCancel,
+		resetOffset:   noCancel,
 		responseDelay: scenario.ConvertSeconds(p.delay.Sample(p.random) * p.delayUnitS),
 		interval:      scenario.ConvertSeconds(p.class.RequestIntervalS.Sample(p.random)),
 	}
@@ -115,23 +126,24 @@ func (p *requestPlan) peekRequests(horizon time.Duration) []request {
 	return p.drawn[:count]
 }
 
-// drawCancelOffset selects a uniform offset in the bytes of both directions.
-func (p *requestPlan) drawCancelOffset(horizon time.Duration) {
+// drawAbortOffset selects a uniform offset in the bytes that getSize counts, and returns its request, or nil.
+// That request becomes the last one, unless the flow is persistent.
+func (p *requestPlan) drawAbortOffset(horizon time.Duration, getSize func(*request) int64) (*request, int64) {
 	requests := p.peekRequests(horizon)
 	var totalBytes int64
 	for index := range requests {
-		totalBytes += requests[index].getOfferedBytes()
+		totalBytes += getSize(&requests[index])
 	}
 	offset := int64(p.random.Float64() * float64(totalBytes))
 	for index := range requests {
-		if size := requests[index].getOfferedBytes(); offset >= size {
+		if size := getSize(&requests[index]); offset >= size {
 			offset -= size
 			continue
 		}
-		requests[index].cancelOffset = offset
 		if p.class.Arrival != scenario.ArrivalPersistent {
 			p.drawn, p.remainingCount, p.isUnlimited = requests[:index+1], 0, false
 		}
-		return
+		return &requests[index], offset
 	}
+	return nil, 0
 }

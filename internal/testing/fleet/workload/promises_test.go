@@ -58,6 +58,19 @@ func TestFaultySystemViolatesItsPromise(t *testing.T) {
 			},
 			map[string]float64{"overcounted_bytes": 500, "broken_flow_fraction": 1},
 		},
+		"count that is right only at the end": {
+			func(_ *testSystem, c *testConnection) { c.fixedDeliveredBytes = 500 },
+			map[string]float64{"overcounted_bytes": 500},
+		},
+		"EOF in place of the request": {
+			func(_ *testSystem, c *testConnection) {
+				c.alterUpload = func(int64, []byte) []byte {
+					_ = c.socket.CloseWrite()
+					return nil
+				}
+			},
+			map[string]float64{"silent_truncation_count": 10, "broken_flow_fraction": 1},
+		},
 		"corrupt upload": {
 			func(_ *testSystem, c *testConnection) {
 				c.alterUpload = func(offset int64, data []byte) []byte {
@@ -138,7 +151,7 @@ func TestFaultySystemViolatesItsPromise(t *testing.T) {
 			evaluated := system.computeResult(t)
 			for _, criterion := range evaluated.Criteria {
 				expected, mustFail := testCase.expected[criterion.Metric]
-				if criterion.Passed == mustFail {
+				if criterion.Passed == mustFail && (mustFail || !criterion.NoSamples) {
 					t.Errorf("%s = %v, passed = %v", criterion.Metric, criterion.Value, criterion.Passed)
 				} else if mustFail {
 					expectNear(t, criterion.Metric, criterion.Value, expected, 1e-6)
@@ -181,6 +194,7 @@ func TestOnlyBytesInTheOriginsKernelCountAsDelivered(t *testing.T) {
 					lifetime = time.Second
 					system.scheduleBreak(connection, lifetime)
 				}
+				connection.fixedTime = system.world.Now().Add(lifetime)
 				system.process.Schedule(lifetime+lateness-testLatency, func(machine.Time) {
 					local, remote := system.newSocketPair()
 					writeUpload(local)

@@ -34,6 +34,10 @@ type Socket struct {
 	sentCount int
 	// uploadEnd and downloadEnd are the stream offsets after the last added request.
 	uploadEnd, downloadEnd int64
+	// originWindow is the origin's window after the last added request.
+	originWindow slowStart
+	// handshakeEnd is the download offset after the TLS handshake, and expectedEnd that after the response to the last sent request.
+	handshakeEnd, expectedEnd int64
 	// The application aborts when either stream reaches its cancel offset.
 	uploadCancelOffset, downloadCancelOffset int64
 	// uploadOffset counts the bytes that the system has taken.
@@ -45,11 +49,12 @@ type Socket struct {
 	// resumeTime when it accepts bytes again after the buffer was full.
 	drainTime, resumeTime machine.Time
 
-	endReason      string
-	isUploadClosed bool
-	expectsEOF     bool
-	hasEnded       bool
-	isReleased     bool
+	endReason       string
+	hasAddedRequest bool
+	isUploadClosed  bool
+	expectsEOF      bool
+	hasEnded        bool
+	isReleased      bool
 }
 
 func newSocket(now machine.Time, owner *flow) *Socket {
@@ -58,7 +63,7 @@ func newSocket(now machine.Time, owner *flow) *Socket {
 	exchange.Session = owner.session
 	exchange.Monitor = user.monitor.NewFlow(now, owner.classIndex, user.random.Uint64(), exchange.Tag)
 	return &Socket{
-		flow: owner, monitor: exchange.Monitor, exchange: exchange,
+		flow: owner, monitor: exchange.Monitor, exchange: exchange, originWindow: slowStart{owner.destination.InitialWindowBytes},
 		uploadCancelOffset: noCancel, downloadCancelOffset: noCancel, readyTime: machine.Never, resumeTime: machine.Never,
 	}
 }
@@ -70,7 +75,7 @@ func (s *Socket) isAccepted() bool { return s.readyTime != machine.Never }
 // HandleOpened tells the application that it is connected.
 func (s *Socket) HandleOpened(now machine.Time) {
 	if !s.isReleased {
-		s.readyTime = now.Add(s.flow.destinationRTT)
+		s.readyTime = now.Add(s.flow.destination.RTT)
 		s.monitor.RecordAccept(now)
 		s.flow.requestUpdate()
 	}
@@ -171,7 +176,7 @@ func (s *Socket) Write(buffers [][]byte) (int, error) {
 	if s.isReleased {
 		return 0, errSocketReleased
 	}
-	now := s.readClock()
+	now, wasInHandshake := s.readClock(), s.isInHandshake()
 	total, room := 0, s.getReceiveRoom(now)
 	if room == 0 {
 		return 0, machine.ErrWouldBlock
@@ -187,7 +192,7 @@ func (s *Socket) Write(buffers [][]byte) (int, error) {
 		s.monitor.Download.SetReaderBlocked(now, true)
 	}
 	s.recordResponseTimes(now)
-	if total == room || s.hasResponse() || s.hasReachedCancel() {
+	if total == room || wasInHandshake || s.hasResponse() || s.hasReachedCancel() {
 		s.flow.requestUpdate()
 	}
 	return total, nil
@@ -198,7 +203,10 @@ func (s *Socket) CloseWrite() error {
 	if s.isReleased {
 		return errSocketReleased
 	}
-	s.monitor.Download.RecordEOF(s.readClock())
+	now := s.readClock()
+	if s.monitor.Download.RecordEOF(now); s.monitor.Download.GetReceivedBytes() < s.expectedEnd {
+		s.monitor.RecordTruncation(now)
+	}
 	s.flow.requestUpdate()
 	return nil
 }

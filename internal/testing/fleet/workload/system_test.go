@@ -1,7 +1,7 @@
 package workload
 
 import (
-	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"net/netip"
@@ -66,7 +66,10 @@ func newTestSystem(s *scenario.Scenario, partitionIndex, partitionCount int) *te
 		Origin: system.origin, OriginAddress: netip.MustParseAddrPort("127.0.0.1:80"),
 	})
 	for index := partitionIndex; index < s.Population.UserCount; index += partitionCount {
-		system.users = append(system.users, system.generator.AddUser(index, system))
+		system.users = append(system.users, system.generator.AddUser(index, system, func(machine.Time) LinkState {
+			link := s.GetUser(index).Link
+			return LinkState{link.RTT, link.UplinkBytesPerS, link.DownlinkBytesPerS}
+		}))
 	}
 	originHost.Start(system.origin)
 	generatorHost.Start(system.generator)
@@ -105,11 +108,14 @@ type testConnection struct {
 	socksConnection
 	source string
 	// alterUpload may replace the bytes at an upload offset.
-	alterUpload    func(offset int64, data []byte) []byte
-	alterDownload  func(data []byte) (int, error)
+	alterUpload   func(offset int64, data []byte) []byte
+	alterDownload func(data []byte) (int, error)
+	// endError, unless nil, replaces an EOF or a reset from the origin.
+	endError       error
 	deliveredError int64
-	// fixedDeliveredBytes, unless zero, is the delivered count whatever the origin has read.
+	// fixedDeliveredBytes, unless zero, is the delivered count from fixedTime on, whatever the origin has read.
 	fixedDeliveredBytes int64
+	fixedTime           machine.Time
 }
 
 // faultySocket applies a testConnection's faults to its socket.
@@ -132,6 +138,9 @@ func (s faultySocket) Write(buffers [][]byte) (int, error) {
 
 func (s faultySocket) Read(buffers [][]byte) (int, error) {
 	count, err := s.Socket.Read(buffers)
+	if err != nil && !errors.Is(err, machine.ErrWouldBlock) && s.connection.endError != nil {
+		return count, s.connection.endError
+	}
 	if err != nil || s.connection.alterDownload == nil {
 		return count, err
 	}
@@ -139,7 +148,10 @@ func (s faultySocket) Read(buffers [][]byte) (int, error) {
 }
 
 func (c *testConnection) GetDeliveredBytes() (int64, bool) {
-	return cmp.Or(c.fixedDeliveredBytes, c.application.monitor.Upload.GetReceivedBytes()+c.deliveredError), true
+	if c.fixedDeliveredBytes > 0 && c.application.readClock() >= c.fixedTime {
+		return c.fixedDeliveredBytes, true
+	}
+	return c.application.monitor.Upload.GetReceivedBytes() + c.deliveredError, true
 }
 
 func (s *testSystem) Open(_ machine.Time, _ wire.Target, application *Socket) Connection {

@@ -40,7 +40,7 @@ func TestEveryCloseModeOverRealSockets(t *testing.T) {
 	for index := range s.Population.UserCount {
 		generator.AddUser(index, NewSOCKSDialer(func(done func(machine.Time, machine.Socket, error)) {
 			loop.DialTCP(listener.GetLocalAddress(), netip.Addr{}, time.Minute, done)
-		}))
+		}), func(machine.Time) LinkState { return LinkState{} })
 	}
 	originHost.Start(server)
 	generatorHost.Start(generator)

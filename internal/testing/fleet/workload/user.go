@@ -4,6 +4,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/fleet/checker"
@@ -11,8 +12,11 @@ import (
 
 // User holds the applications of one user.
 type User struct {
-	generator *Generator
-	monitor   *checker.UserMonitor
+	generator    *Generator
+	monitor      *checker.UserMonitor
+	getLinkState func(now machine.Time) LinkState
+	// idealPathRTT is the part of an ideal round trip between the user's link and the destination.
+	idealPathRTT time.Duration
 	// dialer is nil while the user is stopped.
 	dialer Dialer
 	// random serves the draws whose number depends on the system, so that they do not change the schedule.
@@ -23,11 +27,13 @@ type User struct {
 }
 
 // AddUser schedules the traffic of the scenario's user at index.
-func (g *Generator) AddUser(index int, dialer Dialer) *User {
+func (g *Generator) AddUser(index int, dialer Dialer, getLinkState func(now machine.Time) LinkState) *User {
 	user := &User{
-		generator: g, monitor: g.config.Recorder.AddUser(index), dialer: dialer,
+		generator: g, monitor: g.config.Recorder.AddUser(index), dialer: dialer, getLinkState: getLinkState,
 		random: g.config.Scenario.NewRandom("application", index), flows: map[int]*flow{},
 	}
+	s, regionIndex := g.config.Scenario, user.monitor.Link.RegionIndex
+	user.idealPathRTT = g.idealPathRTT + s.GetRegionRTT(regionIndex, s.FindNearestGatewayRegion(regionIndex))
 	g.users = append(g.users, user)
 	for classIndex := range g.config.Scenario.TrafficClasses {
 		user.scheduleArrivals(classIndex)
