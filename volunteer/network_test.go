@@ -81,10 +81,9 @@ func startNetwork(t *testing.T) testNetwork {
 		t.Fatal(err)
 	}
 	registry := registry.NewRegistry(host, registry.Config{
-		Gateway: 1, Key: key, Manifest: store.Get(), State: relaystate.NewCell(), ProbeHost: probeHost, ProbePort: probeHost.GetLocalAddress().Port(),
+		Gateway: 1, Key: key, Manifest: store.Get(), State: relaystate.NewCell(), ProbeHost: probeHost,
 	})
 	host.Start(echoGateway{registry, host})
-	probeHost.Start(registry.GetProbeMachine())
 	config := Config{Network: store.Get().GetNetwork().String(), StateDirectory: t.TempDir(), ListenAddress: loopbackAddress}
 	return testNetwork{config, startTask(t, server.Run), startTask(t, loop.Run)}
 }

@@ -172,7 +172,7 @@ func (r *Relay) maintainPortMapping(ctx context.Context) {
 		r.config.Logger.Info("port mapping", "result", result.String())
 		r.loop.Post(func(now machine.Time) {
 			r.portMapping = result.String()
-			r.core.RepeatClassification(now)
+			r.core.SetMappedPort(now, result.ExternalPort)
 		})
 	}
 	router, err := portmap.FindDefaultRouter()

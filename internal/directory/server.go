@@ -21,7 +21,8 @@ import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/nat"
+	"lirra.example/lirra/internal/netio"
 )
 
 const (
@@ -54,7 +55,7 @@ type Server struct {
 	listener  net.Listener
 	tlsConfig *tls.Config
 	sockets   *socketTable
-	udpSocket *net.UDPConn
+	udpLoop   *netio.Loop
 	admission handshakeAdmission
 	limiter   requestLimiter
 	manifests *manifestService
@@ -83,7 +84,11 @@ func Listen(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
-	if server.listener, server.udpSocket, err = bindPorts(config.Address); err != nil {
+	if server.udpLoop, err = netio.NewLoop(netio.LoopConfig{}); err != nil {
+		return nil, err
+	}
+	if err := server.bindPorts(config.Address); err != nil {
+		server.udpLoop.Close()
 		return nil, err
 	}
 	server.tlsConfig = &tls.Config{
@@ -95,19 +100,21 @@ func Listen(config Config) (*Server, error) {
 }
 
 // bindPorts binds one port number in both TCP and UDP.
-func bindPorts(address netip.AddrPort) (net.Listener, *net.UDPConn, error) {
+func (s *Server) bindPorts(address netip.AddrPort) error {
 	for attemptCount := 1; ; attemptCount++ {
 		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address.String())
 		if err != nil {
-			return nil, nil, err
+			return err
 		}
-		socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(listener.Addr().(*net.TCPAddr).AddrPort()))
+		endpoint, err := s.udpLoop.ListenUDP(listener.Addr().(*net.TCPAddr).AddrPort(), netio.ListenConfig{IsServer: true})
 		if err == nil {
-			return listener, socket, nil
+			s.listener = listener
+			endpoint.Start(nat.NewResponder(endpoint, s.config.Key.Signing))
+			return nil
 		}
 		// A port that the kernel chose for TCP may be taken in UDP.
 		if err = errors.Join(err, listener.Close()); address.Port() != 0 || attemptCount == 20 {
-			return nil, nil, err
+			return err
 		}
 	}
 }
@@ -119,11 +126,12 @@ func (s *Server) GetAddress() netip.AddrPort { return s.listener.Addr().(*net.TC
 func (s *Server) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	defer group.Wait()
-	group.Go(s.answerAddressRequests)
+	loopResult := make(chan error, 1)
+	go func() { loopResult <- s.udpLoop.Run(ctx) }()
 	group.Go(func() { s.acceptConnections(ctx, &group) })
 	s.recordHistory(ctx)
 	defer s.sockets.closeSockets()
-	return errors.Join(s.listener.Close(), s.udpSocket.Close())
+	return errors.Join(s.listener.Close(), <-loopResult)
 }
 
 // acceptConnections serves each connection on a goroutine of group, until the listener closes.
@@ -148,21 +156,5 @@ func (s *Server) acceptConnections(ctx context.Context, group *sync.WaitGroup) {
 			<-pending
 			s.serveConnection(ctx, socket)
 		})
-	}
-}
-
-// answerAddressRequests tells senders their public UDP address. An answer is never larger than its request.
-func (s *Server) answerAddressRequests() {
-	buffer := make([]byte, wire.MaxDatagramSize)
-	for {
-		size, source, err := s.udpSocket.ReadFromUDPAddrPort(buffer)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if request, err := wire.ParseSignal(buffer[:size]); err == nil && request.Type == wire.TypeAddressRequest {
-			observed := netip.AddrPortFrom(source.Addr().Unmap(), source.Port())
-			response := wire.Signal{Type: wire.TypeAddressResponse, Token: request.Token, ObservedAddress: observed}
-			_, _ = s.udpSocket.WriteToUDPAddrPort(response.Append(buffer[:0]), source) // The sender asks again.
-		}
 	}
 }

@@ -22,6 +22,9 @@ type ListenConfig struct {
 	// BufferBytes is the size of the kernel's receive and send buffers, by default
 	// 4 MiB. Without CAP_NET_ADMIN, Linux limits them to net.core.rmem_max and wmem_max.
 	BufferBytes int
+	// IsServer makes a socket on all interfaces answer each peer from the address that the peer
+	// contacted, on Linux. Other sockets leave the source to the routes, which follow a change of network.
+	IsServer bool
 }
 
 func (c ListenConfig) getBufferBytes() int { return cmp.Or(c.BufferBytes, defaultBufferBytes) }

@@ -66,7 +66,7 @@ func (a *admission) setLimits(rate wire.Rate, senderLimit int) {
 
 // takeReplyToken reports whether budget allows one more signal to destination.
 func (r *Relay) takeReplyToken(now machine.Time, budget *replyBudget, destination netip.AddrPort) bool {
-	index := r.mac.Compute(netip.AddrPortFrom(destination.Addr(), 0), 0, 0) % replyBucketCount
+	index := r.mac.ComputeForHost(destination.Addr()) % replyBucketCount
 	return r.counters.TrafficBytes <= r.trafficLimit &&
 		budget.byIP[index].Take(now, r.admission.ipLimit, 1) && budget.total.Take(now, r.admission.totalLimit, 1)
 }

@@ -149,7 +149,7 @@ func FuzzUnauthenticatedDatagram(fuzz *testing.F) {
 	} {
 		fuzz.Add(datagram)
 	}
-	for packetType := relaywire.TypeHello; packetType <= relaywire.TypeMappingTest; packetType++ {
+	for packetType := relaywire.TypeHello; packetType <= relaywire.TypeObservationRequest; packetType++ {
 		fuzz.Add(relaywire.Packet{Type: packetType, Token: 1 << 60, Handshake: make([]byte, 100)}.Append(nil))
 	}
 	fuzz.Fuzz(func(t *testing.T, datagram []byte) {

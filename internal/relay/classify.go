@@ -2,148 +2,256 @@ package relay
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/relaywire"
 )
 
 const (
-	// missedProbeThreshold is the number of probes that must be missing although
+	// missedProbeThreshold is the number of consecutive probes that must be missing although
 	// the datagram sent right after each arrived. One loss burst cannot cause that.
 	missedProbeThreshold = 3
 	// Probe requests go out in trains, with one spare request for loss.
 	probeTrainLength   = missedProbeThreshold + 1
 	probeTrainInterval = 10 * time.Millisecond
-	// maxClassificationTransmissionCount applies to each phase.
-	maxClassificationTransmissionCount = 32
-	// portMappingTimeout bounds the wait for RepeatClassification.
-	portMappingTimeout = 15 * time.Second
-	// natStateLifetime is how long a NAT is assumed to keep an unused permission.
-	natStateLifetime = 5 * time.Minute
+	// absenceThreshold is the number of consecutive unanswered requests after which the relay lacks a family.
+	absenceThreshold = 3 * probeTrainLength
+	// maxMappingRequestCount is the number of requests after which a NAT without a second observer counts as cone.
+	maxMappingRequestCount = 6
+	// maxRoundCount bounds the round trips of one check.
+	maxRoundCount = 10
+	// checkInterval separates the checks of a result. A check that confirms it takes one request.
+	checkInterval       = 15 * time.Second
+	mappingTestInterval = 10 * time.Minute
 )
 
-type classificationPhase uint8
-
-const (
-	phaseDone classificationPhase = iota
-	phaseRequestingProbes
-	phaseEchoingProbe
-	phaseAwaitingPortMapping
-	phaseTestingMapping
-)
-
-// classification is the relay's side of the gateway's NAT tests. The filtering
-// test comes first, because the mapping test opens the NAT to the probe port.
+// classification finds the relay's endpoint in one address family, reports it to the gateway and keeps checking it.
+// An unsolicited probe arrives only at a public endpoint, and a second observer sees the same address only behind a cone NAT.
 type classification struct {
-	phase                               classificationPhase
-	result                              wire.Reachability
-	probeAddress                        netip.AddrPort
-	probeToken, mappingToken            relaywire.Token
-	transmissionCount, missedProbeCount int
-	transmitTime                        machine.Time
-	rtt                                 time.Duration
+	family wire.IPVersion
+	// gatewayAddress is zero if the gateway lacks the family.
+	gatewayAddress netip.AddrPort
+
+	// observed is the newest answer from the gateway's main port, and probed the newest probe.
+	observed, probed relaywire.Observation
+	// missedProbeCount counts the answers since the last probe, and unansweredCount the requests since the last answer.
+	missedProbeCount, unansweredCount int
+	// secondAddress is the relay's address as another node of the operator saw it at secondTime.
+	secondAddress       netip.AddrPort
+	secondTime          machine.Time
+	mappingRequestCount int
+
+	// listed is the endpoint that the gateway has confirmed. isListed is set if it did so for this registration.
+	listed   wire.Endpoint
+	isListed bool
+
+	roundCount, pendingRequestCount int
+	transmitTime, checkTime         machine.Time
 }
 
-// natHistory records the gateways to whose probe ports the NAT has been opened.
-// A probe from one of them would arrive without the relay being public.
-type natHistory struct {
-	publicIP     netip.Addr
-	gateways     []wire.GatewayID
-	lastOpenTime machine.Time
-}
-
-func (c *classification) enterPhase(transmitTime machine.Time, phase classificationPhase) {
-	c.phase, c.transmitTime, c.transmissionCount = phase, transmitTime, 0
-}
-
-func (c *classification) finish(result wire.Reachability) { c.phase, c.result = phaseDone, result }
-
-func (c *classification) handleProbe(now machine.Time, token relaywire.Token) {
-	if c.phase == phaseRequestingProbes || c.phase == phaseAwaitingPortMapping {
-		c.probeToken = token
-		c.enterPhase(now, phaseEchoingProbe)
+// getClaim returns the endpoint that the answers so far show, if they suffice.
+func (c *classification) getClaim() (claim relaywire.Claim, isDecided bool) {
+	switch {
+	case c.unansweredCount >= absenceThreshold:
+		return relaywire.Claim{Family: c.family}, true
+	case c.missedProbeCount < missedProbeThreshold:
+		return relaywire.Claim{Family: c.family, Reachability: wire.ReachabilityPublic, Observation: c.probed}, c.probed.Address.IsValid()
+	case c.secondAddress.IsValid() && c.secondAddress != c.observed.Address:
+		return relaywire.Claim{Family: c.family, Reachability: wire.ReachabilitySymmetric, Observation: c.observed}, true
+	default:
+		isDecided = c.secondAddress.IsValid() || c.mappingRequestCount >= maxMappingRequestCount
+		return relaywire.Claim{Family: c.family, Reachability: wire.ReachabilityCone, Observation: c.observed}, isDecided
 	}
 }
 
-// RepeatClassification registers again, so that the gateway observes the effect
-// of a port mapping that has been added, refused or lost.
-func (r *Relay) RepeatClassification(now machine.Time) {
-	if now.Sub(r.nat.lastOpenTime) >= natStateLifetime {
-		r.nat.gateways = nil
+func (c *classification) needsReport() bool {
+	claim, isDecided := c.getClaim()
+	return isDecided && (!c.isListed || claim.GetEndpoint() != c.listed)
+}
+
+// needsEvidence reports whether there is no result yet, or the last request has not confirmed it.
+func (c *classification) needsEvidence() bool {
+	claim, isDecided := c.getClaim()
+	return !isDecided || claim.Address.IsValid() && c.unansweredCount > 0 || claim.Reachability == wire.ReachabilityPublic && c.missedProbeCount > 0
+}
+
+func (c *classification) isFiltered() bool {
+	return c.listed.Address.IsValid() && c.listed.Reachability != wire.ReachabilityPublic
+}
+
+func (c *classification) handleObservation(now machine.Time, observation relaywire.Observation) {
+	if c.unansweredCount = 0; observation.IsProbe {
+		c.probed, c.missedProbeCount = observation, 0
+	} else {
+		if c.observed.Address.IsValid() && observation.Address != c.observed.Address {
+			c.secondAddress, c.secondTime, c.mappingRequestCount = netip.AddrPort{}, 0, 0
+		}
+		if observation.Token != c.probed.Token && observation.Token != c.observed.Token {
+			c.missedProbeCount++
+		}
+		c.observed = observation
 	}
-	if r.link != nil && r.search == nil {
-		r.startSearch(now, r.placement)
+	c.scheduleReport(now)
+}
+
+// scheduleReport leaves time for the probes, which leave through another socket and may arrive slightly later.
+func (c *classification) scheduleReport(now machine.Time) {
+	if c.needsReport() && c.roundCount < maxRoundCount/2 {
+		c.transmitTime = min(c.transmitTime, now.Add(2*probeTrainInterval))
+	}
+}
+
+// startClassifications keeps the results of the previous registration, if there is one, until there are new ones.
+func startClassifications(link, previous *gatewayLink) {
+	for family := range wire.IPVersionCount {
+		c := &link.classifications[family]
+		if c.family, c.gatewayAddress = family, family.FindAddress(link.gateway.Addresses); previous != nil {
+			c.listed = previous.classifications[family].listed
+		}
+	}
+	link.classifications[wire.GetIPVersion(link.address)].gatewayAddress = link.address
+}
+
+// SetMappedPort makes the gateway probe the external port of an IPv4 port mapping. Zero means none.
+func (r *Relay) SetMappedPort(now machine.Time, port uint16) {
+	if r.mappedPort = port; r.link != nil {
+		c := &r.link.classifications[wire.IPv4]
+		c.transmitTime, c.checkTime = now, now
 		r.host.Wake()
 	}
 }
 
-func (r *Relay) startClassification(now machine.Time, link *gatewayLink, verdict relaywire.Message, rtt time.Duration) {
-	c := &link.classification
-	c.probeAddress, c.mappingToken, c.rtt = netip.AddrPortFrom(link.address.Addr(), verdict.ProbePort), verdict.Token, rtt
-	if publicIP := verdict.ObservedAddress.Addr(); publicIP != r.nat.publicIP {
-		r.nat = natHistory{publicIP: publicIP}
+func (r *Relay) handleObservation(now machine.Time, source netip.AddrPort, observation relaywire.Observation) bool {
+	link := r.getNewestLink()
+	if _, isValid := r.gatewayTokens.GetAge(now, uint64(observation.Token)); !isValid || link == nil {
+		return false
 	}
-	switch {
-	case verdict.ProbePort == 0:
-	case slices.Contains(r.nat.gateways, link.gateway.ID):
-		c.enterPhase(now, phaseTestingMapping)
-	default:
-		c.enterPhase(now, phaseRequestingProbes)
+	// A probe's source depends on the gateway's routes, so only its token identifies it.
+	if c := &link.classifications[wire.GetIPVersion(observation.Address)]; observation.IsProbe || source == c.gatewayAddress {
+		r.recordAnswer(now, observation.Token)
+		c.handleObservation(now, observation)
+	} else {
+		r.handleSecondAddress(now, observation.Address)
+	}
+	return true
+}
+
+func (r *Relay) handleSecondAddress(now machine.Time, address netip.AddrPort) {
+	if link := r.getNewestLink(); link != nil {
+		c := &link.classifications[wire.GetIPVersion(address)]
+		c.secondAddress, c.secondTime = address, now
+		c.scheduleReport(now)
 	}
 }
 
-func (c *classification) handleProbeSent(now machine.Time) {
-	if c.phase == phaseRequestingProbes {
-		if c.missedProbeCount++; c.missedProbeCount == missedProbeThreshold {
-			// The probes leave through another socket and may arrive slightly later.
-			c.transmitTime = now.Add(2 * probeTrainInterval)
+func (r *Relay) handleClassified(link *gatewayLink, claim relaywire.Claim) {
+	c := &link.classifications[claim.Family]
+	c.listed, c.isListed = claim.GetEndpoint(), true
+	if onFiltered := r.config.OnFiltered; onFiltered != nil && c.family == wire.IPv4 && c.isFiltered() {
+		r.config.OnFiltered = nil
+		onFiltered()
+	}
+}
+
+// advanceClassifications runs the tests of the newest registration while its gateway answers.
+func (r *Relay) advanceClassifications(now machine.Time) machine.Time {
+	link, deadline := r.getNewestLink(), machine.Never
+	if link == nil || now.Sub(link.lastHeardTime) >= replyOverdueTimeout+r.rtt.duration {
+		return deadline
+	}
+	for family := range link.classifications {
+		if c := &link.classifications[family]; c.gatewayAddress.IsValid() {
+			if now >= c.transmitTime {
+				c.transmitTime = r.transmitClassification(now, link, c)
+			}
+			// A regular check leaves with a heartbeat, and needs no wake-up of its own.
+			if c.transmitTime < c.checkTime && (c.pendingRequestCount > 0 || c.needsReport() || c.needsEvidence()) {
+				deadline = min(deadline, c.transmitTime)
+			}
 		}
 	}
+	return deadline
 }
 
-// concludeFilteringTest runs after the probes have failed to arrive.
-func (r *Relay) concludeFilteringTest(now machine.Time, c *classification) {
-	onFiltered := r.config.OnFiltered
-	if onFiltered == nil {
-		c.enterPhase(now, phaseTestingMapping)
+// transmitClassification sends what c needs next, and returns the time of the following step.
+func (r *Relay) transmitClassification(now machine.Time, link *gatewayLink, c *classification) machine.Time {
+	isReporting := c.needsReport()
+	switch {
+	case c.pendingRequestCount > 0 && !isReporting:
+	case now >= c.checkTime:
+		c.roundCount, c.pendingRequestCount, c.checkTime = 0, 1, now.Add(r.getCheckInterval(now, link, c))
+		r.startRound(now, link, c)
+	case c.roundCount < maxRoundCount && (isReporting || c.needsEvidence()):
+		c.pendingRequestCount = 0
+		r.startRound(now, link, c)
+	default:
+		return c.checkTime
+	}
+	if c.pendingRequestCount > 0 {
+		r.sendProbeRequest(now, c)
+	}
+	if c.pendingRequestCount > 0 {
+		return now.Add(probeTrainInterval)
+	}
+	return now.Add(r.rtt.duration + retransmitInterval)
+}
+
+// getCheckInterval is short where the checks are all that keeps a mapping that may expire early.
+func (r *Relay) getCheckInterval(now machine.Time, link *gatewayLink, c *classification) time.Duration {
+	if c.gatewayAddress != link.address && (c.isFiltered() || !c.isListed) && r.keepalives.tests[c.family].NeedsKeepalives(now) {
+		return nat.KeepaliveInterval
+	}
+	return checkInterval
+}
+
+func (r *Relay) startRound(now machine.Time, link *gatewayLink, c *classification) {
+	if c.roundCount++; c.needsReport() {
+		claim, _ := c.getClaim()
+		r.sendMessage(now, link, relaywire.Message{Kind: relaywire.KindClaim, Claim: claim})
+		if c.roundCount > maxRoundCount/2 {
+			c.pendingRequestCount = 1 // The observation may have been corrupted.
+		}
 		return
 	}
-	r.config.OnFiltered = nil
-	c.enterPhase(now.Add(portMappingTimeout), phaseAwaitingPortMapping)
-	onFiltered()
+	if c.needsEvidence() {
+		c.pendingRequestCount = probeTrainLength
+	}
+	if claim, isDecided := c.getClaim(); now.Sub(c.secondTime) >= mappingTestInterval && (!isDecided || claim.Reachability > wire.ReachabilityPublic) {
+		r.sendMappingRequests(now, link, c)
+	}
 }
 
-func (r *Relay) advanceClassification(now machine.Time, link *gatewayLink) machine.Time {
-	c := &link.classification
-	for c.phase != phaseDone && now >= c.transmitTime {
-		c.transmissionCount++
-		c.transmitTime = now.Add(c.rtt + retransmitInterval)
-		switch {
-		case c.transmissionCount > maxClassificationTransmissionCount:
-			c.phase = phaseDone
-		case c.phase == phaseEchoingProbe:
-			r.sendMessage(now, link, relaywire.Message{Kind: relaywire.KindProbeEcho, Token: c.probeToken})
-		case c.phase == phaseTestingMapping:
-			if r.nat.lastOpenTime = now; !slices.Contains(r.nat.gateways, link.gateway.ID) {
-				r.nat.gateways = append(r.nat.gateways, link.gateway.ID)
-			}
-			r.sendPacket(now, c.probeAddress, relaywire.Packet{Type: relaywire.TypeMappingTest, Token: c.mappingToken, Relay: r.id})
-		case c.missedProbeCount >= missedProbeThreshold:
-			r.concludeFilteringTest(now, c)
-		default:
-			r.sendMessage(now, link, relaywire.Message{Kind: relaywire.KindProbeRequest})
-			if trainCount := c.transmissionCount / probeTrainLength; c.transmissionCount%probeTrainLength == 0 {
-				c.transmitTime = now.Add(c.rtt + time.Duration(trainCount)*retransmitInterval)
-			} else {
-				c.transmitTime = now.Add(probeTrainInterval)
-			}
+func (r *Relay) sendProbeRequest(now machine.Time, c *classification) {
+	request := relaywire.Packet{Type: relaywire.TypeObservationRequest, Token: relaywire.Token(r.gatewayTokens.Build(now)), RequestsProbe: true}
+	if c.family == wire.IPv4 {
+		request.MappedPort = r.mappedPort
+	}
+	r.sendPacket(now, c.gatewayAddress, request)
+	c.pendingRequestCount--
+	c.unansweredCount++
+	if c.gatewayAddress == r.getNewestLink().address {
+		// The registration shows that the relay has this family.
+		c.unansweredCount = min(c.unansweredCount, absenceThreshold-1)
+	}
+}
+
+// sendMappingRequests asks a directory for the relay's address. Retries also ask another gateway, because the directories may be down.
+func (r *Relay) sendMappingRequests(now machine.Time, link *gatewayLink, c *classification) {
+	manifest := r.config.Manifest
+	if directory := nat.DrawDirectory(manifest, c.family, r.random); directory.IsValid() {
+		r.keepalives.tests[c.family].Postpone(now)
+		r.sendSignal(now, directory, wire.Signal{Type: wire.TypeAddressRequest, Token: wire.AttachToken(r.directoryTokens.Build(now))})
+	}
+	if c.mappingRequestCount++; c.mappingRequestCount == 1 {
+		return
+	}
+	for _, index := range r.random.Perm(len(manifest.Gateways)) {
+		if other := c.family.FindAddress(manifest.Gateways[index].Addresses); other.IsValid() && manifest.Gateways[index].ID != link.gateway.ID {
+			r.sendPacket(now, other, relaywire.Packet{Type: relaywire.TypeObservationRequest, Token: relaywire.Token(r.gatewayTokens.Build(now))})
+			return
 		}
 	}
-	if c.phase == phaseDone {
-		return machine.Never
-	}
-	return c.transmitTime
 }

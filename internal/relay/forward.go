@@ -49,6 +49,9 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 	default:
 		return false
 	}
+	if len(datagram) >= minDataSize {
+		r.activity.lastDataTime = now
+	}
 	if r.counters.TrafficBytes > r.trafficLimit {
 		r.counters.DroppedPackets++
 		return true

@@ -11,6 +11,7 @@ import (
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/relaywire"
 )
@@ -19,8 +20,6 @@ const (
 	// LeaveDuration is how long a relay keeps forwarding after it has told its
 	// senders that it leaves.
 	LeaveDuration = time.Second
-	// processPauseThreshold is the timer lateness that indicates a process pause.
-	processPauseThreshold = time.Second
 )
 
 // Config configures a Relay.
@@ -33,13 +32,13 @@ type Config struct {
 	// MaxSenderCount limits the attachments, up to 4,096. Zero selects 64 plus
 	// 96 per Mbit/s of Rate, or 1,024 without a Rate.
 	MaxSenderCount int
-	// OnFiltered, unless nil, is called once, when the gateway's unsolicited
-	// probes first fail to arrive. The classification then waits for
-	// RepeatClassification, so that the caller can request a port mapping.
+	// OnFiltered, unless nil, is called once, when the gateway's unsolicited IPv4 probes
+	// first fail to arrive. The caller can then request a port mapping for SetMappedPort.
 	OnFiltered func()
 	// OnUnknownGateway, unless nil, is called when the gateway redirects the relay to one that the manifest lacks.
 	OnUnknownGateway func()
-	Seed             [32]byte
+	// Seed is zero except in simulations: see machine.NewEntropy.
+	Seed [32]byte
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -51,7 +50,7 @@ type Relay struct {
 	host    machine.Host
 	config  Config
 	id      wire.RelayID
-	entropy *rand.ChaCha8
+	entropy machine.Entropy
 	random  *rand.Rand
 	mac     *relaywire.AddressMAC
 
@@ -65,8 +64,14 @@ type Relay struct {
 	// placement is the most recent acceptance.
 	placement placement
 	instance  relaywire.Token
-	nat       natHistory
 	lastError string
+	// hasTemporaryKey means that config.Key has replaced a key that another relay uses.
+	hasTemporaryKey bool
+
+	gatewayTokens, directoryTokens nat.TimestampTokens
+	rtt                            roundTrip
+	mappedPort                     uint16
+	keepalives                     keepalives
 
 	attachments attachmentTable
 	admission   admission
@@ -76,8 +81,7 @@ type Relay struct {
 	counters         Counters
 	trafficLimit     uint64
 	isPaused, isLeft bool
-	// deadline is the last result of Advance.
-	deadline machine.Time
+	pauses           machine.PauseCursor
 }
 
 // New returns a Relay that starts to register at its first Advance.
@@ -85,19 +89,20 @@ func New(host machine.Host, config Config) *Relay {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	entropy := rand.NewChaCha8(config.Seed)
+	entropy := machine.NewEntropy(config.Seed)
+	random := entropy.NewRandom()
 	r := &Relay{
-		introductionKey: identity.NewIntroductionKey(config.Key.Private),
 		host:            host,
 		config:          config,
-		id:              wire.DeriveRelayID(config.Key.Public),
 		entropy:         entropy,
-		random:          rand.New(entropy),
-		mac:             relaywire.NewAddressMAC(entropy),
+		random:          random,
+		mac:             relaywire.NewAddressMAC(entropy.DrawSeed()),
+		gatewayTokens:   nat.TimestampTokens(random.Uint64()),
+		directoryTokens: nat.TimestampTokens(random.Uint64()),
 		trafficLimit:    math.MaxUint64,
-		deadline:        machine.Never,
 	}
-	r.attachments = newAttachmentTable(computeSenderLimit(config), wire.AttachmentID(entropy.Uint64()))
+	r.setKey(config.Key)
+	r.attachments = newAttachmentTable(computeSenderLimit(config), wire.AttachmentID(random.Uint64()))
 	r.applyShapingRate(0)
 	return r
 }
@@ -108,6 +113,8 @@ func (r *Relay) HandleDatagram(now machine.Time, source netip.AddrPort, datagram
 	var isAccepted bool
 	switch {
 	case len(datagram) == 0:
+	case nat.IsKeepalive(datagram):
+		isAccepted = true
 	case wire.Type(datagram[0]).IsForwarded():
 		isAccepted = r.forwardDatagram(now, source, datagram)
 	case wire.Type(datagram[0]) >= wire.FirstRelayControlType:
@@ -122,12 +129,10 @@ func (r *Relay) HandleDatagram(now machine.Time, source netip.AddrPort, datagram
 
 // Advance implements machine.Machine.
 func (r *Relay) Advance(now machine.Time) machine.Time {
-	deadline := r.drainShaper(now)
+	deadline, pauseDuration := r.drainShaper(now), r.pauses.TakeDuration(r.host)
 	if r.link != nil {
-		if lateness := now.Sub(r.deadline); lateness > processPauseThreshold {
-			r.link.lastHeardTime = min(now, r.link.lastHeardTime.Add(lateness))
-		}
-		deadline = min(deadline, r.advanceLinks(now))
+		r.link.lastHeardTime = min(now, r.link.lastHeardTime.Add(pauseDuration))
+		deadline = min(deadline, r.advanceLinks(now), r.advanceClassifications(now))
 	}
 	if r.link == nil && r.search == nil && !r.isPaused && r.config.Manifest != nil {
 		r.startSearch(now, r.placement)
@@ -138,8 +143,7 @@ func (r *Relay) Advance(now machine.Time) machine.Time {
 	if now >= r.attachments.sweepTime {
 		r.attachments.removeExpired(now)
 	}
-	r.deadline = min(deadline, r.attachments.sweepTime)
-	return r.deadline
+	return min(deadline, r.attachments.sweepTime)
 }
 
 // Leave tells the gateway and all senders that the relay exits. The caller

@@ -177,3 +177,29 @@ func BenchmarkForwardTwoDatagrams(b *testing.B) {
 		step()
 	}
 }
+
+func TestRelayWithIdleSendersSendsTwoHeartbeatsPerSecond(t *testing.T) {
+	f, wrapper := newDirectFixture(t, wire.Mbit)
+	s := f.attachSender()
+	s.isForwarding()
+	f.RunFor(3 * time.Second)
+	sentBytes := f.getStatus().Counters.SentBytes
+	wrapper.advanceCount = 0
+	f.RunFor(time.Minute)
+	sentBytes = f.getStatus().Counters.SentBytes - sentBytes
+	if t.Logf("%d bytes and %d wake-ups in a minute", sentBytes, wrapper.advanceCount); sentBytes > 60*160 || wrapper.advanceCount > 60*3+6 {
+		t.Error("expected two heartbeats and one reply per second")
+	}
+	s.Send(s.relayAddress, s.buildDatagram(1000))
+	f.RunFor(roundTrip)
+	heartbeatCount := 0
+	f.Filter = func(source, _ netip.AddrPort, _ []byte) bool {
+		if source == s.relayAddress {
+			heartbeatCount++
+		}
+		return true
+	}
+	if f.RunFor(time.Second); heartbeatCount < 5 {
+		t.Errorf("%d heartbeats in the second after a data packet, expected 5", heartbeatCount)
+	}
+}

@@ -24,6 +24,8 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 	existing := r.attachments.byToken[request.Token]
 	isVerified := existing != nil && existing.toSender.destination == source
 	switch request.Type {
+	case wire.TypeAddressResponse:
+		return r.handleAddressResponse(now, request)
 	case wire.TypeDetach:
 		if existing != nil {
 			r.attachments.remove(existing)
@@ -85,6 +87,7 @@ func (r *Relay) admitSender(now machine.Time, source netip.AddrPort, request wir
 		if r.attachments.getCount() == 0 {
 			r.link.isHeartbeatRequested = true
 		}
+		r.activity.lastDataTime = now
 		r.sendAttached(now, r.attachments.add(now, request.Token, source, r.link.address))
 	}
 }

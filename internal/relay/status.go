@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"net/netip"
 
 	"lirra.example/lirra/internal/machine"
@@ -36,9 +37,13 @@ type Status struct {
 	// Registered means that Gateway has answered within the last 6 s.
 	Registered bool
 	Paused     bool
-	// Reachability and ObservedAddress are the gateway's view of the relay.
+	// Reachability and ObservedAddress are the gateway's view of the relay, in IPv4 unless it has only IPv6.
 	Reachability    wire.Reachability
 	ObservedAddress netip.AddrPort
+	// IPv6Endpoint is zero unless the relay and its gateway have IPv6.
+	IPv6Endpoint wire.Endpoint
+	// HasTemporaryKey means that ID is not that of Config.Key, which another running relay uses.
+	HasTemporaryKey bool
 	AttachmentCount int
 	QueuedBytes     int
 	// UnansweredIntroductionCount counts the hole punches since a sender last reached the relay.
@@ -57,6 +62,7 @@ func (r *Relay) GetTrafficBytes() uint64 { return r.counters.TrafficBytes }
 func (r *Relay) GetStatus(now machine.Time) Status {
 	status := Status{
 		ID:              r.id,
+		HasTemporaryKey: r.hasTemporaryKey,
 		Paused:          r.isPaused,
 		AttachmentCount: r.attachments.getCount(),
 		QueuedBytes:     r.shaper.queuedBytes,
@@ -67,7 +73,9 @@ func (r *Relay) GetStatus(now machine.Time) Status {
 	status.UnansweredIntroductionCount = r.admission.unansweredIntroductionCount
 	if link := r.link; link != nil {
 		status.Gateway, status.GatewayName, status.Registered = link.gateway.ID, link.gateway.Name, !link.isSilent(now)
-		status.Reachability, status.ObservedAddress = link.classification.result, link.observedAddress
+		status.IPv6Endpoint = link.classifications[wire.IPv6].listed
+		first := cmp.Or(link.classifications[wire.IPv4].listed, status.IPv6Endpoint)
+		status.Reachability, status.ObservedAddress = first.Reachability, first.Address
 	}
 	return status
 }

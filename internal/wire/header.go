@@ -24,6 +24,19 @@ const (
 	TypeReceipt
 	TypeAddressRequest
 	TypeAddressResponse
+	// TypeDelayedAddressRequest is answered after nat.TestedIdleDuration.
+	TypeDelayedAddressRequest
+	TypeClockRequest
+	TypeClock
+	// TypeTraversalProbe goes from a relay to many ports of a sender behind a symmetric NAT.
+	TypeTraversalProbe
+)
+
+// Datagrams of package nat.
+const (
+	TypeKeepalive Type = 0x1d + iota
+	TypeAttestationRequest
+	TypeAttestation
 )
 
 // FirstRelayControlType is the lowest type of the datagrams between a relay and its gateway.

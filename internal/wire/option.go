@@ -54,3 +54,8 @@ func (r *Reader) ReadRest() []byte {
 	}
 	return r.ReadBytes(r.Len())
 }
+
+// AppendPadding appends zero bytes until buffer has at least size bytes.
+func AppendPadding(buffer []byte, size int) []byte {
+	return append(buffer, make([]byte, max(size-len(buffer), 0))...)
+}

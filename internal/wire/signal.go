@@ -55,11 +55,13 @@ type Signal struct {
 	// ReceivedBytes (Receipt) counts the UDP payload bytes that the relay has
 	// received for forwarding on this attachment, in both directions.
 	ReceivedBytes uint64
+	// Clock (Clock) is the directory's machine.Time.
+	Clock int64
 }
 
 // IsRequest reports whether the receiver of a signal of type t answers it.
 func (t Type) IsRequest() bool {
-	return t == TypeAttach || t == TypeReceiptRequest || t == TypeAddressRequest
+	return t == TypeAttach || t == TypeReceiptRequest || t == TypeAddressRequest || t == TypeDelayedAddressRequest || t == TypeClockRequest
 }
 
 // hasChecksum is set for the signals with an ObservedAddress. A sender puts that address in
@@ -86,13 +88,15 @@ func (s Signal) Append(buffer []byte) []byte {
 		buffer = AppendUint(buffer, s.ReceivedBytes, 8)
 	case TypeAddressResponse:
 		buffer = AppendAddress(buffer, s.ObservedAddress)
+	case TypeClock:
+		buffer = AppendUint(buffer, uint64(s.Clock), 8)
 	default:
 	}
 	if s.Type.hasChecksum() {
 		buffer = AppendUint(buffer, computeChecksum(buffer[start:]), 2)
 	}
 	if s.Type.IsRequest() {
-		buffer = append(buffer, make([]byte, start+signalRequestSize-len(buffer))...)
+		buffer = AppendPadding(buffer, start+signalRequestSize)
 	}
 	return buffer
 }
@@ -114,7 +118,9 @@ func ParseSignal(datagram []byte) (Signal, error) {
 		s.ReceivedBytes = reader.ReadUint(8)
 	case TypeAddressResponse:
 		s.ObservedAddress = reader.ReadAddress()
-	case TypeDetach, TypeReceiptRequest, TypeAddressRequest:
+	case TypeClock:
+		s.Clock = int64(reader.ReadUint(8))
+	case TypeDetach, TypeReceiptRequest, TypeAddressRequest, TypeDelayedAddressRequest, TypeClockRequest, TypeTraversalProbe:
 	default:
 		reader.Fail()
 	}

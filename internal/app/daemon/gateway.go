@@ -114,7 +114,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 	}
 	netio.ReserveProcessors(len(s.loops))
 	debug.SetGCPercent(dataPathGCPercent)
-	endpoints, err := netio.ListenShardedUDP(s.loops, address, netio.ListenConfig{})
+	endpoints, err := netio.ListenShardedUDP(s.loops, address, netio.ListenConfig{IsServer: true})
 	if err != nil {
 		return address, fmt.Errorf("--listen: %w", err)
 	}
@@ -127,7 +127,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 
 	config := gateway.Config{
 		ID: s.entry.ID, Key: s.key, Manifest: s.store.Get(), Limits: s.config.Limits, Logger: s.logger,
-		ProbeHost: probeEndpoint, ProbePort: probeEndpoint.GetLocalAddress().Port(),
+		ProbeHost:         probeEndpoint,
 		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
 	}
 	policy := egress.Config{Sources: s.config.EgressSources, Names: dns.NewCache(dns.LookUpSystem), Allow: s.config.EgressAllow, Logger: s.logger}
@@ -141,7 +141,6 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 	for index, endpoint := range endpoints {
 		endpoint.Start(s.gateway.GetShard(index))
 	}
-	probeEndpoint.Start(s.gateway.GetProbeMachine())
 	return address, nil
 }
 

@@ -10,29 +10,57 @@ import (
 	"lirra.example/lirra/internal/wire/relaywire"
 )
 
-const (
-	// natStateLifetime is how long a NAT is assumed to keep an unused permission.
-	natStateLifetime = 5 * time.Minute
-	// classificationTimeout is the time after which an unclassified relay is listed as cone.
-	classificationTimeout = 5 * time.Second
-)
+// observationLifetime covers a relay's retransmissions of a claim on a slow link.
+const observationLifetime = time.Minute
 
-// handleFilteringTest serves the test of whether unsolicited datagrams reach relay.
-func (r *Registry) handleFilteringTest(now machine.Time, relay *Relay, message relaywire.Message) bool {
-	switch {
-	case r.config.ProbePort == 0 || !relay.requests.Take(now, requestLimit, 1):
-		return false
-	case message.Kind == relaywire.KindProbeRequest:
-		if _, isOpened := r.openedAddresses.get(now, relay.Address); !isOpened {
-			sendPacket(r.config.ProbeHost, relay.Address, relaywire.Packet{Type: relaywire.TypeProbe, Token: relay.probeToken, Channel: relay.channel.GetID()})
-		}
-		r.sendMessage(relay, relaywire.Message{Kind: relaywire.KindProbeSent})
-	case message.Kind == relaywire.KindProbeEcho && message.Token == relay.probeToken:
-		r.setReachability(relay, wire.ReachabilityPublic)
-	default:
+// handleObservationRequest tells a relay its address, and probes that address from a port to which the
+// relay has never sent. It keeps no state, and both answers together are smaller than the request.
+func (r *Registry) handleObservationRequest(now machine.Time, source netip.AddrPort, request relaywire.Packet) bool {
+	if !r.observationLimiter.takeToken(now, uint64(r.getGroup(source))) {
 		return false
 	}
+	if request.RequestsProbe && r.config.ProbeHost != nil {
+		target := netip.AddrPortFrom(source.Addr(), cmp.Or(request.MappedPort, source.Port()))
+		r.sendObservation(now, r.config.ProbeHost, relaywire.Observation{Token: request.Token, Address: target, IsProbe: true})
+	}
+	r.sendObservation(now, r.host, relaywire.Observation{Token: request.Token, Address: source})
 	return true
+}
+
+func (r *Registry) sendObservation(now machine.Time, host machine.Host, observation relaywire.Observation) {
+	observation.Cookie = r.computeObservationCookie(getCookieTime(now), observation)
+	sendPacket(host, observation.Address, relaywire.Packet{Type: relaywire.TypeObservation, Observation: observation})
+}
+
+// computeObservationCookie separates probes, other observations and registration cookies by the bits above issueTime.
+func (r *Registry) computeObservationCookie(issueTime uint32, observation relaywire.Observation) relaywire.Cookie {
+	domain := uint64(1) << 32
+	if observation.IsProbe {
+		domain <<= 1
+	}
+	return relaywire.Cookie{IssueTime: issueTime, MAC: r.mac.Compute(observation.Address, uint64(observation.Token), domain|uint64(issueTime))}
+}
+
+// handleClaim lists an endpoint at which the relay has recently received an observation, and as public only if that was a probe.
+func (r *Registry) handleClaim(now machine.Time, relay *Relay, claim relaywire.Claim) bool {
+	isProven := getCookieAge(now, claim.Cookie) <= observationLifetime && claim.IsProbe == (claim.Reachability == wire.ReachabilityPublic) &&
+		claim.Cookie == r.computeObservationCookie(claim.Cookie.IssueTime, claim.Observation)
+	if claim.Address.IsValid() && !isProven || !relay.requests.Take(now, requestLimit, 1) {
+		return false
+	}
+	relay.endpoints[claim.Family] = claim.GetEndpoint()
+	first, _ := relay.listEndpoints()
+	relay.reachability.Store(uint32(first.Reachability))
+	r.sendMessage(relay, relaywire.Message{Kind: relaywire.KindClassified, Claim: claim})
+	return true
+}
+
+// listEndpoints returns the IPv4 endpoint first if there is one. Either result may be zero.
+func (r *Relay) listEndpoints() (first, alternate wire.Endpoint) {
+	if !r.endpoints[wire.IPv4].Address.IsValid() {
+		return r.endpoints[wire.IPv6], wire.Endpoint{}
+	}
+	return r.endpoints[wire.IPv4], r.endpoints[wire.IPv6]
 }
 
 func (r *Relay) getReachability() wire.Reachability { return wire.Reachability(r.reachability.Load()) }
@@ -45,46 +73,3 @@ func (r *Registry) GetReachability(id wire.RelayID) wire.Reachability {
 	}
 	return wire.ReachabilityUnknown
 }
-
-func (r *Registry) setReachability(relay *Relay, reachability wire.Reachability) {
-	relay.reachability.Store(uint32(reachability))
-	r.sendMessage(relay, relaywire.Message{Kind: relaywire.KindClassified, Reachability: reachability})
-}
-
-// getListedReachability returns ReachabilityUnknown for a relay that is not yet a candidate.
-func (r *Registry) getListedReachability(now machine.Time, relay *Relay) wire.Reachability {
-	isUntestable := r.config.ProbePort == 0 || now.Sub(relay.acceptTime) >= classificationTimeout
-	if relay.getReachability() == wire.ReachabilityUnknown && relay.isConfirmed && isUntestable {
-		return wire.ReachabilityCone
-	}
-	return relay.getReachability()
-}
-
-// GetProbeMachine returns the machine for Config.ProbeHost.
-func (r *Registry) GetProbeMachine() machine.Machine { return probeMachine{r} }
-
-// probeMachine serves the test of whether a relay's NAT keeps one mapping for all peers.
-type probeMachine struct{ registry *Registry }
-
-func (m probeMachine) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
-	r := m.registry
-	packet, err := relaywire.ParsePacket(datagram)
-	relay := r.byID[packet.Relay]
-	if err != nil || packet.Type != relaywire.TypeMappingTest || relay == nil || packet.Token != relay.mappingToken || !relay.requests.Take(now, requestLimit, 1) {
-		r.counters.RejectedPackets++
-		return
-	}
-	r.openedAddresses.put(now, source, struct{}{})
-	switch {
-	case relay.isMappingTested:
-		// The token is not encrypted, so a copy from another address changes nothing.
-		r.setReachability(relay, relay.getReachability())
-	case source == relay.Address:
-		r.setReachability(relay, wire.ReachabilityCone)
-	default:
-		r.setReachability(relay, wire.ReachabilitySymmetric)
-	}
-	relay.isMappingTested = true
-}
-
-func (probeMachine) Advance(machine.Time) machine.Time { return machine.Never }

@@ -1,9 +1,11 @@
 package registry
 
 import (
+	"net/netip"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
 )
 
 const (
@@ -14,6 +16,8 @@ const (
 
 	hellosPerSecond              = 20_000
 	groupHellosPerSecond         = 100
+	observationsPerSecond        = 20_000
+	groupObservationsPerSecond   = 200
 	handshakesPerSecond          = 2000
 	groupHandshakesPerSecond     = 20
 	maxPendingHandshakeCount     = 1024
@@ -22,6 +26,43 @@ const (
 
 	sourceBucketCount = 2048
 )
+
+// makeRoom applies the limits fairly: a host that has filled its prefix's
+// share, or a prefix in a full cell, yields to an applicant that has fewer relays.
+func (r *Registry) makeRoom(a *applicant) {
+	var evicted *Relay
+	switch {
+	case r.byID[a.id] != nil:
+	case r.countByGroup[a.group] >= maxGroupRelayCount:
+		evicted = r.findRelayOfLargerHost(a)
+	case len(r.relays) >= maxRelayCount:
+		// A random relay is likely to be in the largest prefixes.
+		if drawn := r.relays[r.random.IntN(len(r.relays))]; r.countByGroup[drawn.group] > r.countByGroup[a.group]+1 {
+			evicted = drawn
+		}
+	}
+	if evicted != nil {
+		r.removeRelay(evicted)
+	}
+}
+
+// findRelayOfLargerHost returns a relay of the host with the most relays in a's prefix, or nil if a's host has about as many.
+func (r *Registry) findRelayOfLargerHost(a *applicant) (found *Relay) {
+	countByHost, maxCount := map[netip.Prefix]int{}, 0
+	for _, relay := range r.relays {
+		if relay.group != a.group {
+			continue
+		}
+		host := wire.GetHostPrefix(relay.Address.Addr())
+		if countByHost[host]++; countByHost[host] > maxCount {
+			found, maxCount = relay, countByHost[host]
+		}
+	}
+	if maxCount <= countByHost[wire.GetHostPrefix(a.address.Addr())]+1 {
+		return nil
+	}
+	return found
+}
 
 // sourceLimiter is a rate limit in total and per hash of the source, in constant memory.
 type sourceLimiter struct {

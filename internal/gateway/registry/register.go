@@ -11,7 +11,17 @@ import (
 	"lirra.example/lirra/internal/wire/relaywire"
 )
 
-const cookieLifetime = 10 * time.Second
+const (
+	cookieLifetime = 10 * time.Second
+	// replacedInstanceLifetime exceeds the time for which a relay without answers keeps its instance.
+	replacedInstanceLifetime = 2 * time.Minute
+)
+
+// relayInstance identifies one run of a relay. If one returns after another has replaced it, two hosts share the key.
+type relayInstance struct {
+	id       wire.RelayID
+	instance relaywire.Token
+}
 
 // handshakeKey identifies one registration attempt.
 type handshakeKey struct {
@@ -27,11 +37,17 @@ type applicant struct {
 	group   addressGroup
 	// hasTicket means that a gateway has placed the relay in this cell.
 	hasTicket bool
+	cookie    relaywire.Cookie
 	// cookieAge is an upper bound of the RTT.
 	cookieAge time.Duration
 }
 
 func getCookieTime(now machine.Time) uint32 { return uint32(now / machine.Time(time.Millisecond)) }
+
+// getCookieAge rounds up.
+func getCookieAge(now machine.Time, cookie relaywire.Cookie) time.Duration {
+	return time.Duration(getCookieTime(now)-cookie.IssueTime)*time.Millisecond + time.Millisecond
+}
 
 func (r *Registry) computeCookie(issueTime uint32, key handshakeKey) relaywire.Cookie {
 	return relaywire.Cookie{IssueTime: issueTime, MAC: r.mac.Compute(key.source, uint64(key.token), uint64(issueTime))}
@@ -49,7 +65,7 @@ func (r *Registry) handleHello(now machine.Time, source netip.AddrPort, hello re
 
 func (r *Registry) handleRegister(now machine.Time, source netip.AddrPort, packet relaywire.Packet) bool {
 	key := handshakeKey{source, packet.Token}
-	cookieAge := time.Duration(getCookieTime(now)-packet.Cookie.IssueTime)*time.Millisecond + time.Millisecond
+	cookieAge := getCookieAge(now, packet.Cookie)
 	if cookieAge > cookieLifetime || packet.Cookie != r.computeCookie(packet.Cookie.IssueTime, key) {
 		return false
 	}
@@ -65,13 +81,13 @@ func (r *Registry) handleRegister(now machine.Time, source netip.AddrPort, packe
 		return false
 	}
 	r.handshakes.put(now, key, nil)
-	r.startHandshake(key, &applicant{address: source, group: group, cookieAge: cookieAge}, bytes.Clone(packet.Handshake))
+	r.startHandshake(key, &applicant{address: source, group: group, cookie: packet.Cookie, cookieAge: cookieAge}, bytes.Clone(packet.Handshake))
 	return true
 }
 
 func (r *Registry) startHandshake(key handshakeKey, a *applicant, request []byte) {
 	r.pendingHandshakeCount++
-	config, seed := r.config, relaywire.DrawSeed(r.entropy)
+	config, seed := r.config, r.entropy.DrawSeed()
 	var err error
 	r.host.Offload(func() {
 		if a.Responder, err = relaywire.NewResponder(config.Key.Exchange, request, rand.NewChaCha8(seed)); err == nil {
@@ -79,11 +95,7 @@ func (r *Registry) startHandshake(key handshakeKey, a *applicant, request []byte
 			a.hasTicket = verifyTicket(config.Manifest, a.Registration.Ticket, ticketSubject{a.id, a.address.Addr(), config.Gateway})
 		}
 	}, func(now machine.Time) {
-		if r.pendingHandshakeCount--; err != nil {
-			r.counters.RejectedPackets++
-			return
-		}
-		if current := r.byID[a.id]; current != nil && a.Registration.Time <= current.registration.Time {
+		if r.pendingHandshakeCount--; err != nil || r.isReplay(now, a) {
 			r.counters.RejectedPackets++
 			return
 		}
@@ -94,15 +106,29 @@ func (r *Registry) startHandshake(key handshakeKey, a *applicant, request []byte
 	})
 }
 
+// isReplay reports whether a's handshake was made for another cookie, or before the relay's current registration.
+func (r *Registry) isReplay(now machine.Time, a *applicant) bool {
+	current := r.byID[a.id]
+	return a.Registration.Cookie != a.cookie || current != nil && getCookieAge(now, a.cookie) > getCookieAge(now, current.registration.Cookie)
+}
+
 // decideRegistration registers a if it belongs in this cell, and returns the verdict.
 func (r *Registry) decideRegistration(now machine.Time, a *applicant) relaywire.Message {
+	if _, isDuplicate := r.replacedInstances.get(now, relayInstance{a.id, a.Registration.Instance}); isDuplicate {
+		r.counters.RefusedCount++
+		return relaywire.Message{Kind: relaywire.KindDuplicateKey}
+	}
+	r.makeRoom(a)
 	target, isFinal := r.placeApplicant(now, a)
 	if target == 0 {
 		r.counters.RefusedCount++
 		return relaywire.Message{Kind: relaywire.KindRefused}
 	}
 	var ticket []byte
-	if isFinal {
+	if a.hasTicket && target == r.config.Gateway {
+		// A new ticket would let the relay stay for ever in a cell that it entered during a fault.
+		ticket = a.Registration.Ticket
+	} else if current := r.byID[a.id]; isFinal && (current == nil || current.group != a.group) {
 		ticket = r.issueTicket(now, ticketSubject{a.id, a.address.Addr(), target})
 	}
 	if target != r.config.Gateway {
@@ -111,10 +137,9 @@ func (r *Registry) decideRegistration(now machine.Time, a *applicant) relaywire.
 	}
 	r.counters.AcceptedCount++
 	relay := r.findOrCreateRelay(now, a)
-	relay.registration, relay.channel, relay.isMappingTested = a.Registration, a.Channel, false
+	relay.registration, relay.channel = a.Registration, a.Channel
 	relay.acceptTime, relay.lastHeardTime, relay.lastReplyTime = now, now, now
-	relay.probeToken, relay.mappingToken = relaywire.Token(r.random.Uint64()), relaywire.Token(r.random.Uint64())
-	return relaywire.Message{Kind: relaywire.KindAccepted, Token: relay.mappingToken, ObservedAddress: a.address, ProbePort: r.config.ProbePort, Ticket: ticket}
+	return relaywire.Message{Kind: relaywire.KindAccepted, Ticket: ticket}
 }
 
 // findOrCreateRelay keeps the Relay, and with it all paths, if only the keys change.
@@ -122,6 +147,9 @@ func (r *Registry) findOrCreateRelay(now machine.Time, a *applicant) *Relay {
 	if current := r.byID[a.id]; current != nil {
 		if current.Address == a.address && current.registration.Instance == a.Registration.Instance && current.registration.Rate == a.Registration.Rate {
 			return current
+		}
+		if instance := current.registration.Instance; instance != a.Registration.Instance {
+			r.replacedInstances.put(now, relayInstance{a.id, instance}, struct{}{})
 		}
 		r.removeRelay(current)
 	}

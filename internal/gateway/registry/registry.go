@@ -26,16 +26,15 @@ type Config struct {
 	Key      identity.NodeKey
 	Manifest *identity.Manifest
 	State    *relaystate.Cell
-	// ProbeHost is a second UDP socket on the same event loop, which relays reach
-	// at ProbePort. Without it every relay is assumed to be behind a cone NAT.
+	// ProbeHost is a second UDP socket on the same event loop, which only sends. Without it no relay is public.
 	ProbeHost machine.Host
-	ProbePort uint16
 	// SeparateAddresses treats every IP address and port as its own prefix. It is
 	// off by default because a relay could then choose its cell and multiply its
 	// starting weight; turn it on in a lab whose relays share an IP address
 	// (journal/cell-placement.md).
 	SeparateAddresses bool
-	Seed              [32]byte
+	// Seed is zero except in simulations: see machine.NewEntropy.
+	Seed [32]byte
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -59,8 +58,8 @@ type Relay struct {
 	// isConfirmed means that a sealed message has arrived from the relay.
 	isConfirmed bool
 
-	probeToken, mappingToken relaywire.Token
-	isMappingTested          bool
+	// endpoints are the addresses at which senders reach the relay.
+	endpoints [wire.IPVersionCount]wire.Endpoint
 
 	acceptTime, lastHeardTime, lastReplyTime machine.Time
 	shapingRate                              wire.Rate
@@ -88,7 +87,7 @@ type Counters struct {
 type Registry struct {
 	host    machine.Host
 	config  Config
-	entropy *rand.ChaCha8
+	entropy machine.Entropy
 	random  *rand.Rand
 	mac     *relaywire.AddressMAC
 
@@ -101,10 +100,12 @@ type Registry struct {
 
 	handshakes            expiringMap[handshakeKey, []byte]
 	pendingHandshakeCount int
-	// openedAddresses have sent to the probe port, so their NAT would pass a probe.
-	openedAddresses                                     expiringMap[netip.AddrPort, struct{}]
-	helloLimiter, handshakeLimiter, unregisteredLimiter sourceLimiter
+	// replacedInstances have lost their registration to another instance with the same key.
+	replacedInstances expiringMap[relayInstance, struct{}]
 
+	helloLimiter, handshakeLimiter, observationLimiter, unregisteredLimiter sourceLimiter
+
+	pauses                      machine.PauseCursor
 	tickTime, verdictResumeTime machine.Time
 	fleet                       fleetView
 	balancer                    balancer
@@ -117,21 +118,19 @@ func NewRegistry(host machine.Host, config Config) *Registry {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	if config.ProbeHost == nil {
-		config.ProbePort = 0
-	}
-	entropy := rand.NewChaCha8(config.Seed)
+	entropy := machine.NewEntropy(config.Seed)
 	r := &Registry{
 		host:                host,
 		config:              config,
 		entropy:             entropy,
-		random:              rand.New(entropy),
-		mac:                 relaywire.NewAddressMAC(entropy),
+		random:              entropy.NewRandom(),
+		mac:                 relaywire.NewAddressMAC(entropy.DrawSeed()),
 		byAddress:           map[netip.AddrPort]*Relay{},
 		byID:                map[wire.RelayID]*Relay{},
 		countByGroup:        map[addressGroup]int{},
 		handshakes:          expiringMap[handshakeKey, []byte]{lifetime: cookieLifetime, generationSize: maxRelayCount},
-		openedAddresses:     expiringMap[netip.AddrPort, struct{}]{lifetime: natStateLifetime, generationSize: maxRelayCount},
+		replacedInstances:   expiringMap[relayInstance, struct{}]{lifetime: replacedInstanceLifetime, generationSize: maxRelayCount},
+		observationLimiter:  newSourceLimiter(observationsPerSecond, groupObservationsPerSecond, 8*maxGroupRelayCount),
 		helloLimiter:        newSourceLimiter(hellosPerSecond, groupHellosPerSecond, 2*maxGroupRelayCount),
 		handshakeLimiter:    newSourceLimiter(handshakesPerSecond, groupHandshakesPerSecond, maxGroupRelayCount),
 		unregisteredLimiter: newSourceLimiter(unregisteredPerSecond, addressUnregisteredPerSecond, addressUnregisteredPerSecond),
@@ -164,6 +163,7 @@ func (r *Registry) HandleDatagram(now machine.Time, source netip.AddrPort, datag
 		isAccepted = r.handleSealed(now, source, channel, datagram)
 	} else if packet, err := relaywire.ParsePacket(datagram); err == nil {
 		isAccepted = packet.Type == relaywire.TypeHello && r.handleHello(now, source, packet) ||
+			packet.Type == relaywire.TypeObservationRequest && r.handleObservationRequest(now, source, packet) ||
 			packet.Type == relaywire.TypeRegister && r.handleRegister(now, source, packet)
 	}
 	if !isAccepted {

@@ -96,7 +96,7 @@ func TestPortMappingIsVerifiedFromOutside(t *testing.T) {
 		r = n.StartRelay(relay.Config{OnFiltered: func() {
 			n.Schedule(3*time.Second, func(now machine.Time) {
 				isOpen = isMappingEffective
-				r.RepeatClassification(now)
+				r.SetMappedPort(now, r.GetStatus(now).ObservedAddress.Port())
 			})
 		}}, link.Config{})
 		if n.RunFor(4 * time.Second); r.GetStatus(n.Now()).Reachability != expected {

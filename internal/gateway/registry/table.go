@@ -3,7 +3,6 @@ package registry
 import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/wire"
 )
 
 // BuildTable lists the classified relays that are not moving to another cell.
@@ -15,8 +14,8 @@ func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 	var unprovenIndexes []int
 	unprovenCountByGroup := map[uint32]int{}
 	for _, relay := range r.relays {
-		reachability := r.getListedReachability(now, relay)
-		if reachability == wire.ReachabilityUnknown || relay.isMoving(now) {
+		first, _ := relay.listEndpoints()
+		if !first.Address.IsValid() || relay.isMoving(now) {
 			continue
 		}
 		snapshot, group := relay.State.GetSnapshot(now), uint32(relay.group)
@@ -32,7 +31,7 @@ func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 		}
 		entries = append(entries, discovery.TableEntry{
 			Candidate: discovery.Candidate{
-				ID: relay.ID, Key: relay.key, Address: relay.Address, Reachability: reachability,
+				ID: relay.ID, Key: relay.key, Address: first.Address, Reachability: first.Reachability,
 				Group: group, Capacity: snapshot.Capacity, RTT: relay.rtt,
 			},
 			Weight:         snapshot.Weight,

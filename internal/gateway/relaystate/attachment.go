@@ -102,5 +102,5 @@ func (r *Relay) chargeSilence(now machine.Time) {
 }
 
 func (r *Relay) hasRecentSilence(now machine.Time) bool {
-	return r.IsSilent(now.Add(silenceTimeout/2)) || now.Sub(machine.Time(r.resumedAt.Load())) < pauseMemory
+	return now > machine.Time(r.overdueAt.Load()) || now.Sub(machine.Time(r.resumedAt.Load())) < pauseMemory
 }

@@ -23,18 +23,13 @@ type RelayWrapper struct{ carrier }
 // NewRelayWrapper wraps host. Create the relay on the wrapper, then call SetMachine.
 func NewRelayWrapper(host machine.Host) *RelayWrapper { return &RelayWrapper{carrier{Host: host}} }
 
-func getHostPrefix(peer netip.AddrPort) netip.Prefix {
-	ip := peer.Addr().Unmap()
-	return netip.PrefixFrom(ip, min(ip.BitLen(), 64)).Masked()
-}
-
 // AcceptConnection takes a connection to the relay's TCP port, or resets it at a connection limit.
 func (w *RelayWrapper) AcceptConnection(now machine.Time, socket machine.Socket, remote netip.AddrPort) {
 	peer := netip.AddrPortFrom(netip.AddrFrom16(remote.Addr().As16()).WithZone(peerZone), remote.Port())
 	w.removeConnections(func(current *connection) bool { return current.socket == nil || current.peer == peer })
-	hostPrefix, hostCount := getHostPrefix(peer), 0
+	hostPrefix, hostCount := wire.GetHostPrefix(peer.Addr()), 0
 	for _, current := range w.connections {
-		if getHostPrefix(current.peer) == hostPrefix {
+		if wire.GetHostPrefix(current.peer.Addr()) == hostPrefix {
 			hostCount++
 		}
 	}

@@ -78,9 +78,10 @@ func Start(config Config) (*Deployment, error) {
 	}
 	for index, placement := range config.Directories {
 		replica := &Directory{Node: d.newNode(placement, entropy)}
+		replica.key = ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%0*d", ed25519.SeedSize, index))
 		d.Directories = append(d.Directories, replica)
 		manifest.Directories = append(manifest.Directories, identity.DirectoryEntry{
-			Name: fmt.Sprint("directory-", index), Addresses: replica.listAddresses(),
+			Name: fmt.Sprint("directory-", index), Addresses: replica.listAddresses(), SigningKey: ed25519.PublicKey(replica.key[ed25519.SeedSize:]),
 		})
 		replica.Start()
 	}

@@ -1,9 +1,9 @@
 package deployment
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"math/rand/v2"
-	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -11,6 +11,7 @@ import (
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/wire"
 )
@@ -47,6 +48,7 @@ type Directory struct {
 	// IsOverloaded fails every lookup without a retry delay. Address requests are still answered.
 	IsOverloaded bool
 
+	key      ed25519.PrivateKey
 	endpoint *simulation.Endpoint
 	cells    []cellRecord
 }
@@ -55,19 +57,8 @@ type Directory struct {
 func (d *Directory) Start() {
 	d.replaceProcess()
 	d.endpoint, d.cells = d.listen(servicePort), nil
-	d.endpoint.Start(d)
+	d.endpoint.Start(nat.NewResponder(d.endpoint, d.key))
 }
-
-// HandleDatagram implements machine.Machine: it answers address requests.
-func (d *Directory) HandleDatagram(_ machine.Time, source netip.AddrPort, datagram []byte) {
-	if request, err := wire.ParseSignal(datagram); err == nil && request.Type == wire.TypeAddressRequest {
-		response := wire.Signal{Type: wire.TypeAddressResponse, Token: request.Token, ObservedAddress: source}
-		d.endpoint.Send(source, response.Append(d.endpoint.GetSendBuffer()))
-	}
-}
-
-// Advance implements machine.Machine.
-func (d *Directory) Advance(machine.Time) machine.Time { return machine.Never }
 
 func (d *Directory) findCell(id wire.GatewayID) int {
 	return slices.IndexFunc(d.cells, func(cell cellRecord) bool { return cell.gateway.ID == id })

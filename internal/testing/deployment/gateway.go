@@ -50,14 +50,13 @@ func (g *Gateway) Start() {
 		shards = append(shards, gateway.ShardEnvironment{Host: shardHost{endpoint, g.endpoint}, Dialer: g})
 	}
 	g.Machine = gateway.New(gateway.Config{
-		ID: g.ID, Key: g.key, Manifest: g.deployment.Manifest, Shards: shards, ProbeHost: probeEndpoint, ProbePort: probePort,
+		ID: g.ID, Key: g.key, Manifest: g.deployment.Manifest, Shards: shards, ProbeHost: probeEndpoint,
 		DisablePooledState: config.DisablePooledState, AwaitsDirectory: true, Limits: config.Limits, Seed: DrawSeed(g.entropy),
 		HandleUnknownMessage: config.HandleUnknownMessage,
 	})
 	for index, endpoint := range endpoints {
 		endpoint.Start(g.Machine.GetShard(index))
 	}
-	probeEndpoint.Start(g.Machine.GetProbeMachine())
 	g.Post(g.pushTable)
 }
 

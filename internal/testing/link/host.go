@@ -89,6 +89,7 @@ type Host struct {
 	filteredPackets, evictedMappings, portPoolMisses uint64
 
 	rateFactor              float64
+	pause                   machine.Pause
 	resumeTime, restoreTime machine.Time
 	collapse                collapseDetector
 	isCollapsed             bool
@@ -172,6 +173,7 @@ func (h *Host) MapPort() (address netip.AddrPort, isGranted bool) {
 // is in progress. Inbound packets accumulate up to the downlink's queue limit.
 func (h *Host) Pause(now machine.Time, duration time.Duration) {
 	h.resumeTime = max(h.resumeTime, now.Add(duration))
+	h.pause.Record(now, h.resumeTime)
 	h.reschedulePipes(now)
 }
 
@@ -228,7 +230,12 @@ func (h *Host) Offload(work func(), done func(now machine.Time)) {
 }
 
 // GetLastPause implements machine.Host.
-func (h *Host) GetLastPause() machine.Pause { return h.emulator.endpoint.GetLastPause() }
+func (h *Host) GetLastPause() machine.Pause {
+	if loopPause := h.emulator.endpoint.GetLastPause(); loopPause.End >= h.pause.End {
+		return loopPause
+	}
+	return h.pause
+}
 
 func (h *Host) wrapCallback(callback func(now machine.Time)) func(now machine.Time) {
 	return func(now machine.Time) {

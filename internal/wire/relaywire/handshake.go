@@ -7,7 +7,6 @@ import (
 	"github.com/flynn/noise"
 
 	"lirra.example/lirra/internal/identity"
-	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -22,9 +21,9 @@ const (
 type Registration struct {
 	// Instance changes whenever the relay has discarded its attachments.
 	Instance Token
-	// Time is the relay's clock. A gateway ignores a registration that is not
-	// newer than the relay's current one, so a replay replaces nothing.
-	Time machine.Time
+	// Cookie repeats that of TypeRegister, so that a recorded handshake is useless with another
+	// one. Its issue time orders a relay's registrations, whatever the relay's own clock does.
+	Cookie Cookie
 	// Rate is the configured rate limit, or zero.
 	Rate wire.Rate
 	// Ticket is the proof of placement from an earlier verdict, or empty.
@@ -40,7 +39,7 @@ const (
 )
 
 func (r Registration) append(buffer []byte) []byte {
-	buffer = wire.AppendUint(wire.AppendUint(buffer, uint64(r.Instance), 8), uint64(r.Time), 8)
+	buffer = r.Cookie.append(wire.AppendUint(buffer, uint64(r.Instance), 8))
 	buffer = append(buffer, byte(len(r.Unavailable)))
 	for _, gateway := range r.Unavailable {
 		buffer = wire.AppendUint(buffer, uint64(gateway), 4)
@@ -52,7 +51,7 @@ func (r Registration) append(buffer []byte) []byte {
 
 func parseRegistration(payload []byte) (Registration, error) {
 	reader := wire.NewReader(payload)
-	r := Registration{Instance: Token(reader.ReadUint(8)), Time: machine.Time(reader.ReadUint(8))}
+	r := Registration{Instance: Token(reader.ReadUint(8)), Cookie: readCookie(&reader)}
 	count := reader.ReadUint(1)
 	if count > MaxUnavailableCount {
 		return Registration{}, wire.ErrMalformed

@@ -18,14 +18,17 @@ const (
 	TypeSealed
 	// TypeUnregistered tells a relay that the gateway does not know its address.
 	TypeUnregistered
-	// TypeProbe is the unsolicited datagram from the gateway's probe port.
-	TypeProbe
-	// TypeMappingTest shows the gateway's probe port the relay's source address.
-	TypeMappingTest
+	// TypeObservation answers TypeObservationRequest.
+	TypeObservation
+	// TypeObservationRequest asks a gateway for the relay's public address.
+	TypeObservationRequest
 )
 
-// helloSize is the padded size of TypeHello, which exceeds that of TypeCookie.
-const helloSize = 32
+// The padded sizes of requests, which exceed those of their answers together.
+const (
+	helloSize              = 32
+	observationRequestSize = 88
+)
 
 // Token is a random value that an off-path attacker cannot guess.
 type Token uint64
@@ -40,8 +43,7 @@ type Cookie struct {
 // Packet is an unencrypted control datagram. The comment on each field lists its types.
 type Packet struct {
 	Type wire.Type
-	// Token identifies the registration attempt, or the test in Probe and
-	// MappingTest. Unregistered has none.
+	// Token identifies a request in its answer. Unregistered and Observation have none.
 	Token Token
 	// Version (Hello, Cookie) is the transmitter's wire.RelayProtocolVersion.
 	Version uint8
@@ -49,48 +51,52 @@ type Packet struct {
 	Cookie Cookie
 	// Handshake (Register, RegisterReply) aliases the parsed datagram.
 	Handshake []byte
-	// Channel (Unregistered, Probe) is zero in an answer to a forwarded datagram.
+	// Channel (Unregistered) is zero in an answer to a forwarded datagram.
 	Channel ChannelID
-	// Relay (MappingTest) is the transmitter.
-	Relay wire.RelayID
+	// RequestsProbe (ObservationRequest) asks for a second answer from the probe
+	// port, to MappedPort or, if that is zero, to the request's source port.
+	RequestsProbe bool
+	MappedPort    uint16
+	// Observation (Observation) is the answer.
+	Observation Observation
 }
+
+func (p Packet) hasToken() bool { return p.Type != TypeUnregistered && p.Type != TypeObservation }
 
 // Append encodes p after buffer.
 func (p Packet) Append(buffer []byte) []byte {
 	start := len(buffer)
-	buffer = append(buffer, byte(p.Type))
-	if p.Type != TypeUnregistered {
+	if buffer = append(buffer, byte(p.Type)); p.hasToken() {
 		buffer = wire.AppendUint(buffer, uint64(p.Token), 8)
 	}
 	switch p.Type {
 	case TypeHello:
-		buffer = append(buffer, p.Version)
-		return append(buffer, make([]byte, start+helloSize-len(buffer))...)
+		return wire.AppendPadding(append(buffer, p.Version), start+helloSize)
 	case TypeCookie:
 		return p.Cookie.append(append(buffer, p.Version))
 	case TypeRegister:
 		return append(p.Cookie.append(buffer), p.Handshake...)
-	case TypeUnregistered, TypeProbe:
+	case TypeUnregistered:
 		return wire.AppendUint(buffer, uint64(p.Channel), channelIDSize)
-	case TypeMappingTest:
-		return wire.AppendUint(buffer, uint64(p.Relay), 8)
+	case TypeObservation:
+		return p.Observation.append(buffer)
+	case TypeObservationRequest:
+		return wire.AppendPadding(wire.AppendUint(appendFlag(buffer, p.RequestsProbe), uint64(p.MappedPort), 2), start+observationRequestSize)
 	default:
 		return append(buffer, p.Handshake...)
 	}
 }
 
-// ParsePacket decodes a Packet.
+// ParsePacket decodes a Packet. It ignores trailing bytes.
 func ParsePacket(datagram []byte) (Packet, error) {
-	reader := wire.NewReader(datagram)
+	reader, minSize := wire.NewReader(datagram), 0
 	p := Packet{Type: wire.Type(reader.ReadUint(1))}
-	if p.Type != TypeUnregistered {
+	if p.hasToken() {
 		p.Token = Token(reader.ReadUint(8))
 	}
 	switch p.Type {
 	case TypeHello:
-		if p.Version = uint8(reader.ReadUint(1)); len(datagram) < helloSize {
-			reader.Fail()
-		}
+		p.Version, minSize = uint8(reader.ReadUint(1)), helloSize
 	case TypeCookie:
 		p.Version, p.Cookie = uint8(reader.ReadUint(1)), readCookie(&reader)
 	case TypeRegister:
@@ -98,11 +104,16 @@ func ParsePacket(datagram []byte) (Packet, error) {
 		p.Handshake = reader.ReadBytes(reader.Len())
 	case TypeRegisterReply:
 		p.Handshake = reader.ReadBytes(reader.Len())
-	case TypeUnregistered, TypeProbe:
+	case TypeUnregistered:
 		p.Channel = ChannelID(reader.ReadUint(channelIDSize))
-	case TypeMappingTest:
-		p.Relay = wire.RelayID(reader.ReadUint(8))
+	case TypeObservation:
+		p.Observation = readObservation(&reader)
+	case TypeObservationRequest:
+		p.RequestsProbe, p.MappedPort, minSize = reader.ReadUint(1) != 0, uint16(reader.ReadUint(2)), observationRequestSize
 	default:
+		reader.Fail()
+	}
+	if len(datagram) < minSize {
 		reader.Fail()
 	}
 	return p, reader.Err()

@@ -12,29 +12,29 @@ import (
 )
 
 var (
-	testRegistration = Registration{Instance: 7, Time: 99, Rate: wire.Mbit, Ticket: []byte("ticket"), Unavailable: []wire.GatewayID{3, 4}}
+	testObservation  = Observation{Token: 1, Cookie: Cookie{3, 4}, Address: netip.MustParseAddrPort("[2001:db8::1]:9"), IsProbe: true}
+	testRegistration = Registration{Instance: 7, Cookie: Cookie{3, 4}, Rate: wire.Mbit, Ticket: []byte("ticket"), Unavailable: []wire.GatewayID{3, 4}}
 	testPackets      = []Packet{
 		{Type: TypeHello, Token: 1, Version: 2},
 		{Type: TypeCookie, Token: 1, Version: 2, Cookie: Cookie{3, 4}},
 		{Type: TypeRegister, Token: 1, Cookie: Cookie{3, 4}, Handshake: []byte("request")},
 		{Type: TypeRegisterReply, Token: 1, Handshake: []byte("reply")},
 		{Type: TypeUnregistered, Channel: 5},
-		{Type: TypeProbe, Token: 1, Channel: 5},
-		{Type: TypeMappingTest, Token: 1, Relay: 6},
+		{Type: TypeObservation, Observation: testObservation},
+		{Type: TypeObservationRequest, Token: 1, RequestsProbe: true, MappedPort: 6},
 	}
 	testMessages = []Message{
 		{Kind: KindHeartbeat, Heartbeat: Heartbeat{SendTime: 1_800_000_000_000_001_000, SentBytes: 1 << 40, QueuedBytes: 9000, Full: true}},
 		{Kind: KindHeartbeat, Heartbeat: Heartbeat{ReplyOverdue: true}},
 		{Kind: KindLeaving},
-		{Kind: KindProbeRequest},
-		{Kind: KindProbeEcho, Token: 8},
-		{Kind: KindAccepted, Token: 8, ObservedAddress: netip.MustParseAddrPort("[2001:db8::1]:9"), ProbePort: 10, Ticket: []byte("ticket")},
+		{Kind: KindClaim, Claim: Claim{wire.IPv6, wire.ReachabilityPublic, testObservation}},
+		{Kind: KindAccepted, Ticket: []byte("ticket")},
 		{Kind: KindRefused},
 		{Kind: KindRedirect, Gateway: 11, Ticket: []byte("ticket")},
 		{Kind: KindHeartbeatReply, ShapingRate: 3 * wire.Mbit},
 		{Kind: KindIntroduction, Introduction: []byte("sealed")},
-		{Kind: KindProbeSent},
-		{Kind: KindClassified, Reachability: wire.ReachabilitySymmetric},
+		{Kind: KindDuplicateKey},
+		{Kind: KindClassified, Claim: Claim{Family: wire.IPv6}},
 	}
 )
 
@@ -153,6 +153,10 @@ func TestAnswersToUnverifiedAddressesDoNotAmplify(t *testing.T) {
 	hello, cookie := Packet{Type: TypeHello}.Append(nil), Packet{Type: TypeCookie}.Append(nil)
 	if _, err := ParsePacket(hello[:len(cookie)-1]); err == nil {
 		t.Error("a Hello that is smaller than its answer parses")
+	}
+	request, answer := Packet{Type: TypeObservationRequest}.Append(nil), Packet{Type: TypeObservation, Observation: testObservation}.Append(nil)
+	if _, err := ParsePacket(request[:2*len(answer)-1]); err == nil {
+		t.Error("an ObservationRequest that is smaller than its two answers parses")
 	}
 	if size := len(Packet{Type: TypeUnregistered}.Append(nil)); size > wire.RouteSize {
 		t.Errorf("Unregistered has %d bytes, more than the smallest forwarded datagram", size)

@@ -16,6 +16,7 @@ import (
 	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/testing/simulation"
@@ -34,9 +35,10 @@ const (
 // Network is a simulated fleet whose gateways exchange summaries.
 type Network struct {
 	*simulation.World
-	Manifest *identity.Manifest
-	Gateways []*Gateway
-	Entropy  *rand.ChaCha8
+	Manifest  *identity.Manifest
+	Gateways  []*Gateway
+	Directory *simulation.Endpoint
+	Entropy   *rand.ChaCha8
 	// IsDirectoryDown stops the exchange of summaries.
 	IsDirectoryDown bool
 
@@ -70,9 +72,19 @@ func NewNetwork(test testing.TB, seed byte, gatewayCount int, separateAddresses 
 	for _, g := range n.Gateways {
 		g.Restart()
 	}
+	n.startDirectory()
 	n.exchangeSummaries(n.Now())
 	test.Cleanup(func() { n.checkError(n.Err()) })
 	return n
+}
+
+// startDirectory runs the UDP port of one directory.
+func (n *Network) startDirectory() {
+	key, err := identity.GenerateNodeKey(rand.NewChaCha8([32]byte{}))
+	n.checkError(err)
+	n.Directory = n.Listen(n.NewProcess(0), netip.MustParseAddrPort("203.0.113.1:7000"))
+	n.Directory.Start(nat.NewResponder(n.Directory, key.Signing))
+	n.Manifest.Directories = []identity.DirectoryEntry{{Addresses: []netip.AddrPort{n.Directory.GetLocalAddress()}, SigningKey: []byte(key.Signing[32:])}}
 }
 
 func (n *Network) checkError(err error) {
@@ -187,10 +199,9 @@ func (g *Gateway) Restart() {
 	probeHost := n.Listen(g.Process, netip.AddrPortFrom(g.Address.Addr(), ProbePort))
 	g.Registry = registry.NewRegistry(g.Data.Endpoint, registry.Config{
 		Gateway: g.ID, Key: g.key, Manifest: n.Manifest, State: relaystate.NewCell(), ProbeHost: probeHost,
-		ProbePort: ProbePort, SeparateAddresses: n.separateAddresses, Seed: relaywire.DrawSeed(n.Entropy),
+		SeparateAddresses: n.separateAddresses, Seed: relaywire.DrawSeed(n.Entropy),
 	})
 	g.Data.Start(g)
-	probeHost.Start(g.GetProbeMachine())
 }
 
 // HandleDatagram dispatches datagrams as a real gateway does.

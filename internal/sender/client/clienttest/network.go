@@ -80,10 +80,9 @@ func StartNetwork(t testing.TB) string {
 	node := gateway.New(gateway.Config{
 		ID: 1, Key: nodeKey, Manifest: store.Get(), SeparateAddresses: true, Seed: [32]byte(GenerateBytes(32)),
 		Shards:    []gateway.ShardEnvironment{{Host: endpoint, Dialer: egress.NewDialer(loop, egress.Config{Allow: allowed, Names: dns.NewCache(lookUpOrigin)})}},
-		ProbeHost: probeEndpoint, ProbePort: probeEndpoint.GetLocalAddress().Port(),
+		ProbeHost: probeEndpoint,
 	})
 	endpoint.Start(node.GetShard(0))
-	probeEndpoint.Start(node.GetProbeMachine())
 	for range relayCount {
 		host := listen()
 		host.Start(relay.New(host, relay.Config{Key: RequireValue(identity.GenerateKeyPair(rand.Reader)), Manifest: store.Get(), Seed: [32]byte(GenerateBytes(32))}))
