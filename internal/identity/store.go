@@ -82,6 +82,17 @@ func (s *ManifestStore) Subscribe(callback func(*Manifest)) {
 	}
 }
 
+// ListWarnings reports a failing disk, and a release that is newer than ownVersion.
+func (s *ManifestStore) ListWarnings(release Release, ownVersion string) (warnings []string) {
+	if err := s.GetStorageError(); err != nil {
+		warnings = append(warnings, err.Error())
+	}
+	if notice := release.DescribeUpgrade(ownVersion); notice != "" {
+		warnings = append(warnings, notice)
+	}
+	return warnings
+}
+
 // Announce records that a directory has the manifest with revision. It never blocks.
 func (s *ManifestStore) Announce(revision uint64) {
 	if revision > max(s.Get().GetRevision(), s.announcedRevision.Load()) {

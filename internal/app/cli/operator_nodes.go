@@ -11,7 +11,7 @@ import (
 )
 
 // bindOperatorNode is bindNode for the roles that the manifest lists.
-func (p *program) bindOperatorNode(command *cobra.Command, role daemon.RoleConfig, source *daemon.ManifestSource) {
+func (p *program) bindOperatorNode(command *cobra.Command, role daemon.RoleConfig, source *daemon.ManifestSource) *daemon.NodeConfig {
 	node := p.bindNode(command, role, "", "local address (default: all interfaces, and the node's port in the manifest)")
 	command.Flags().StringVar(&source.ManifestPath, "manifest", "", "signed manifest `FILE`, for the first start")
 	command.Flags().StringVar(&source.Network, "network", "", "network `STRING` whose directories serve the manifest, instead of --manifest")
@@ -25,6 +25,7 @@ func (p *program) bindOperatorNode(command *cobra.Command, role daemon.RoleConfi
 			return err
 		},
 	})
+	return node
 }
 
 func (p *program) newGatewayCommand() *cobra.Command {
@@ -37,7 +38,7 @@ SIGTERM or SIGINT starts a drain: users move to other gateways, and open flows g
 		Example: "  lirra gateway key\n  lirra gateway --manifest manifest.json",
 	}
 	settings := &daemon.GatewayConfig{}
-	p.bindOperatorNode(command, settings, &settings.ManifestSource)
+	command.AddCommand(newFlowsCommand(p.bindOperatorNode(command, settings, &settings.ManifestSource)))
 	flags, limits := command.Flags(), &settings.Limits
 	flags.Var(config.NewCount(&settings.LoopCount, 0, 0, daemon.MaxLoopCount), "loops", "number of event loops (default: one per core, at most 4)")
 	flags.Var(config.NewCount(&settings.ProbePort, 0, 0, math.MaxUint16), "probe-port", "UDP `PORT` that tests relays' NATs (default: the listen port plus 1)")

@@ -35,7 +35,7 @@ func (c *DirectoryConfig) startService(ctx context.Context, node NodeConfig) (*s
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
 	return &service{
-		run: self.addReplication(server.Run), address: server.GetAddress().String(),
+		run: self.addBackgroundTasks(server.Run), address: server.GetAddress().String(),
 		handlers: map[string]http.Handler{"GET /{$}": dashboard.NewHandler(server, self.store)},
 		fillStatus: func(status *Status) {
 			if status.Directory = new(server.GetStatus()); status.Directory.CellCount == 0 {

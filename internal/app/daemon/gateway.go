@@ -17,6 +17,7 @@ import (
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/gateway/egress"
 	"lirra.example/lirra/internal/gateway/egress/dns"
+	"lirra.example/lirra/internal/gateway/flowlog"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
@@ -58,6 +59,7 @@ type gatewayService struct {
 	config  GatewayConfig
 	address netip.AddrPort
 	entry   identity.GatewayEntry
+	flowLog *flowlog.Log
 	loops   []*netio.Loop
 	gateway *gateway.Gateway
 	// summary belongs to the latest table, and pushTime to the latest one that a directory accepted.
@@ -130,10 +132,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		ProbeHost:         probeEndpoint,
 		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
 	}
-	policy := egress.Config{Sources: s.config.EgressSources, Names: dns.NewCache(dns.LookUpSystem), Allow: s.config.EgressAllow, Logger: s.logger}
-	for _, publicAddress := range s.entry.Addresses {
-		policy.OwnAddresses = append(policy.OwnAddresses, publicAddress.Addr())
-	}
+	policy := egress.Config{Sources: s.config.EgressSources, Names: dns.NewCache(dns.LookUpSystem), Allow: s.config.EgressAllow, GetManifest: s.store.Get, FlowLog: s.flowLog, Logger: s.logger}
 	for index, loop := range s.loops {
 		config.Shards = append(config.Shards, gateway.ShardEnvironment{Host: endpoints[index], Dialer: egress.NewDialer(loop, policy), GetDrainTime: loop.GetDrainTime})
 	}
@@ -199,6 +198,7 @@ func (s *gatewayService) fillStatus(status *Status) {
 		loop.Call(func(machine.Time) { snapshot.Loops = append(snapshot.Loops, loop.GetCounters()) })
 	}
 	status.Gateway = snapshot
+	status.addWarning(s.flowLog.GetError())
 	status.addWarning(s.store.GetStorageError())
 	switch {
 	case manifest.FindGateway(s.entry.ID) == nil:

@@ -2,17 +2,24 @@ package daemon
 
 import (
 	"context"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"lirra.example/lirra/internal/gateway/flowlog"
 	"lirra.example/lirra/internal/identity"
 )
+
+// FlowLogDirectoryName is the name of the flow log in a gateway's state directory.
+const FlowLogDirectoryName = "flows"
 
 // gatewaySupervisor runs one gatewayService at a time, for the entry that the manifest currently has for the node's key.
 type gatewaySupervisor struct {
 	*operatorIdentity
 	config  *GatewayConfig
 	node    NodeConfig
+	flowLog *flowlog.Log
 	current atomic.Pointer[gatewayService]
 	// updates receives a value after each change of the manifest.
 	updates chan struct{}
@@ -24,6 +31,7 @@ func (c *GatewayConfig) startService(ctx context.Context, node NodeConfig) (*ser
 		return nil, err
 	}
 	s := &gatewaySupervisor{operatorIdentity: self, config: c, node: node, updates: make(chan struct{}, 1)}
+	s.flowLog = flowlog.New(filepath.Join(node.StateDirectory, FlowLogDirectoryName), func() time.Duration { return s.store.Get().FlowLogRetention })
 	if err := s.startGateway(*s.findEntry()); err != nil {
 		return nil, err
 	}
@@ -36,7 +44,7 @@ func (c *GatewayConfig) startService(ctx context.Context, node NodeConfig) (*ser
 		node.Logger.Info("manifest loaded", "serial", manifest.GetLatestSerial())
 	})
 	return &service{
-		address: s.current.Load().address.String(), run: self.addReplication(s.run),
+		address: s.current.Load().address.String(), run: self.addBackgroundTasks(s.run, s.flowLog.Run),
 		fillStatus: func(status *Status) { s.current.Load().fillStatus(status) },
 	}, nil
 }
@@ -51,7 +59,7 @@ func (s *gatewaySupervisor) findEntry() *identity.GatewayEntry {
 }
 
 func (s *gatewaySupervisor) startGateway(entry identity.GatewayEntry) error {
-	started := &gatewayService{operatorIdentity: s.operatorIdentity, config: *s.config, entry: entry}
+	started := &gatewayService{operatorIdentity: s.operatorIdentity, config: *s.config, entry: entry, flowLog: s.flowLog}
 	if err := started.start(selectListenAddress(s.node.ListenAddress, entry.Addresses)); err != nil {
 		return err
 	}

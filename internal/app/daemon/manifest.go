@@ -62,14 +62,16 @@ func (s ManifestSource) loadIdentity(ctx context.Context, role Role, node NodeCo
 	return &operatorIdentity{key, store, bootstrap, discovery.NewReplicator(key.Signing, store, node.Logger), node.Logger}, nil
 }
 
-// addReplication returns a function that calls run, and keeps the manifest and policy current until that returns.
-func (o *operatorIdentity) addReplication(run func(ctx context.Context) error) func(ctx context.Context) error {
+// addBackgroundTasks returns a function that calls run. Until that returns, it runs roleTasks and keeps the manifest and policy current.
+func (o *operatorIdentity) addBackgroundTasks(run func(ctx context.Context) error, roleTasks ...func(ctx context.Context)) func(ctx context.Context) error {
 	return func(ctx context.Context) error {
 		var tasks sync.WaitGroup
 		defer tasks.Wait()
 		lifetime, stop := context.WithCancel(context.WithoutCancel(ctx))
 		defer stop()
-		tasks.Go(func() { o.replicator.Run(lifetime) })
+		for _, task := range append(roleTasks, o.replicator.Run) {
+			tasks.Go(func() { task(lifetime) })
+		}
 		// Polling needs no directory's key, so it also works after all of them were replaced.
 		tasks.Go(func() { discovery.PollManifest(lifetime, o.store, o.bootstrap, o.replicator.IsIsolated, o.logger) })
 		return run(ctx)

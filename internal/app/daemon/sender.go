@@ -127,4 +127,5 @@ func (s *senderService) close() error {
 func (s *senderService) fillStatus(status *Status) {
 	status.Sender = &SenderStatus{Status: s.client.GetStatus(), Proxy: s.server.GetCounters(), ForwardAddresses: s.forwardAddresses}
 	status.NotReadyReason = status.Sender.LastError
+	status.Warnings = append(status.Warnings, s.client.ListWarnings(status.Version)...)
 }

@@ -5,11 +5,14 @@ package egress
 import (
 	"cmp"
 	"log/slog"
+	"net"
 	"net/netip"
 	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/gateway/egress/dns"
+	"lirra.example/lirra/internal/gateway/flowlog"
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/wire"
@@ -24,8 +27,10 @@ type Config struct {
 	Sources SourcePool
 	// Allow lists prefixes that are reachable although they are not public, or are this host's.
 	Allow []netip.Prefix
-	// OwnAddresses are denied in addition to the addresses of the host's interfaces.
-	OwnAddresses []netip.Addr
+	// GetManifest, unless nil, provides the deny list and the operator's nodes, which are denied too.
+	GetManifest func() *identity.Manifest
+	// FlowLog may be nil.
+	FlowLog *flowlog.Log
 	// Timeout covers resolution and connection together. The default is 8 s.
 	Timeout time.Duration
 	// Names may be shared by several Dialers. The default is a cache of the system's resolver.
@@ -58,7 +63,7 @@ func NewDialer(loop *netio.Loop, config Config) *Dialer {
 	}
 	config.Sources = slices.DeleteFunc(slices.Clone(config.Sources), netip.Addr.IsUnspecified)
 	return &Dialer{
-		loop: loop, config: config, policy: newPolicy(config),
+		loop: loop, config: config, policy: newPolicy(config, net.InterfaceAddrs),
 		connect: loop.DialTCP, listenUDP: listenUDP,
 	}
 }

@@ -85,9 +85,9 @@ func newFixture(t *testing.T, config Config) *fixture {
 	f.Dialer = NewDialer(loop, config)
 	f.connect = f.connectMock
 	f.listenUDP = func(netip.Addr) (packetConn, error) { return nil, syscall.EMFILE }
-	f.policy.listInterfaceAddresses = func() ([]net.Addr, error) {
+	f.policy = newPolicy(f.config, func() ([]net.Addr, error) {
 		return []net.Addr{&net.IPNet{IP: net.ParseIP("203.0.113.1"), Mask: net.CIDRMask(24, 32)}}, nil
-	}
+	})
 	result := make(chan error)
 	go func() { result <- loop.Run(t.Context()) }()
 	t.Cleanup(func() {
@@ -142,7 +142,7 @@ func (f *fixture) checkDial(host string, port uint16, expectedReason wire.Reason
 }
 
 func TestDefaultPolicy(t *testing.T) {
-	f := newFixture(t, Config{OwnAddresses: []netip.Addr{netip.MustParseAddr("::ffff:203.0.113.2")}})
+	f := newFixture(t, Config{GetManifest: listGateway("::ffff:203.0.113.2")})
 	for _, address := range strings.Fields(`0.0.0.0 0.1.2.3 127.0.0.1 127.9.9.9 10.0.0.1 172.31.0.1 192.168.0.1 169.254.1.1
 		100.64.0.1 100.127.255.255 192.0.0.8 198.19.0.1 224.0.0.1 240.0.0.1 255.255.255.255 203.0.113.1 203.0.113.2
 		:: ::1 fe80::1 fe80::1%eth0 2001:db8::1%eth0 fc00::1 fd00::1 fec0::1 ff0e::1 ::ffff:127.0.0.1 ::ffff:203.0.113.1 ::10.0.0.1

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"lirra.example/lirra/internal/identity"
 )
 
 const (
@@ -31,10 +33,14 @@ var (
 	}
 )
 
-// policy decides which resolved destinations a gateway may reach. It is safe for concurrent use.
+// windowsServicePorts are those of RPC, NetBIOS and SMB. Worms scan them, and hosting providers treat that as an infection.
+var windowsServicePorts = []uint16{135, 137, 138, 139, 445}
+
+// policy decides which destinations a gateway may reach. It is safe for concurrent use, and never blocks.
 type policy struct {
 	allowedPrefixes        []netip.Prefix
-	ownAddresses           []netip.Addr
+	sources                []netip.Addr
+	getManifest            func() *identity.Manifest
 	listInterfaceAddresses func() ([]net.Addr, error)
 	logger                 *slog.Logger
 
@@ -42,28 +48,40 @@ type policy struct {
 	mutex              sync.Mutex
 	interfaceAddresses []netip.Addr
 	refreshTime        time.Time
+	// nodeAddresses holds those of the gateways and directories of indexedManifest.
+	nodeAddresses   map[netip.Addr]bool
+	indexedManifest *identity.Manifest
 }
 
-func newPolicy(config Config) *policy {
-	result := &policy{allowedPrefixes: config.Allow, listInterfaceAddresses: net.InterfaceAddrs, logger: config.Logger}
-	for _, address := range slices.Concat(config.OwnAddresses, config.Sources) {
-		result.ownAddresses = append(result.ownAddresses, address.Unmap())
+func newPolicy(config Config, listInterfaceAddresses func() ([]net.Addr, error)) *policy {
+	result := &policy{allowedPrefixes: config.Allow, getManifest: config.GetManifest, listInterfaceAddresses: listInterfaceAddresses, logger: config.Logger, refreshTime: time.Now()}
+	if empty := new(identity.Manifest); config.GetManifest == nil {
+		result.getManifest = func() *identity.Manifest { return empty }
 	}
+	for _, address := range config.Sources {
+		result.sources = append(result.sources, address.Unmap())
+	}
+	result.refreshInterfaceAddresses()
 	return result
 }
 
+func (p *policy) isNameDenied(name string) bool { return p.getManifest().Policy.IsDomainDenied(name) }
+
 func (p *policy) isAllowed(destination netip.AddrPort) bool {
-	address := destination.Addr().Unmap()
-	if destination.Port() == 0 || destination.Port() == smtpPort || address.IsUnspecified() || address.Zone() != "" {
-		return false
-	}
-	if containsAddress(p.allowedPrefixes, address) {
-		return true
-	}
+	address, port, manifest := destination.Addr().Unmap(), destination.Port(), p.getManifest()
+	translated := address
 	if nat64Prefix.Contains(address) {
-		address = netip.AddrFrom4([4]byte(address.AsSlice()[12:]))
+		translated = netip.AddrFrom4([4]byte(address.AsSlice()[12:]))
 	}
-	return isPublic(address) && !p.isOwnAddress(address)
+	switch denials := &manifest.Policy; {
+	case port == 0 || port == smtpPort || address.IsUnspecified() || address.Zone() != "",
+		denials.IsPortDenied(port) || denials.IsAddressDenied(address) || denials.IsAddressDenied(translated):
+		return false
+	case containsAddress(p.allowedPrefixes, address):
+		return true
+	default:
+		return isPublic(translated) && !slices.Contains(windowsServicePorts, port) && !p.isOperatorAddress(manifest, translated)
+	}
 }
 
 func isPublic(address netip.Addr) bool {
@@ -75,23 +93,44 @@ func containsAddress(prefixes []netip.Prefix, address netip.Addr) bool {
 	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
 }
 
-func (p *policy) isOwnAddress(address netip.Addr) bool {
+// isOperatorAddress includes the other nodes, whose firewalls may trust this gateway's address.
+func (p *policy) isOperatorAddress(manifest *identity.Manifest, address netip.Addr) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if time.Since(p.refreshTime) > interfaceRefreshInterval {
-		p.refreshInterfaceAddresses()
+		p.refreshTime = time.Now()
+		go p.refreshInterfaceAddresses()
 	}
-	return slices.Contains(p.ownAddresses, address) || slices.Contains(p.interfaceAddresses, address)
+	if p.indexedManifest != manifest {
+		p.indexedManifest, p.nodeAddresses = manifest, indexNodeAddresses(manifest)
+	}
+	return p.nodeAddresses[address] || slices.Contains(p.sources, address) || slices.Contains(p.interfaceAddresses, address)
+}
+
+func indexNodeAddresses(manifest *identity.Manifest) map[netip.Addr]bool {
+	var addresses []netip.AddrPort
+	for _, entry := range manifest.Gateways {
+		addresses = append(addresses, entry.Addresses...)
+	}
+	for _, entry := range manifest.Directories {
+		addresses = append(addresses, entry.Addresses...)
+	}
+	index := make(map[netip.Addr]bool, len(addresses))
+	for _, address := range addresses {
+		index[address.Addr().Unmap()] = true
+	}
+	return index
 }
 
 // refreshInterfaceAddresses keeps the previous list on failure.
 func (p *policy) refreshInterfaceAddresses() {
-	p.refreshTime = time.Now()
 	entries, err := p.listInterfaceAddresses()
 	if err != nil {
 		p.logger.Warn("egress policy cannot list the interface addresses", "error", err)
 		return
 	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
 	p.interfaceAddresses = p.interfaceAddresses[:0]
 	for _, entry := range entries {
 		if prefix, err := netip.ParsePrefix(entry.String()); err == nil {

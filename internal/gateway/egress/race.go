@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"lirra.example/lirra/internal/gateway/flowlog"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -81,6 +82,7 @@ func (r *connectRace) startAttempt() {
 	r.addresses, r.lastFamily = slices.Delete(r.addresses, index, index+1), wire.GetFamily(address)
 	r.startedCount++
 	source, _ := r.dialer.config.Sources.selectSource(r.user, r.lastFamily)
+	r.dialer.config.FlowLog.Add(flowlog.Record{User: r.user, Network: "tcp", Destination: netip.AddrPortFrom(address, r.port), Source: source})
 	r.cancels = append(r.cancels, r.dialer.connect(netip.AddrPortFrom(address, r.port), source, 0, r.handleResult))
 	r.startDelay(attemptDelay)
 }

@@ -29,6 +29,8 @@ func (d *Dialer) resolveHost(user wire.UserID, target wire.Target, done func(res
 			done(resolution{family: family, reason: wire.ReasonNetworkUnreachable})
 		case literal.IsValid():
 			done(resolution{family: family, addresses: []netip.Addr{literal}})
+		case d.policy.isNameDenied(name):
+			done(resolution{family: family, reason: wire.ReasonEgressDenied})
 		default:
 			d.config.Names.Resolve(user, dns.Question{Name: name, Family: family}, func(answer dns.Answer) {
 				if len(answer.Addresses) == 0 {

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"sync"
 
+	"lirra.example/lirra/internal/gateway/flowlog"
 	"lirra.example/lirra/internal/lru"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
@@ -106,6 +107,7 @@ func (a *association) sendDatagram(frame udpframe.Frame, addresses ...netip.Addr
 		if !found || !a.dialer.policy.isAllowed(destination) {
 			continue
 		}
+		a.dialer.config.FlowLog.AddDatagram(flowlog.Record{User: a.user, Network: "udp", Destination: destination, Source: source})
 		a.peerMutex.Lock()
 		a.peers.Put(destination.Addr(), struct{}{})
 		a.peerMutex.Unlock()

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
@@ -35,9 +36,11 @@ type Config struct {
 // Client is a running sender. It is safe for concurrent use.
 type Client struct {
 	*Opener
-	stop    context.CancelFunc
-	running sync.WaitGroup
-	done    chan struct{}
+	store      *identity.ManifestStore
+	expiryTime time.Time
+	stop       context.CancelFunc
+	running    sync.WaitGroup
+	done       chan struct{}
 	// loopError is valid once done is closed.
 	loopError error
 }
@@ -71,6 +74,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	}
 	wrapper := fallback.NewSenderWrapper(endpoint, loop, senderConfig.Logger)
 	client := &Client{Opener: &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: senderConfig.Logger}, stop: stop, done: make(chan struct{})}
+	client.store, client.expiryTime = store, invitation.Credential.Certificate.ExpiryTime.Time()
 	wrapper.SetMachine(client.sender)
 	endpoint.Start(wrapper)
 	store.Subscribe(func(manifest *identity.Manifest) {

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"lirra.example/lirra/internal/app/config"
+	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/gateway/flowlog"
+)
+
+// parseDestinationFilter accepts IP:PORT, an IP address or a prefix.
+func parseDestinationFilter(text string) (func(flowlog.Record) bool, error) {
+	if address, err := netip.ParseAddrPort(text); err == nil {
+		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+		return func(record flowlog.Record) bool { return record.Destination == address }, nil
+	}
+	prefix, err := config.ParsePrefix(text)
+	return func(record flowlog.Record) bool { return prefix.Contains(record.Destination.Addr()) }, err
+}
+
+func newFlowsCommand(node *daemon.NodeConfig) *cobra.Command {
+	var center time.Time
+	var window time.Duration
+	command := &cobra.Command{
+		Use: "flows {IP | IP:PORT | PREFIX}", Short: "List the users who connected to an address, from this gateway's flow log", Args: cobra.ExactArgs(1),
+		Example: "  lirra gateway flows 192.0.2.7:443 --time 2030-01-31T14:05:00+01:00",
+		RunE: func(command *cobra.Command, arguments []string) error {
+			isMatch, err := parseDestinationFilter(arguments[0])
+			if err != nil {
+				return err
+			}
+			center, directory := cmp.Or(center, time.Now()), filepath.Join(node.StateDirectory, daemon.FlowLogDirectoryName)
+			records, logStart, err := flowlog.Search(directory, center.Add(-window), center.Add(window), isMatch)
+			if err != nil {
+				return err
+			} else if logStart.IsZero() {
+				return fmt.Errorf("%s holds no records: `lirra network set-flow-log` enables the log, and --state-dir selects the gateway", directory)
+			}
+			t := newTable(command.OutOrStdout())
+			t.addField("Searched", "%s to %s", formatUTC(center.Add(-window)), formatUTC(center.Add(window)))
+			t.addRow("Log begins", formatUTC(logStart))
+			t.addHeader("TIME", "USER ID", "NETWORK", "DESTINATION", "SOURCE")
+			for _, record := range records {
+				t.addRow(formatUTC(record.Time), record.User, record.Network, record.Destination, string(record.Source.AppendTo(nil)))
+			}
+			return t.Flush()
+		},
+	}
+	command.Flags().Var(config.NewValue(&center, "TIME", "", parseTime), "time", "the time in question, in UTC unless it has an offset (default: now)")
+	command.Flags().Var(config.NewValue(&window, "DURATION", "10m", parseLongDuration), "window", "list the connections opened up to this long before or after --time")
+	return command
+}

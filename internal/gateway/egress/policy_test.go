@@ -1,0 +1,63 @@
+package egress
+
+import (
+	"context"
+	"net/netip"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/gateway/flowlog"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+func listGateway(address string) func() *identity.Manifest {
+	manifest := &identity.Manifest{Gateways: []identity.GatewayEntry{{Addresses: []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr(address), 7400)}}}}
+	return func() *identity.Manifest { return manifest }
+}
+
+func TestPolicyFollowsTheManifestsNodesAndDenyList(t *testing.T) {
+	var current atomic.Pointer[identity.Manifest]
+	current.Store(&identity.Manifest{})
+	f := newFixture(t, Config{GetManifest: current.Load, Allow: []netip.Prefix{netip.MustParsePrefix("198.51.100.0/24")}})
+	hosts := map[string]string{"192.0.2.1": "192.0.2.1", "name/2001:db8::2": "2001:db8::2", "198.51.100.3": "198.51.100.3", "64:ff9b::198.51.100.3": "64:ff9b::c633:6403"}
+	for host, address := range hosts {
+		f.checkDial(host, 22, wire.ReasonNone, address)
+	}
+	manifest := listGateway("192.0.2.1")()
+	manifest.Directories = []identity.DirectoryEntry{{Addresses: []netip.AddrPort{netip.MustParseAddrPort("[2001:db8::2]:7443")}}}
+	manifest.Policy.Restrictions = identity.Restrictions{
+		DeniedDomains: []string{"example.test"}, DeniedPorts: []uint16{6667}, DeniedPrefixes: []netip.Prefix{netip.MustParsePrefix("198.51.100.0/30")},
+	}
+	manifest.Policy.Normalize()
+	current.Store(manifest)
+	for host := range hosts {
+		f.checkDial(host, 22, wire.ReasonEgressDenied)
+	}
+	f.checkDial("WWW.Example.test.", 80, wire.ReasonEgressDenied)
+	f.checkDial("198.51.100.4", 6667, wire.ReasonEgressDenied)
+	f.checkDial("192.0.2.9", 445, wire.ReasonEgressDenied)
+	f.checkDial("198.51.100.4", 445, wire.ReasonNone, "198.51.100.4")
+}
+
+func TestFlowLogHasEachConnectionAndNotEachDatagram(t *testing.T) {
+	f, directory, startTime := openUDPFlow(t), t.TempDir(), time.Now()
+	f.config.FlowLog = flowlog.New(directory, func() time.Duration { return time.Hour })
+	f.checkDial("name/192.0.2.1", 80, wire.ReasonNone, "192.0.2.1")
+	for range 4 {
+		f.writeBytes(encodeFrame("192.0.2.2", 53, "query"))
+		receiveValue(t, f.conn.sent)
+	}
+	f.loop.Post(func(machine.Time) { f.socket.Reset() })
+	receiveValue(t, f.conn.closed)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
+	defer cancel()
+	f.config.FlowLog.Run(ctx)
+	records, _, err := flowlog.Search(directory, startTime, time.Now(), func(flowlog.Record) bool { return true })
+	// A datagram is recorded again if a new minute has begun.
+	if err != nil || len(records) < 2 || len(records) > 3 || records[0].Destination.String() != "192.0.2.1:80" || records[1].Destination.String() != "192.0.2.2:53" {
+		t.Errorf("the log has %v, with error %v", records, err)
+	}
+}

@@ -1,0 +1,120 @@
+// Package flowlog records which user connected to which address, for operators who must answer abuse reports.
+package flowlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"time"
+
+	"lirra.example/lirra/internal/lru"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	writeInterval = time.Second
+	// maxPendingCount bounds the records that wait for the disk.
+	maxPendingCount        = 1 << 17
+	maxRecentDatagramCount = 1 << 15
+)
+
+// Record describes one connection attempt, or the first datagram of a UDP flow to a destination in a minute.
+type Record struct {
+	Time        time.Time      `json:"time"`
+	User        wire.UserID    `json:"user,string"`
+	Network     string         `json:"network"`
+	Destination netip.AddrPort `json:"destination"`
+	// Source is the zero value if the kernel has chosen it.
+	Source netip.Addr `json:"source,omitzero"`
+}
+
+// Log appends records to segment files, and deletes them within the retention. It is safe for concurrent use.
+type Log struct {
+	directory    string
+	getRetention func() time.Duration
+
+	mutex           sync.Mutex
+	pending         []Record
+	recentDatagrams *lru.Cache[Record, struct{}]
+	droppedCount    int
+	lastError       error
+}
+
+// New returns the log in directory. While getRetention returns zero, it records and keeps nothing.
+func New(directory string, getRetention func() time.Duration) *Log {
+	return &Log{directory: directory, getRetention: getRetention, recentDatagrams: lru.New[Record, struct{}](maxRecentDatagramCount)}
+}
+
+// Add queues record with the current time. It never waits for the disk. A nil Log discards it.
+func (l *Log) Add(record Record) {
+	if l == nil || l.getRetention() == 0 {
+		return
+	}
+	record.Time = time.Now().UTC()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.pending) < maxPendingCount {
+		l.pending = append(l.pending, record)
+	} else {
+		l.droppedCount++
+	}
+}
+
+// AddDatagram is Add, unless it has added an equal record within the current minute.
+func (l *Log) AddDatagram(record Record) {
+	if l == nil || l.getRetention() == 0 {
+		return
+	}
+	record.Time = time.Now().Truncate(time.Minute)
+	l.mutex.Lock()
+	_, isRepeated := l.recentDatagrams.Get(record)
+	l.recentDatagrams.Put(record, struct{}{})
+	l.mutex.Unlock()
+	if !isRepeated {
+		l.Add(record)
+	}
+}
+
+// GetError describes the lost records and the latest failure, or returns nil.
+func (l *Log) GetError() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch {
+	case l.lastError != nil:
+		return fmt.Errorf("the flow log lacks %d records: %w", l.droppedCount, l.lastError)
+	case l.droppedCount > 0:
+		return fmt.Errorf("the flow log lacks %d records: the disk of %s was slow or not writable", l.droppedCount, l.directory)
+	default:
+		return nil
+	}
+}
+
+// Run writes and deletes records until ctx ends.
+func (l *Log) Run(ctx context.Context) {
+	for ticks, isLive := time.Tick(writeInterval), true; isLive; l.flush(time.Now()) {
+		select {
+		case <-ctx.Done():
+			isLive = false
+		case <-ticks:
+		}
+	}
+}
+
+func (l *Log) flush(now time.Time) {
+	l.mutex.Lock()
+	records, retention := l.pending, l.getRetention()
+	l.pending = nil
+	l.mutex.Unlock()
+	var writeError error
+	if len(records) > 0 && retention > 0 {
+		writeError = appendRecords(l.directory, records, retention)
+	}
+	err := errors.Join(writeError, removeExpiredSegments(l.directory, now, retention))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.lastError = err; writeError != nil {
+		l.droppedCount += len(records)
+	}
+}
