@@ -19,15 +19,6 @@ const (
 	maxHandshakeInterval = 2 * time.Second
 	refusalRetryInterval = 5 * time.Second
 
-	// gatewayTimeout ends a session that confirms nothing while the local link works.
-	// A response may already have waited 1.2 s in the gateway's scheduler, and the sum must stay below 10 s.
-	gatewayTimeout = 8500 * time.Millisecond
-	// gatewayOutageTimeout does the same from the start of the outage. A busy session notices
-	// an outage within 1.5 s, and its responses are the ones that have waited longest.
-	gatewayOutageTimeout = 6500 * time.Millisecond
-	// sessionTimeout ends a session whatever the cause of its silence. It exceeds
-	// a 60 s outage by a keepalive interval and the time to notice the link's return.
-	sessionTimeout = 65 * time.Second
 	// suspendDelay is the time without flows after which a sender sends nothing.
 	suspendDelay = 5 * time.Minute
 )
@@ -37,7 +28,7 @@ type gatewayConnection struct {
 	sender  *Sender
 	gateway *identity.GatewayEntry
 	window  *window.Window
-	session *transport.Session
+	session *transport.SenderSession
 
 	initiator    *handshake.Initiator
 	handshakeTag wire.SessionID
@@ -106,9 +97,9 @@ func (c *gatewayConnection) isHandshakeOverdue(now machine.Time, timeout time.Du
 }
 
 func (c *gatewayConnection) markUsed(now machine.Time) {
-	if c.getFlowCount() > 0 && now.Sub(c.session.GetLastReceiveTime()) > sessionTimeout {
-		// The process was paused, and a transmitted open could not move to the next session.
-		c.session.Close(now, wire.ReasonSessionLost, true)
+	if pause := c.sender.host.GetLastPause(); pause.End > c.usedAt && c.session != nil {
+		// The pause may have ended the session, and a transmitted open could not move to the next one.
+		c.advance(now)
 	}
 	if c.isSuspended {
 		c.isSuspended, c.hasConnected = false, false
@@ -132,7 +123,7 @@ func (c *gatewayConnection) advance(now machine.Time) machine.Time {
 	c.window.Advance(now)
 	deadline := machine.Never
 	if c.session != nil {
-		deadline = min(c.checkTimeouts(now), c.session.Advance(now), c.window.TestLink(now))
+		deadline = min(c.session.Advance(now), c.window.TestLink(now))
 		if reason := c.session.GetCloseReason(); reason != wire.ReasonNone {
 			c.sender.config.Logger.Warn("session ended", "gateway", c.gateway.Name, "reason", reason.String())
 			c.session, c.isDraining = nil, false
@@ -143,36 +134,6 @@ func (c *gatewayConnection) advance(now machine.Time) machine.Time {
 		deadline = c.advanceHandshake(now)
 	}
 	return min(deadline, c.window.GetDeadline(now))
-}
-
-// checkTimeouts breaks flows when the gateway has confirmed nothing for too long.
-// Any flow might have a push pending, unless the fault is the user's own link.
-func (c *gatewayConnection) checkTimeouts(now machine.Time) machine.Time {
-	outageStart := c.session.GetOutageStart()
-	if outageStart == 0 {
-		c.localLinkAt = 0
-		return machine.Never
-	}
-	confirmedAt := c.session.GetLastConfirmTime()
-	if c.session.GetFlowCount() == 0 {
-		confirmedAt = outageStart
-	}
-	deadline := confirmedAt.Add(gatewayTimeout)
-	if c.localLinkAt != 0 {
-		deadline = min(deadline, max(outageStart.Add(gatewayOutageTimeout), c.localLinkAt.Add(transport.RecoveryDelay)))
-	}
-	if now < deadline {
-		return deadline
-	}
-	c.session.FailIncompleteFlows(now, wire.ReasonStalled)
-	deadline = confirmedAt.Add(sessionTimeout)
-	if c.localLinkAt != 0 {
-		deadline = c.localLinkAt.Add(transport.RecoveryDelay)
-	}
-	if now >= deadline || c.window.HasRunOut() {
-		c.session.Close(now, wire.ReasonGatewayUnreachable, false)
-	}
-	return deadline
 }
 
 func (c *gatewayConnection) recordLocalLink(now machine.Time) {
@@ -241,7 +202,7 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 		c.handshakeAt = now.Add(refusalRetryInterval)
 		return true
 	}
-	c.session = transport.NewSession(now, transport.Config{
+	c.session = transport.NewSenderSession(now, transport.Config{
 		ID: outcome.Session, SendKey: new(outcome.Keys.Send), ReceiveKey: new(outcome.Keys.Receive), Host: sender.host,
 		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: c,
 	})

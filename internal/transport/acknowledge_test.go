@@ -41,7 +41,7 @@ func TestLastAckAloneConfirmsALosslessBurst(t *testing.T) {
 	}
 }
 
-func TestSkippedNumberBetweenUntrackedPacketsCausesNoDoubt(t *testing.T) {
+func TestSkippedNumberBetweenUntrackedPacketsIsNoLoss(t *testing.T) {
 	pair := newIdlePair(t)
 	sender, path := pair.sender.session, pair.sender.session.paths[0]
 	for range 8 * skipInterval {
@@ -49,8 +49,8 @@ func TestSkippedNumberBetweenUntrackedPacketsCausesNoDoubt(t *testing.T) {
 		sender.sendUntracked(pair.now, path, append(sender.beginPacket(path), byte(wire.FramePadding)))
 		pair.deliver(&pair.sender, &pair.gateway, nil)
 		pair.gateway.session.transmitAck(pair.now)
-		if pair.deliver(&pair.gateway, &pair.sender, nil); path.doubt.size != 0 {
-			t.Fatalf("packet %d is in doubt with skippedNumber = %d", path.doubt.number, path.skippedNumber)
+		if pair.deliver(&pair.gateway, &pair.sender, nil); path.lease.loss.size != 0 {
+			t.Fatalf("a packet before %d counts as lost with skippedNumber = %d", path.nextNumber, path.skippedNumber)
 		}
 	}
 	if path.skippedNumber == 0 {

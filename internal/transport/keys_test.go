@@ -5,6 +5,7 @@ import (
 	"crypto/cipher"
 	"testing"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -39,7 +40,7 @@ func (c countingCipher) Seal(buffer, nonce, plaintext, additionalData []byte) []
 
 // sealPing returns an authentic packet of the sender with the given path ID and number.
 func (p *testPair) sealPing(id wire.PathID, number wire.PacketNumber) []byte {
-	sender, path := &p.sender, &Path{ID: id, Relay: 1, nextNumber: number, unpooled: &unpooledState{}}
+	sender, path := &p.sender, &Path{leaseEnd: machine.Never, ID: id, Relay: 1, nextNumber: number, unpooled: &unpooledState{}}
 	sender.session.sealPacket(p.now, path, append(sender.session.beginPacket(path), byte(wire.FramePing)))
 	datagram := sender.sent
 	sender.sent, sender.sentSizes = nil, nil
@@ -89,7 +90,7 @@ func TestDownloadMovesToAPathOfTheNextEpoch(t *testing.T) {
 	pair.runSteps(100, nil)
 	sender, gateway := pair.sender.session, pair.gateway.session
 	sender.pathIDs.add(wire.PathsPerEpoch - 1)
-	sender.AddPath(pair.now, 1, relayAddress, 0, &ProbeBudget{})
+	sender.AddPath(pair.now, 1, relayAddress, 0, &RelayBudget{})
 	pair.runSteps(100, nil)
 	sender.RemovePath(pair.now, sender.FindPath(1))
 	gateway.RemovePath(pair.now, gateway.FindPath(1))
@@ -131,7 +132,7 @@ func TestForgedPacketsDeriveOnlyTheNextKeys(t *testing.T) {
 	pair.requirePingAccepted(t, 1, 2)
 	for id := wire.PathID(1); id < 1<<16; id += wire.PathsPerEpoch / 2 {
 		for number := wire.PacketNumber(0); number < 1<<packetNumberBits; number += wire.PacketsPerEpoch / 2 {
-			header := pair.sender.session.beginPacket(&Path{ID: id, nextNumber: number})
+			header := pair.sender.session.beginPacket(&Path{leaseEnd: machine.Never, ID: id, nextNumber: number})
 			if pair.isAcceptedByGateway(append(header, make([]byte, 1+wire.TagSize)...)) {
 				t.Fatalf("the gateway accepted forged packet %d of path %d", number, id)
 			}
@@ -158,7 +159,7 @@ func TestExhaustedPathIDsEndTheSession(t *testing.T) {
 	pair.runSteps(100, nil)
 	sender := pair.sender.session
 	sender.pathIDs.add(maxPathID - 1)
-	sender.AddPath(pair.now, 1, relayAddress, 0, &ProbeBudget{})
+	sender.AddPath(pair.now, 1, relayAddress, 0, &RelayBudget{})
 	if pair.runSteps(1, nil); sender.GetCloseReason() != wire.ReasonSessionLost || !pair.sender.socket.isReset {
 		t.Errorf("the close reason is %v and isReset is %t, expected a lost session and a reset", sender.GetCloseReason(), pair.sender.socket.isReset)
 	}

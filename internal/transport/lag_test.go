@@ -29,7 +29,7 @@ func TestOneSessionCannotRaiseTheInputLag(t *testing.T) {
 	pair.now = pair.now.Add(lagInterval)
 	var frames []byte
 	for range 2 * minLagSampleCount {
-		frames = appendAckHeader(pair.now.Add(-time.Minute), frames)
+		frames = wire.AckHeader{Time: convertToTicks(pair.now.Add(-time.Minute))}.Append(frames)
 	}
 	pair.injectFrames(frames)
 	if lag := pair.gateway.session.Resources.inputLag.get(pair.now); lag != 0 {
@@ -58,13 +58,13 @@ func TestFallingLagAfterAPauseDoesNotThrottle(t *testing.T) {
 	}
 }
 
-func TestAttestationExcludesUnpolledSocketEvents(t *testing.T) {
+func TestWatermarkExcludesUnpolledSocketEvents(t *testing.T) {
 	pair := newIdlePair(t)
 	drainTime := pair.now
 	pair.gateway.session.Resources.RecordDrain(drainTime)
 	pair.runSteps(3900, nil)
-	if excess := pair.sender.session.attestedAt.Sub(drainTime); excess > 0 {
-		t.Errorf("the attestation covers %v after the last poll of the origins' sockets", excess)
+	if excess := pair.sender.session.role.getWaitStart(pair.now).Sub(drainTime); excess > 0 {
+		t.Errorf("the watermark covers %v after the last poll of the origins' sockets", excess)
 	}
 }
 
@@ -116,21 +116,6 @@ func TestFalseDelaysDoNotThrottleBesideAnHonestSession(t *testing.T) {
 		}
 		if lag := resources.inputLag.get(now); 2*lag > probeInterval {
 			t.Fatalf("input lag = %v after %v, which slows the probes of all sessions", lag, elapsed)
-		}
-	}
-}
-
-func TestSendersOutageTimerBacksOffFullyOnlyInACongestedStart(t *testing.T) {
-	const rtt = 2 * time.Second
-	for age, expected := range map[time.Duration]time.Duration{0: 3*rtt + outageTimeout, congestedStartDuration: maxCongestedOutageDelay} {
-		sender := newTestPair(t).sender.session
-		now := sender.createdAt.Add(age)
-		sender.rate.commonRTT = commonRTT{}
-		for path := range wire.PathID(2) {
-			sender.rate.commonRTT.addSample(now, path+1, now.Add(-rtt), rtt)
-		}
-		if actual := sender.getOutageTime(now, now.Add(rtt)).Sub(now); actual != expected {
-			t.Errorf("outage timeout = %v at a session age of %v, expected %v", actual, age, expected)
 		}
 	}
 }

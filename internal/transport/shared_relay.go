@@ -112,7 +112,7 @@ func (p *Path) updateRateHint(now machine.Time) bool {
 	}
 	p.hintedAt = now
 	share := p.shared.GetRateHint(now)
-	if p.state == pathHealthy && share > p.hintedRate.Scale(0.95) && share < p.hintedRate.Scale(1.05) {
+	if p.state == pathActive && share > p.hintedRate.Scale(0.95) && share < p.hintedRate.Scale(1.05) {
 		return false
 	}
 	p.hintedRate = share

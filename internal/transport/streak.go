@@ -7,6 +7,8 @@ const (
 	maxStreakScore = 12
 	// maxStreakRecoveries is how often probes may restore a path within one streak.
 	maxStreakRecoveries = 3
+	// evictionLoss is the loss, beyond that of the session's other paths, that fails a path.
+	evictionLoss = 0.17
 )
 
 // lossStreak finds a relay that passes probes and drops data. Such a path gets too
@@ -34,5 +36,20 @@ func (l *lossStreak) recordRecovery() {
 // hasPersistentLoss reports whether path loses data that the session's other paths deliver.
 func (s *Session) hasPersistentLoss(path *Path) bool {
 	return path.window.HasSustainedLoss() && path.window.LossFraction > evictionLoss+2*s.getMeanLoss(path) ||
-		path.state == pathSuspect && path.doubt.streak.recoveryCount == maxStreakRecoveries && s.getMeanLoss(path) < evictionLoss
+		path.state == pathSuspect && path.streak.recoveryCount == maxStreakRecoveries && s.getMeanLoss(path) < evictionLoss
+}
+
+// getMeanLoss returns the mean loss of the healthy paths other than excluded, or 1 if there are none.
+func (s *Session) getMeanLoss(excluded *Path) float32 {
+	var sum, count float32
+	for _, path := range s.paths {
+		if path != excluded && path.state == pathActive {
+			sum += path.window.LossFraction
+			count++
+		}
+	}
+	if count == 0 {
+		return 1
+	}
+	return sum / count
 }

@@ -17,8 +17,7 @@ const TickDuration = 1 << 17 * time.Nanosecond
 // PacketRange is the packet numbers from First to Last, inclusive.
 type PacketRange struct{ First, Last PacketNumber }
 
-// AckBlock reports the packets received on one path. An acknowledgment frame is
-// its type, the send time as 4 bytes of Ticks, a block count, the blocks and any notices.
+// AckBlock reports the packets received on one path.
 type AckBlock struct {
 	Path ShortPathID
 	// Delay is the time from the arrival of the highest packet to the frame's send time.

@@ -27,7 +27,7 @@ func newPollingWindow() (*Window, *recordingDirectory) {
 	directory, failoverAt := &recordingDirectory{}, firstPollTime.Add(-minRelayArrivalDelay)
 	w := New(Config{
 		Directory: directory, Policy: Adaptive{}, NAT: &NAT{}, LookupBackoff: &LookupBackoff{}, SignalRTT: &SignalRTT{},
-		Random: rand.New(rand.NewPCG(1, 1)), Counters: &Counters{},
+		Random: rand.New(rand.NewPCG(1, 1)), Counters: &Counters{}, Relays: &RelayTable{},
 	}, 1)
 	w.rescueSince, w.cache.answeredAt = failoverAt, failoverAt
 	w.ExpectRelays(failoverAt)

@@ -20,7 +20,7 @@ type Size struct {
 // Observation is what a sender knows of one member of its window.
 type Observation struct {
 	Time      machine.Time
-	Session   *transport.Session
+	Session   *transport.SenderSession
 	Path      *transport.Path
 	Candidate discovery.Candidate
 	Age       time.Duration

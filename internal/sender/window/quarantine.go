@@ -5,53 +5,100 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
 const (
 	initialQuarantine      = 30 * time.Second
 	maxQuarantineDoublings = 7
-	maxQuarantineCount     = 128
-	// An entry is kept for retentionFactor times its quarantine after that has ended.
+	// shortQuarantine replaces initialQuarantine for a relay that was silent or detached, while its window lacks candidates.
+	shortQuarantine = time.Second
+	// An eviction is remembered for retentionFactor times its quarantine after that has ended.
 	// Doubling would not have delayed a relay that was not drawn for so long.
 	retentionFactor = 8
-	// depletedQuarantine replaces initialQuarantine in a depleted window, for a relay that was silent or detached.
-	depletedQuarantine = time.Second
+	// Beyond maxRecordCount records, the oldest evictions are forgotten.
+	maxRecordCount = 160
+	// maxUsedRelayCount covers over four hours of a sender that is always busy.
+	maxUsedRelayCount = 8192
 )
 
-type quarantineEntry struct {
-	relay                wire.RelayID
-	until, depletedUntil machine.Time
-	offenseCount         int
-	verdict              wire.Verdict
+// relayRecord is what a sender remembers of one relay.
+type relayRecord struct {
+	relay  wire.RelayID
+	budget transport.RelayBudget
+	// evictedAt and the fields below it describe the last eviction.
+	evictedAt     machine.Time
+	gateway       wire.GatewayID
+	doublingCount uint8
+	verdict       wire.Verdict
+	wasAbsent     bool
 }
 
-func (e quarantineEntry) getDoublingCount() int { return min(e.offenseCount-1, maxQuarantineDoublings) }
-
-func (e quarantineEntry) isExpired(now machine.Time) bool {
-	return now.Sub(e.until) >= retentionFactor*initialQuarantine<<e.getDoublingCount()
+func (r *relayRecord) isQuarantined(now machine.Time, initialDuration time.Duration) bool {
+	return now.Sub(r.evictedAt) < initialDuration<<r.doublingCount
 }
 
-// quarantine remembers the most recently evicted relays, oldest first.
-type quarantine []quarantineEntry
-
-// find returns the relay's entry, or the zero entry.
-func (q quarantine) find(relay wire.RelayID) quarantineEntry {
-	if index := slices.IndexFunc(q, func(entry quarantineEntry) bool { return entry.relay == relay }); index >= 0 {
-		return q[index]
-	}
-	return quarantineEntry{}
+// RelayTable holds the quarantines and budgets of the relays that a sender has used, in any of its windows,
+// so a relay gains nothing from a new session or another cell. The zero value is empty.
+type RelayTable struct {
+	// records and usedRelays are in order of age. usedRelays holds the relays whose records have expired.
+	records    []*relayRecord
+	usedRelays []wire.RelayID
 }
 
-func (q *quarantine) add(now machine.Time, relay wire.RelayID, verdict wire.Verdict, wasAbsent bool) {
-	entry := quarantineEntry{relay: relay, offenseCount: q.find(relay).offenseCount + 1, verdict: verdict}
-	*q = slices.DeleteFunc(*q, func(other quarantineEntry) bool { return other.relay == relay || other.isExpired(now) })
-	if len(*q) == maxQuarantineCount {
-		*q = slices.Delete(*q, 0, 1)
+func (t *RelayTable) findRecord(relay wire.RelayID) *relayRecord {
+	if index := slices.IndexFunc(t.records, func(record *relayRecord) bool { return record.relay == relay }); index >= 0 {
+		return t.records[index]
 	}
-	entry.until = now.Add(initialQuarantine << entry.getDoublingCount())
-	if entry.depletedUntil = entry.until; wasAbsent {
-		entry.depletedUntil = now.Add(depletedQuarantine << entry.getDoublingCount())
+	return nil
+}
+
+// getRecord returns the record of relay, and creates it if necessary.
+func (t *RelayTable) getRecord(now machine.Time, relay wire.RelayID) *relayRecord {
+	if record := t.findRecord(relay); record != nil {
+		return record
 	}
-	*q = append(*q, entry)
+	record := &relayRecord{relay: relay}
+	if index := slices.Index(t.usedRelays, relay); index >= 0 {
+		t.usedRelays, record.budget = slices.Delete(t.usedRelays, index, index+1), transport.NewExpiredRelayBudget()
+	}
+	t.expireRecords(now)
+	t.records = append(t.records, record)
+	return record
+}
+
+func (t *RelayTable) expireRecords(now machine.Time) {
+	excessCount := len(t.records) - maxRecordCount
+	t.records = slices.DeleteFunc(t.records, func(record *relayRecord) bool {
+		if !record.budget.IsExpired(now) || excessCount <= 0 && record.isQuarantined(now, (1+retentionFactor)*initialQuarantine) {
+			return false
+		}
+		excessCount--
+		t.usedRelays = append(t.usedRelays, record.relay)
+		return true
+	})
+	t.usedRelays = slices.Delete(t.usedRelays, 0, max(len(t.usedRelays)-maxUsedRelayCount, 0))
+}
+
+// addEviction starts the quarantine of relay, which is twice as long as its previous one.
+func (t *RelayTable) addEviction(now machine.Time, gateway wire.GatewayID, relay wire.RelayID, verdict wire.Verdict, wasAbsent bool) {
+	record := t.getRecord(now, relay)
+	if record.evictedAt != 0 {
+		record.doublingCount = min(record.doublingCount+1, maxQuarantineDoublings)
+	}
+	record.evictedAt, record.gateway, record.verdict, record.wasAbsent = now, gateway, verdict, wasAbsent
+}
+
+// isQuarantined excepts a relay that only detached or was silent while the window has no others,
+// and one that detached to join this cell. Such a relay still gets no data before its revalidation.
+func (w *Window) isQuarantined(now machine.Time, relay wire.RelayID) bool {
+	switch record := w.Relays.findRecord(relay); {
+	case record == nil, record.verdict == wire.VerdictDetached && (record.gateway != w.gateway || w.GetRescueDuration(now) >= rescueLookupDelay):
+		return false
+	case record.wasAbsent && w.isDepleted(now):
+		return record.isQuarantined(now, shortQuarantine)
+	default:
+		return record.isQuarantined(now, initialQuarantine)
+	}
 }

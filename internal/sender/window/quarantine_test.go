@@ -5,21 +5,54 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
 func TestQuarantineForgetsOnlyRelaysThatDoNotReturn(t *testing.T) {
-	const repeatOffender, maxExpectedCount = wire.RelayID(0), 6
-	var entries quarantine
+	const returningRelay, maxExpectedCount = wire.RelayID(0), 6
+	var table RelayTable
 	now := machine.Time(time.Hour)
 	for relay := wire.RelayID(1); relay < 1000; relay++ {
 		now = now.Add(time.Minute)
-		entries.add(now, relay, wire.VerdictDead, true)
-		if now >= entries.find(repeatOffender).until.Add(2*time.Minute) {
-			entries.add(now, repeatOffender, wire.VerdictBlackhole, false)
+		table.addEviction(now, 1, relay, wire.VerdictDead, true)
+		if !table.getRecord(now, returningRelay).isQuarantined(now.Add(-2*time.Minute), initialQuarantine) {
+			table.addEviction(now, 1, returningRelay, wire.VerdictBlackhole, false)
 		}
 	}
-	if count := entries.find(repeatOffender).getDoublingCount(); len(entries) > maxExpectedCount || count != maxQuarantineDoublings {
-		t.Errorf("%d entries and %d doublings, expected at most %d and exactly %d", len(entries), count, maxExpectedCount, maxQuarantineDoublings)
+	if count := table.findRecord(returningRelay).doublingCount; len(table.records) > maxExpectedCount || count != maxQuarantineDoublings {
+		t.Errorf("%d records and %d doublings, expected at most %d and exactly %d", len(table.records), count, maxExpectedCount, maxQuarantineDoublings)
+	}
+}
+
+func TestTableKeepsOnlyTheIDsOfExpiredRecords(t *testing.T) {
+	var table RelayTable
+	now := machine.Time(time.Hour)
+	for relay := range wire.RelayID(maxUsedRelayCount + 1) {
+		now = now.Add(time.Minute)
+		budget := &table.getRecord(now, relay).budget
+		if *budget != (transport.RelayBudget{}) {
+			t.Fatalf("the budget of new relay %d is %+v, expected the zero value", relay, *budget)
+		}
+		budget.TakeHandshake(now, 200)
+	}
+	if len(table.records) != 1 {
+		t.Errorf("the table has %d records, expected 1", len(table.records))
+	}
+	for relay := range wire.RelayID(maxUsedRelayCount) {
+		if actual, expected := table.getRecord(now, relay).budget, transport.NewExpiredRelayBudget(); actual != expected {
+			t.Fatalf("the budget of relay %d is %+v, expected %+v", relay, actual, expected)
+		}
+	}
+}
+
+func TestQuarantineFollowsARelayToAnotherCell(t *testing.T) {
+	now := machine.Time(time.Hour)
+	for verdict, expected := range map[wire.Verdict]bool{wire.VerdictBlackhole: true, wire.VerdictDead: true, wire.VerdictDetached: false} {
+		w := New(Config{Policy: Adaptive{}, Relays: &RelayTable{}}, 2)
+		w.Relays.addEviction(now, 1, 7, verdict, false)
+		if actual := w.isQuarantined(now.Add(time.Second), 7); actual != expected {
+			t.Errorf("%v: isQuarantined = %t, expected %t", verdict, actual, expected)
+		}
 	}
 }

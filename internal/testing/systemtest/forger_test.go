@@ -22,7 +22,7 @@ type forger struct {
 	cipher.AEAD
 	window    *window.Window
 	initiator *handshake.Initiator
-	session   *transport.Session
+	session   *transport.SenderSession
 	counters  transport.Counters
 	// isSessionStopped leaves the session's key and paths to the test.
 	isSessionStopped bool
@@ -41,7 +41,7 @@ func (n *network) addForger(config link.Config) *forger {
 	f.window = window.New(window.Config{
 		LookupBackoff: &window.LookupBackoff{}, SignalRTT: &window.SignalRTT{},
 		Host: f.host, Directory: &deployment.DirectoryClient{Deployment: n.deployment, Process: f.process, Host: f.host},
-		Policy: window.Adaptive{}, NAT: &window.NAT{}, History: &window.History{}, Random: n.random, Entropy: n.entropy, Counters: &window.Counters{},
+		Policy: window.Adaptive{}, NAT: &window.NAT{}, Relays: &window.RelayTable{}, Random: n.random, Entropy: n.entropy, Counters: &window.Counters{},
 		IntroductionKey: identity.NewIntroductionKey(deployment.DrawSeed(n.entropy)),
 	}, n.deployment.Gateways[0].ID)
 	f.initiator = f.newInitiator()
@@ -86,7 +86,7 @@ func (f *forger) HandleDatagram(now machine.Time, source netip.AddrPort, datagra
 		outcome, err := f.initiator.Finish(datagram[wire.RouteSize:])
 		f.network.requireNoError(err)
 		f.AEAD = outcome.Keys.Send.DeriveCipher(wire.KeyEpoch{})
-		f.session = transport.NewSession(now, transport.Config{
+		f.session = transport.NewSenderSession(now, transport.Config{
 			ID: outcome.Session, SendKey: f, ReceiveKey: &outcome.Keys.Receive, Host: f.host,
 			Resources: transport.NewResources(1 << 30), Counters: &f.counters, Random: f.network.random, Owner: f,
 		})

@@ -53,8 +53,10 @@ func (f *forger) withholdAcks() {
 func (f *forger) acknowledgeOptimistically() {
 	f.expectEffect("a closed session", func() bool { return f.session.GetCloseReason() == wire.ReasonProtocolViolation })
 	f.editAcks(0, func(frames []byte) []byte {
-		reader, edited := wire.NewReader(frames[ackHeaderSize:]), slices.Clone(frames[:ackHeaderSize])
-		for range frames[ackHeaderSize-1] {
+		reader := wire.NewReader(frames[1:])
+		header := reader.ReadAckHeader()
+		edited := header.Append(nil)
+		for range header.BlockCount {
 			var block wire.AckBlock
 			reader.ReadAckBlock(&block)
 			block.Ranges[0].First, block.RangeCount = 1, 1

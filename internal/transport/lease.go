@@ -1,0 +1,159 @@
+package transport
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/wire"
+)
+
+// This file bounds the traffic into a relay that drops packets, whether or not it is ever evicted.
+// A packet is unvalidated until it, or a later one of at least its size on the same path, is confirmed.
+// The relay cannot have begun to drop before the oldest unvalidated packet of either end, and the path's
+// lease runs from that packet's send time. Nothing but a confirmation moves it. See docs/guarantees.md.
+const (
+	// maxDelayVariation is the assumed difference between the delays of two packets on their way to a relay.
+	maxDelayVariation = 3 * time.Second
+	// leaseDuration lets the last packet reach the relay within the promised 15 s.
+	leaseDuration = 15*time.Second - maxDelayVariation
+	// maxReorderDelay is the longest time by which a packet is assumed to overtake another on its path.
+	maxReorderDelay = 5 * time.Second
+	// listedAge is the age from which a path report lists a path, so that it does not shorten the other paths' leases.
+	listedAge = leaseDuration / 4
+)
+
+// pathLease holds the unvalidated packets of a path, other than those in flight.
+type pathLease struct {
+	loss unresolvedLoss
+	// peerSince is the send time of the peer's oldest unvalidated packet, or earlier.
+	peerSince machine.Time
+	// inheritedSince is the start of the lease of the relay's previous path, until a full-size echo arrives. Otherwise it is zero.
+	inheritedSince machine.Time
+	// lastLargeAt is the send time of the last packet above smallPacketSize.
+	lastLargeAt    machine.Time
+	isListedByPeer bool
+}
+
+// unresolvedLoss summarizes lost packets. A later confirmed packet may have overtaken them, and passed
+// before the relay began to drop. Only one that was sent maxReorderDelay after the newest rules that out.
+type unresolvedLoss struct {
+	// since is the earliest time at which the relay may have begun to drop, and newestAt the send time of the newest lost packet.
+	since, newestAt machine.Time
+	// size is that of the largest lost packet, or zero if there is none.
+	size int32
+	// needsProbe is set from the loss of a large packet to the confirmation of another.
+	needsProbe bool
+}
+
+// add records lost packets of up to size bytes that were sent from oldestAt to newestAt.
+func (l *unresolvedLoss) add(oldestAt, newestAt machine.Time, size int32) {
+	l.since, l.newestAt, l.size = min(cmp.Or(l.since, oldestAt), oldestAt), max(l.newestAt, newestAt), max(l.size, size)
+}
+
+func (l *unresolvedLoss) recordLost(packet *sentPacket) {
+	l.add(packet.sendTime, packet.sendTime, packet.size)
+	l.needsProbe = l.needsProbe || packet.size > smallPacketSize
+}
+
+func (l *unresolvedLoss) recordConfirmed(packet *sentPacket) {
+	switch {
+	case l.size == 0 || packet.size < l.size:
+	case packet.sendTime.Sub(l.newestAt) >= maxReorderDelay:
+		*l = unresolvedLoss{}
+	default:
+		l.since, l.needsProbe = max(l.since, packet.sendTime), false
+	}
+}
+
+// getUnvalidatedSince returns the send time of this end's oldest unvalidated packet, or now.
+func (p *Path) getUnvalidatedSince(now machine.Time) machine.Time {
+	return min(cmp.Or(p.trackedSince, now), cmp.Or(p.untrackedSince, now), cmp.Or(p.lease.loss.since, now), cmp.Or(p.lease.inheritedSince, now))
+}
+
+// getUnconfirmedSize returns the size of this end's largest packet that is neither confirmed nor known to be lost, or zero.
+func (p *Path) getUnconfirmedSize() (size int32) {
+	if p.untrackedSince != 0 {
+		size = max(size, p.untracked.maxSize)
+	}
+	for packet := p.getOldest(); packet != nil && size < congestion.PacketSize; packet = packet.next {
+		size = max(size, packet.size)
+	}
+	return size
+}
+
+// getLargeUnvalidatedTime returns the latest possible send time of an unvalidated packet above smallPacketSize, or zero.
+func (p *Path) getLargeUnvalidatedTime() machine.Time {
+	if max(p.getUnconfirmedSize(), p.lease.loss.size) <= smallPacketSize {
+		return 0
+	}
+	return max(p.lease.lastLargeAt, 1)
+}
+
+// getLeaseStart returns a time before which the relay has dropped no packet of either end.
+func (s *Session) getLeaseStart(now machine.Time, path *Path) machine.Time {
+	peerSince := path.lease.peerSince
+	if !path.lease.isListedByPeer {
+		peerSince = max(peerSince, s.peer.unlistedSince)
+	}
+	return min(path.getUnvalidatedSince(now), peerSince)
+}
+
+// closingPath is a path that ended with an unvalidated packet, and whose end the peer has not confirmed.
+type closingPath struct {
+	id               wire.PathID
+	unvalidatedSince machine.Time
+}
+
+// buildPathReport returns the report for an acknowledgment that is sent now. It is valid until the next call.
+func (s *Session) buildPathReport(now machine.Time) *wire.PathReport {
+	report, unlistedSince := &s.Resources.pathReport, now
+	report.Listed = report.Listed[:0]
+	addPath := func(id wire.PathID, since machine.Time) {
+		if now.Sub(since) < listedAge {
+			unlistedSince = min(unlistedSince, since)
+		} else {
+			report.Listed = append(report.Listed, wire.PathAge{Path: wire.ShortPathID(id), Age: wire.NewAge(now.Sub(since))})
+		}
+	}
+	for _, path := range s.paths {
+		addPath(path.ID, path.getUnvalidatedSince(now))
+	}
+	for _, path := range s.closingPaths {
+		addPath(path.id, path.unvalidatedSince)
+	}
+	report.UnlistedAge = wire.NewAge(now.Sub(unlistedSince))
+	return report
+}
+
+// applyPathReport applies the report of the peer's newest acknowledgment.
+func (s *Session) applyPathReport(now machine.Time, report *wire.PathReport) {
+	peer := &s.peer
+	peer.unlistedSince = peer.ackSentAt.Add(-report.UnlistedAge.GetDuration())
+	if len(report.Listed) == 0 && !peer.needsPathScan {
+		return
+	}
+	peer.needsPathScan = len(report.Listed) > 0
+	for _, path := range s.paths {
+		index := slices.IndexFunc(report.Listed, func(entry wire.PathAge) bool { return entry.Path == path.getShortID() })
+		if path.lease.isListedByPeer = index >= 0; index >= 0 {
+			path.lease.peerSince = max(path.lease.peerSince, peer.ackSentAt.Add(-report.Listed[index].Age.GetDuration()))
+			// The packet may have arrived, and only its acknowledgment was lost.
+			path.received.requestReport()
+		}
+		s.checkLease(now, path)
+	}
+}
+
+// addClosingPath keeps path in the path reports until the peer confirms its end.
+func (s *Session) addClosingPath(now machine.Time, path *Path) {
+	if since := path.getUnvalidatedSince(now); since < now && s.unconfirmedMessageCount < maxMessageCount && len(s.closingPaths) < MaxPathCount {
+		s.closingPaths = append(s.closingPaths, closingPath{path.ID, since})
+	}
+}
+
+func (s *Session) removeClosingPath(id wire.PathID) {
+	s.closingPaths = slices.DeleteFunc(s.closingPaths, func(path closingPath) bool { return path.id == id })
+}

@@ -1,0 +1,231 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestLaggingGatewayStillSuspectsPaths(t *testing.T) {
+	pair := newTestPair(t)
+	pair.runSteps(100, nil)
+	gateway := pair.gateway.session
+	path := gateway.paths[0]
+	for end := pair.now.Add(listedAge); path.IsHealthy(); pair.now = pair.now.Add(10 * time.Millisecond) {
+		if pair.now > end {
+			t.Fatalf("a path without confirmations is still healthy after %v", listedAge)
+		}
+		// Other paths and sessions keep confirming, late.
+		gateway.Resources.inputLag, gateway.monitor.confirmedAt = inputLag{lag: 2 * lagThreshold, intervalEnd: pair.now}, pair.now
+		gateway.Advance(pair.now)
+	}
+}
+
+func TestPeerTimeConvertsToALowerBound(t *testing.T) {
+	const clockOffset, oneWayDelay = 40 * time.Hour, 50 * time.Millisecond
+	var peer peerState
+	start := machine.Time(time.Hour)
+	peer.addClockSample(start, wire.Ticks((clockOffset+oneWayDelay)/wire.TickDuration))
+	peer.addClockSample(start.Add(5*time.Second), wire.Ticks((clockOffset+5*time.Second)/wire.TickDuration))
+	sentAt := start.Add(6 * time.Second)
+	actual := peer.convertToLocalTime(sentAt.Add(7*time.Second), convertToTicks(sentAt.Add(clockOffset)))
+	if difference := sentAt.Sub(actual); difference < 0 || difference > 2*oneWayDelay {
+		t.Errorf("the bound is %v before the send time, expected 0 to %v", difference, 2*oneWayDelay)
+	}
+}
+
+// messageSocket produces one message.
+type messageSocket struct {
+	endlessSocket
+	byteCount int
+}
+
+func (m *messageSocket) Read([][]byte) (int, error) { return m.byteCount, nil }
+
+func TestRepairedTailEndsTheWait(t *testing.T) {
+	const segmentCount = 2
+	pair := newTestPair(t)
+	pair.gateway.socket.isSource = false
+	pair.runSteps(100, nil)
+	flow := pair.gateway.session.flows[0]
+	flow.socket = &messageSocket{byteCount: segmentCount * wire.MaxSegmentSize}
+	flow.HandleSocketEvents(pair.now, machine.Readable)
+	pair.gateway.session.Advance(pair.now)
+	packetCount := 0
+	pair.deliver(&pair.gateway, &pair.sender, func(datagram []byte) {
+		if packetCount++; packetCount == segmentCount {
+			datagram[len(datagram)-1]++
+		}
+	})
+	pair.sender.session.Advance(pair.now)
+	if waitingSince := pair.sender.session.flows[0].receive.waitingSince; pair.sender.socket.writtenBytes != segmentCount*wire.MaxSegmentSize || waitingSince != 0 {
+		t.Errorf("written bytes = %d and waitingSince = %d, expected the whole message and 0", pair.sender.socket.writtenBytes, waitingSince)
+	}
+}
+
+func TestNoPathServesAsLastResortWithoutLease(t *testing.T) {
+	pair := newTestPair(t)
+	pair.runSteps(100, nil)
+	sender, now := pair.sender.session, pair.now.Add(leaseDuration)
+	sender.paths[0].received.highestAt = now
+	if count := len(sender.rankPaths(now, 1)); count != 0 {
+		t.Errorf("%d paths may carry control frames, expected 0", count)
+	}
+}
+
+// newIdlePair returns a session with one open flow that has carried no data.
+func newIdlePair(t testing.TB) *testPair {
+	pair := newTestPair(t)
+	pair.gateway.socket.isSource = false
+	pair.runSteps(100, nil)
+	return pair
+}
+
+func TestPeerTimeFollowsClockDriftAcrossTickOverflow(t *testing.T) {
+	const oneWayDelay, duration = 50 * time.Millisecond, 14 * 24 * time.Hour
+	for _, driftDivisor := range []time.Duration{-2000, 2000} {
+		var peer peerState
+		for elapsed := time.Hour; elapsed < duration; elapsed += maxKeepaliveInterval {
+			echoAt := machine.Time(elapsed)
+			peerTime, now := convertToTicks(echoAt.Add(elapsed/driftDivisor)), echoAt.Add(oneWayDelay)
+			peer.addClockSample(now, peerTime-convertToTicks(echoAt.Add(-oneWayDelay)))
+			if difference := echoAt.Sub(peer.convertToLocalTime(now, peerTime)); difference < 0 || difference > 2*oneWayDelay {
+				t.Fatalf("after %v, the bound is %v before the send time, expected 0 to %v", elapsed, difference, 2*oneWayDelay)
+			}
+		}
+	}
+}
+
+func TestOpenTimeoutIncludesTheWaitForASession(t *testing.T) {
+	pair := newIdlePair(t)
+	openedAt := pair.now.Add(-9 * time.Second)
+	flow := NewFlow(openedAt, wire.Target{}, &pair.sender, &Counters{})
+	pair.sender.session.AddFlow(pair.now, flow)
+	flow.confirmState(1)
+	if timeout := flow.getStallDeadline().Sub(openedAt); timeout != openTimeout {
+		t.Errorf("timeout = %v, expected %v", timeout, openTimeout)
+	}
+}
+
+func TestSessionWithoutPathsAssumesNoLocalOutage(t *testing.T) {
+	pair := newIdlePair(t)
+	sender := pair.sender.session
+	sender.RemovePath(pair.now, sender.paths[0])
+	pair.runSteps(10_000, nil)
+	if !pair.sender.socket.isReset {
+		t.Error("the flow is open 10 s after the removal of the last path, expected a reset")
+	}
+}
+
+func TestLivenessTransitions(t *testing.T) {
+	now := machine.Time(time.Hour)
+	for state := range livenessStateCount {
+		for input, expected := range map[livenessInput]livenessState{inputFresh: sessionLive, inputStale: sessionProbing, inputSilence: sessionLinkDown, inputTimeout: sessionClosed} {
+			if state == sessionClosed {
+				expected = sessionClosed
+			} else if state == sessionLive && input == inputSilence {
+				expected = sessionProbing
+			}
+			l := liveness{state: state}
+			if l.applyInput(now, input, now); l.state != expected {
+				t.Errorf("input %d in state %d gives state %d, expected %d", input, state, l.state, expected)
+			}
+		}
+	}
+}
+
+func TestLinkOutageStopsTheTimerWithoutRestartingIt(t *testing.T) {
+	start := machine.Time(time.Hour)
+	for age, expected := range map[time.Duration]time.Duration{time.Second: recoveryDelay, 6 * time.Second: watermarkTimeout - 6*time.Second - linkReturnDelay} {
+		l, end := liveness{state: sessionProbing, watermark: start.Add(-age)}, start.Add(time.Minute)
+		l.applyInput(start.Add(linkSilenceTimeout), inputSilence, start)
+		l.applyInput(end, inputStale, start)
+		if remaining := l.getTimerStart().Add(watermarkTimeout).Sub(end); remaining != expected {
+			t.Errorf("%v remain after an outage at a watermark age of %v, expected %v", remaining, age, expected)
+		}
+	}
+}
+
+// pushMessage makes the origin of the gateway's first flow send 1,000 bytes.
+func (p *testPair) pushMessage() {
+	flow := p.gateway.session.flows[0]
+	flow.socket = &messageSocket{byteCount: 1000}
+	flow.HandleSocketEvents(p.now, machine.Readable)
+}
+
+func TestWatermarkStaysAtAnUnconfirmedMessageOrReset(t *testing.T) {
+	for name, act := range map[string]func(*testPair){
+		"message": (*testPair).pushMessage,
+		"reset":   func(p *testPair) { p.gateway.session.flows[0].Fail(p.now, wire.ReasonStalled) },
+	} {
+		pair := newIdlePair(t)
+		pair.runSteps(1000, nil)
+		act(pair)
+		gateway := pair.gateway.session
+		gateway.Advance(pair.now)
+		if watermark := gateway.role.getWatermark(pair.now.Add(5 * time.Second)); watermark != pair.now {
+			t.Errorf("%s: the watermark is %v after the event, expected 0s", name, watermark.Sub(pair.now))
+		}
+	}
+}
+
+func TestMessageAfterAPauseDatesFromItsStart(t *testing.T) {
+	pair := newIdlePair(t)
+	pause := machine.Pause{Start: pair.now, End: pair.now.Add(4 * time.Second)}
+	pair.gateway.pause, pair.now = pause, pause.End
+	pair.pushMessage()
+	pair.gateway.session.Advance(pair.now)
+	if watermark := pair.gateway.session.role.getWatermark(pair.now.Add(time.Second)); watermark != pause.Start {
+		t.Errorf("the watermark is %v after the start of the pause, expected 0s", watermark.Sub(pause.Start))
+	}
+}
+
+func TestAnnouncementMovesTheWaitToTheSender(t *testing.T) {
+	pair := newIdlePair(t)
+	pair.runSteps(1000, nil)
+	pair.pushMessage()
+	gateway, pushedAt := pair.gateway.session, pair.now
+	gateway.serviceFlows(pair.now)
+	// The scheduler gives the flow no turn.
+	gateway.scheduler = newScheduler()
+	pair.runSteps(4000, nil)
+	waitingSince := pair.sender.session.flows[0].receive.waitingSince
+	if age := pair.now.Sub(gateway.role.getWatermark(pair.now)); age > announceDelay || waitingSince > pushedAt || pushedAt.Sub(waitingSince) > wire.AgeUnit {
+		t.Errorf("the watermark is %v old and the sender waits from %v after the push, expected about 0s each", age, waitingSince.Sub(pushedAt))
+	}
+}
+
+func TestConfirmedLateDuplicateIsNoProgress(t *testing.T) {
+	for _, isOriginalDelivered := range []bool{false, true} {
+		pair := newIdlePair(t)
+		sender, path := pair.getSenderPath()
+		flow, start := sender.flows[0], pair.now
+		flow.socket = &messageSocket{byteCount: 10}
+		flow.HandleSocketEvents(pair.now, machine.Readable)
+		if sender.Advance(pair.now); isOriginalDelivered {
+			pair.deliver(&pair.sender, &pair.gateway, nil)
+			pair.gateway.session.serviceFlows(pair.now)
+		}
+		pair.sender.dropSentPackets()
+		pair.now = pair.now.Add(5 * time.Second)
+		sender.discardOlderThan(pair.now, path, machine.Never)
+		pair.runSteps(100, nil)
+		if flow.send.hasPendingBytes() || (flow.progressAt == start) != isOriginalDelivered {
+			t.Errorf("isOriginalDelivered = %t: hasPendingBytes = %t, and the timer moved by %v", isOriginalDelivered, flow.send.hasPendingBytes(), flow.progressAt.Sub(start))
+		}
+	}
+}
+
+func TestOutageFollowsTheRoundTripAndLeavesTimeForTheLinkTest(t *testing.T) {
+	for _, rtt := range []time.Duration{1200 * time.Millisecond, 2 * time.Second, 3 * time.Second} {
+		pair := newTestPair(t)
+		sender := pair.sender.session
+		sender.SetInitialRTT(rtt)
+		sender.Advance(pair.now)
+		if timeout, limit := sender.monitor.outageAt.Sub(pair.now), watermarkTimeout-maxKeepaliveInterval-linkSilenceTimeout; timeout <= rtt+outageTimeout || timeout >= limit {
+			t.Errorf("outage timeout = %v at a round trip of %v, expected %v to %v", timeout, rtt, rtt+outageTimeout, limit)
+		}
+	}
+}

@@ -1,0 +1,78 @@
+package transport
+
+import (
+	"net/netip"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// role is the behavior in which the two ends of a session differ. SenderSession and gatewaySession implement it.
+type role interface {
+	// advanceRole runs the end's own timers and returns their next deadline.
+	advanceRole(now machine.Time) machine.Time
+
+	// getWatermark returns the time before which the sender knows of all bytes, FINs and resets that wait at the gateway.
+	getWatermark(now machine.Time) machine.Time
+	// applyWatermark receives the peer's result of getWatermark.
+	applyWatermark(watermark machine.Time)
+	// getWaitStart returns the earliest time from which a gap that appears now may have stalled its flow.
+	getWaitStart(now machine.Time) machine.Time
+	// recordMessageStart is called when flow has bytes that the peer does not expect.
+	recordMessageStart(now machine.Time, flow *Flow)
+
+	// acceptPath is openPacket for a packet of the unknown path id.
+	acceptPath(now machine.Time, id wire.PathID, source netip.AddrPort, route wire.Route, number wire.PacketNumber, datagram []byte) (*Path, []byte)
+	// releasePath is called for each closed path.
+	releasePath(now machine.Time, path *Path)
+	// revalidatePath is called when the next probe of a restricted path is due.
+	revalidatePath(now machine.Time, path *Path)
+	// handleEcho receives the answer to a revalidation probe.
+	handleEcho(now machine.Time, path *Path, size int32, largeAge wire.Age)
+	// getKeepaliveTime returns the time of the keepalive that follows one that was sent now.
+	getKeepaliveTime(now machine.Time) machine.Time
+	// IsLinkSilent reports whether the end's own link may be down.
+	IsLinkSilent() bool
+}
+
+// SenderSession is a sender's end of a session. It opens paths and flows, and runs the liveness state machine.
+type SenderSession struct {
+	Session
+	liveness liveness
+}
+
+// NewSenderSession returns a session without paths.
+func NewSenderSession(now machine.Time, config Config) *SenderSession {
+	s := &SenderSession{liveness: liveness{watermark: now, resumedAt: now}}
+	s.initialize(now, config, s)
+	s.monitor.keepaliveAt = now.Add(s.drawJitter(maxKeepaliveInterval))
+	return s
+}
+
+func (*SenderSession) recordMessageStart(machine.Time, *Flow) {}
+
+func (*SenderSession) acceptPath(machine.Time, wire.PathID, netip.AddrPort, wire.Route, wire.PacketNumber, []byte) (*Path, []byte) {
+	return nil, nil
+}
+
+// gatewaySession is a gateway's end of a session. It accepts paths and flows, and reports the watermark.
+// It leaves keepalives and revalidation to the sender.
+type gatewaySession struct {
+	Session
+	watermark watermarkCache
+}
+
+// NewGatewaySession returns a session without paths. config must have an Acceptor.
+func NewGatewaySession(now machine.Time, config Config) *Session {
+	s := &gatewaySession{watermark: watermarkCache{announceAt: machine.Never}}
+	s.initialize(now, config, s)
+	return &s.Session
+}
+
+func (*gatewaySession) applyWatermark(machine.Time)                     {}
+func (*gatewaySession) getWaitStart(now machine.Time) machine.Time      { return now }
+func (*gatewaySession) releasePath(machine.Time, *Path)                 {}
+func (*gatewaySession) revalidatePath(machine.Time, *Path)              {}
+func (*gatewaySession) handleEcho(machine.Time, *Path, int32, wire.Age) {}
+func (*gatewaySession) getKeepaliveTime(machine.Time) machine.Time      { return machine.Never }
+func (*gatewaySession) IsLinkSilent() bool                              { return false }
