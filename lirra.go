@@ -10,6 +10,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"strconv"
 	"time"
 
 	"lirra.example/lirra/internal/sender"
@@ -52,13 +53,26 @@ func NewDialer(ctx context.Context, config Config) (*Dialer, error) {
 	return &Dialer{started}, nil
 }
 
-// DialContext connects to address, "host:port", and returns a [*Conn] once the origin
-// has accepted. network must be "tcp". The gateway resolves the host. A refusal is a [*FlowError].
-func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
-	if network != "tcp" {
-		return nil, net.UnknownNetworkError(network)
+// parseTarget accepts the networks and the service names that net.Dial does.
+func parseTarget(network, address string) (wire.Target, error) {
+	family, isKnown := map[string]wire.Family{"tcp": wire.FamilyAny, "tcp4": wire.FamilyIPv4, "tcp6": wire.FamilyIPv6}[network]
+	if !isKnown {
+		return wire.Target{}, net.UnknownNetworkError(network)
+	}
+	if host, service, err := net.SplitHostPort(address); err == nil {
+		if port, err := net.LookupPort(network, service); err == nil {
+			address = net.JoinHostPort(host, strconv.Itoa(port))
+		}
 	}
 	target, err := wire.ParseTarget(address)
+	target.Family = family
+	return target, err
+}
+
+// DialContext connects to address, "host:port", and returns a [*Conn] once the origin
+// has accepted. network is "tcp", "tcp4" or "tcp6". The gateway resolves the host. A refusal is a [*FlowError].
+func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
+	target, err := parseTarget(network, address)
 	if err != nil {
 		return nil, err
 	}

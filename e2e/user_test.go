@@ -109,3 +109,27 @@ func TestPasswordForwardAndStandardStreams(t *testing.T) {
 	user.requireFailure("lirra connect "+d.origin.getAddress(81).String(), "connection refused")
 	requireText(t, user.runScript("curl -fsS http://127.0.0.1:8080/"), "Hello")
 }
+
+func TestFirstStartWithoutRouteIsRetried(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	d.startPublicRelays(2)
+	user := d.addPublicHost()
+	user.runScript("ip route delete default")
+	user.startProcess("lirra sender --invitation %s", d.operator.runScript("lirra network invite alice"))
+	user.waitForOutput(statusScript, "cannot download the manifest")
+	user.requireFailure("curl -fsS --proxy "+defaultProxyAddress+" "+d.buildURL("1kB"), "503")
+	user.runScript("ip route add default via %s", user.ip.Prev())
+	user.waitForOutput(statusScript, readyField)
+	requireSuccess(t, d.downloadPayload(user.host, "10kB"))
+}
+
+func TestConnectSharesTheSendersSession(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	d.startPublicRelays(2)
+	user := d.addPublicHost()
+	user.environment = []string{"LIRRA_INVITATION=" + d.operator.runScript("lirra network invite alice"), "LIRRA_STATE_DIR=state"}
+	user.startProcess("lirra sender")
+	user.waitForOutput(statusScript, readyField)
+	user.runScript(`seq 60 | xargs -P 30 -I {} sh -c "printf 'GET / HTTP/1.0\r\n\r\n' | lirra connect %s 80 | grep Hello"`, d.origin.ip)
+	user.waitForOutput("curl -s 127.0.0.1:7480/metrics", "\nlirra_sender_opened_flows_total 60\n")
+}

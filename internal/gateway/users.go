@@ -14,8 +14,10 @@ import (
 )
 
 const (
-	// maxUserSessionCount is the most sessions of one credential. A further one ends the oldest.
-	maxUserSessionCount = 16
+	// MaxBusySessionCount is the most sessions of one credential that have flows. The opens of a further one are refused.
+	MaxBusySessionCount = 16
+	// maxUserSessionCount includes the sessions without flows. A further session ends the oldest of those.
+	maxUserSessionCount = 2 * MaxBusySessionCount
 	// userRetention keeps a user's budgets after the last session, so that reconnecting does not refill them.
 	userRetention = 5 * time.Minute
 )
@@ -23,7 +25,7 @@ const (
 // user is what all sessions of one credential share, across shards.
 type user struct {
 	relaystate.User
-	flowCount atomic.Int64
+	flowCount, busySessionCount atomic.Int64
 	// pacer enforces Limits.UserRate.
 	pacer congestion.Pacer
 	// sessions and leftAt are guarded by the table's mutex.
@@ -47,8 +49,9 @@ func (t *userTable) addSession(added *session, rate wire.Rate) *user {
 		t.users[added.userID] = entry
 	}
 	if len(entry.sessions) == maxUserSessionCount {
-		oldest := entry.sessions[0]
-		entry.sessions = slices.Delete(entry.sessions, 0, 1)
+		index := max(0, slices.IndexFunc(entry.sessions, func(other *session) bool { return other.admittedFlowCount.Load() == 0 }))
+		oldest := entry.sessions[index]
+		entry.sessions = slices.Delete(entry.sessions, index, index+1)
 		oldest.shard.host.Post(func(now machine.Time) { oldest.Close(now, wire.ReasonUserLimit, true) })
 	}
 	entry.sessions = append(entry.sessions, added)
@@ -71,4 +74,19 @@ func (t *userTable) expire(now machine.Time) {
 			return len(entry.sessions) == 0 && now.Sub(entry.leftAt) > userRetention
 		})
 	}
+}
+
+// countUserFlows adds change to the flows of s and its user.
+func (s *session) countUserFlows(change int64) {
+	s.user.flowCount.Add(change)
+	if count := s.admittedFlowCount.Add(change); count == 0 {
+		s.user.busySessionCount.Add(-1)
+	} else if count == change {
+		s.user.busySessionCount.Add(1)
+	}
+}
+
+// exceedsSessionLimit reports whether a flow of s would exceed MaxBusySessionCount.
+func (s *session) exceedsSessionLimit() bool {
+	return s.admittedFlowCount.Load() == 0 && s.user.busySessionCount.Load() >= MaxBusySessionCount
 }

@@ -72,11 +72,10 @@ func FindRoute(routes []Route, host string) (region string) {
 	if len(routes) == 0 {
 		return ""
 	}
-	host, isAddress := normalizeHost(host)
+	host, _ = normalizeHost(host)
 	var best Route
 	for _, route := range routes {
-		subdomain, hasSuffix := strings.CutSuffix(host, route.Domain)
-		if hasSuffix && len(route.Domain) > len(best.Domain) && (subdomain == "" || !isAddress && strings.HasSuffix(subdomain, ".")) {
+		if len(route.Domain) > len(best.Domain) && wire.IsInDomain(host, route.Domain) {
 			best = route
 		}
 	}

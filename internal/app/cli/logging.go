@@ -40,7 +40,7 @@ func printFailure(message string) {
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		fmt.Fprintln(os.Stderr, message)
+		fmt.Fprintln(os.Stderr, redactSecrets(message))
 	}()
 	select {
 	case <-written:

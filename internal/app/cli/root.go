@@ -84,7 +84,7 @@ the key state-dir in the --config file, in that order of precedence.`,
 		Version:       fmt.Sprintf("%s (protocol %d, %s, %s/%s)", p.version, wire.ProtocolVersion, runtime.Version(), runtime.GOOS, runtime.GOARCH),
 		SilenceErrors: true, SilenceUsage: true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
-			err := errors.Join(p.applySettings(command), command.ValidateRequiredFlags())
+			err := errors.Join(config.CheckRepeats(command.Flags()), p.applySettings(command), command.ValidateRequiredFlags())
 			p.isConfigured = err == nil
 			return err
 		},
@@ -95,7 +95,15 @@ the key state-dir in the --config file, in that order of precedence.`,
 	config.AddBoolean(flags, &p.logsJSON, "log-json", false, "write the log as JSON lines")
 	root.AddCommand(p.newUpCommand(), p.newSenderCommand(), p.newConnectCommand(), p.newRelayCommand(),
 		p.newGatewayCommand(), p.newDirectoryCommand(), newNetworkCommand(), newStatusCommand())
+	visitCommands(root, func(command *cobra.Command) { config.TrackRepeats(command.LocalFlags()) })
 	return root
+}
+
+func visitCommands(command *cobra.Command, visit func(*cobra.Command)) {
+	visit(command)
+	for _, child := range command.Commands() {
+		visitCommands(child, visit)
+	}
 }
 
 // applySettings fills the flags that the command line left unchanged.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"os"
 	"strings"
 	"testing"
@@ -10,13 +11,6 @@ import (
 
 	"lirra.example/lirra/internal/sender"
 )
-
-func visitCommands(command *cobra.Command, visit func(*cobra.Command)) {
-	visit(command)
-	for _, child := range command.Commands() {
-		visitCommands(child, visit)
-	}
-}
 
 func TestEveryFlagIsDocumented(t *testing.T) {
 	page, err := os.ReadFile("../../../docs/configuration.md")
@@ -55,6 +49,38 @@ func TestParseRoute(t *testing.T) {
 	for _, text := range []string{"example.com", "=eu", "*=eu", "https://example.com=eu"} {
 		if route, err := parseRoute(text); err == nil {
 			t.Errorf("%q gave %+v, expected an error", text, route)
+		}
+	}
+}
+
+func TestUsageErrorsNameTheCauseButNoSecret(t *testing.T) {
+	const secret = "SecretSecretSecret"
+	const invitation = "lirra-invitation-1-" + secret
+	for commandLine, expected := range map[string]string{
+		invitation:                                  "unknown command",
+		invitation + "\n" + secret:                  "unknown command",
+		"sender " + invitation:                      "--invitation",
+		"sender --listen " + invitation:             "IP:PORT",
+		"connect " + invitation:                     "missing port",
+		"up --password my " + secret:                "quote",
+		"sender -password=" + secret:                "shorthand",
+		"sender --password a --password " + secret:  "--password takes one value",
+		"relay --rate 1Mbit --rate 2Mbit":           "--rate takes one value",
+		"--log-level warn status --log-level debug": "--log-level takes one value",
+		"gateway key --state-dir a --state-dir b":   "--state-dir takes one value",
+	} {
+		root := new(program).newRootCommand()
+		root.SetArgs(strings.Split(commandLine, " "))
+		if message := redactSecrets(fmt.Sprint(root.Execute())); !strings.Contains(message, expected) || strings.Contains(message, secret) {
+			t.Errorf("%q gave %q, expected %q", commandLine, message, expected)
+		}
+	}
+}
+
+func TestForwardWithoutHostUsesLoopback(t *testing.T) {
+	for _, text := range []string{"5432=db:5432", ":5432=db:5432"} {
+		if forward, err := parseForward(text); err != nil || forward.Address.String() != "127.0.0.1:5432" {
+			t.Errorf("%q gave %+v, %v", text, forward, err)
 		}
 	}
 }

@@ -36,6 +36,7 @@ func (p *program) newSenderCommand() *cobra.Command {
 	}
 	settings := &daemon.SenderConfig{}
 	p.bindNode(command, settings, defaultProxyAddress, proxyAddressUsage)
+	command.Args = rejectArguments
 	flags := command.Flags()
 	addClientFlags(flags, settings)
 	flags.Var(config.NewList(&settings.Forwards, "[IP:]PORT=HOST:PORT", parseForward), "forward", "connect a loopback port to an origin; repeatable")
@@ -50,7 +51,7 @@ func (p *program) newConnectCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:         "connect {HOST PORT | HOST:PORT}",
 		Short:       "Connect standard input and output to an origin",
-		Long:        "Connect standard input and output to an origin.\nIt needs no running sender, and reads the [sender] table of the --config file.",
+		Long:        "Connect standard input and output to an origin.\nIt shares the session of a running sender that has the same settings, or else starts its own.\nIt reads the [sender] table of the --config file.",
 		Example:     "  ssh -o ProxyCommand='lirra connect %h %p' example.com",
 		Args:        cobra.RangeArgs(1, 2),
 		Annotations: map[string]string{tableAnnotation: string(daemon.RoleSender)},

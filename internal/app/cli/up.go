@@ -25,7 +25,7 @@ func (p *program) newUpCommand() *cobra.Command {
 Its gateways may reach loopback origins. When the proxy is ready, cluster.json in the
 state directory lists all nodes. A node that exits is not restarted.`,
 		Example:     "  lirra up --relays 32 --relay-rate 2Mbit",
-		Args:        cobra.NoArgs,
+		Args:        rejectArguments,
 		Annotations: map[string]string{tableAnnotation: "up"},
 		RunE:        func(command *cobra.Command, _ []string) error { return p.runCluster(command, settings) },
 	}

@@ -54,7 +54,10 @@ func (s Schema) parseFile(path string, content []byte) ([]setting, error) {
 	var document map[string]any
 	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err == nil {
-		err = toml.Unmarshal(content, &document)
+		err = toml.Unmarshal(content, new(map[string]any))
+	}
+	if err == nil {
+		err = toml.Unmarshal(quoteTextValues(content, s.collectFlags(topLevel)), &document)
 	}
 	if syntaxError, found := errors.AsType[*toml.DecodeError](err); found {
 		line, column := syntaxError.Position()
@@ -65,10 +68,12 @@ func (s Schema) parseFile(path string, content []byte) ([]setting, error) {
 	return s.parseTable(path+": ", topLevel, document)
 }
 
+func getFlagName(key string) string { return strings.ToLower(strings.ReplaceAll(key, "_", "-")) }
+
 func (s Schema) parseTable(sourcePrefix, table string, entries map[string]any) ([]setting, error) {
 	var settings []setting
 	for _, key := range slices.Sorted(maps.Keys(entries)) {
-		name, source := strings.ToLower(strings.ReplaceAll(key, "_", "-")), sourcePrefix+key
+		name, source := getFlagName(key), sourcePrefix+key
 		if nested, isTable := entries[key].(map[string]any); isTable && table == topLevel {
 			if s[key] == nil {
 				return nil, fmt.Errorf("%s: unknown table, expected one of: %s", source, strings.Join(slices.Sorted(maps.Keys(s)), ", "))

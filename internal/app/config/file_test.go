@@ -2,6 +2,7 @@ package config
 
 import (
 	"errors"
+	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -20,6 +21,7 @@ type testSettings struct {
 	listen        netip.AddrPort
 	allow         []netip.Prefix
 	mapsPort      bool
+	password      string
 }
 
 func loadSettings(t *testing.T, content string, arguments ...string) (testSettings, error) {
@@ -32,6 +34,7 @@ func loadSettings(t *testing.T, content string, arguments ...string) (testSettin
 	flags.Var(NewCount(&settings.userCount, 0, 0, 100), "max-users", "")
 	flags.Var(NewList(&settings.allow, "CIDR", ParsePrefix), "allow", "")
 	AddBoolean(flags, &settings.mapsPort, "port-mapping", false, "")
+	flags.StringVar(&settings.password, "password", "", "")
 	otherFlags.String("invitation", "", "")
 	path := filepath.Join(t.TempDir(), "lirra.toml")
 	if err := errors.Join(os.WriteFile(path, []byte(content), 0o600), flags.Parse(arguments)); err != nil {
@@ -67,7 +70,7 @@ func TestHigherSourceReplacesList(t *testing.T) {
 const sampleFile = "[relay]\r\nrate = '2 Mbit'\r\ndata_cap = '1.5 GB'\r\nMax-Users = 7\r\ntimeout = '1 min'\r\nlisten = 80\r\nallow = ['::1']\r\nport-mapping = 'yes'\r\n"
 
 func TestFileEncodingsAndSpellings(t *testing.T) {
-	expected := testSettings{250_000, 1_500_000_000, 7, time.Minute, netip.MustParseAddrPort("127.0.0.1:80"), []netip.Prefix{netip.MustParsePrefix("::1/128")}, true}
+	expected := testSettings{250_000, 1_500_000_000, 7, time.Minute, netip.MustParseAddrPort("127.0.0.1:80"), []netip.Prefix{netip.MustParsePrefix("::1/128")}, true, ""}
 	utf16File, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(sampleFile)
 	if err != nil {
 		t.Fatal(err)
@@ -101,4 +104,14 @@ func FuzzApplyFile(f *testing.F) {
 			t.Errorf("accepted a negative value: %+v", settings)
 		}
 	})
+}
+
+func TestUnquotedTextKeepsItsSpelling(t *testing.T) {
+	for _, password := range []string{"4821e3", "1234", "1_000", "0x1F", "+5", "1.50", "inf", "true"} {
+		for _, format := range []string{"password = %s # note\nmax-users = 0x10", "[relay]\nmax-users = 16\nPassword=%s", "relay = {password = %s, max-users = 16}"} {
+			if settings, err := loadSettings(t, fmt.Sprintf(format, password)); err != nil || settings.password != password || settings.userCount != 16 {
+				t.Errorf("%s in %q gave %+v, %v", password, format, settings, err)
+			}
+		}
+	}
 }

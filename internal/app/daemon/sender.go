@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net/netip"
 	"path/filepath"
 	"slices"
@@ -37,14 +36,15 @@ type SenderConfig struct {
 // GetRole implements RoleConfig.
 func (*SenderConfig) GetRole() Role { return RoleSender }
 
-func (c *SenderConfig) startClient(ctx context.Context, node NodeConfig) (*client.Client, error) {
+// startClient completes config from c and node.
+func (c *SenderConfig) startClient(ctx context.Context, node NodeConfig, config client.Config) (*client.Client, error) {
 	if c.Invitation == "" {
 		return nil, errors.New("an invitation is required: set --invitation, LIRRA_INVITATION, or invitation in the --config file")
 	}
 	netio.ReserveProcessors(1)
-	started, err := client.Start(ctx, client.Config{
-		Invitation: c.Invitation, StateDirectory: node.StateDirectory, ListenAddress: c.UDPAddress, Routes: c.Routes, Logger: node.Logger,
-	})
+	config.Invitation, config.Routes, config.ListenAddress = c.Invitation, c.Routes, c.UDPAddress
+	config.StateDirectory, config.Logger = node.StateDirectory, node.Logger
+	started, err := client.Start(ctx, config)
 	if err == nil {
 		c.logUnknownRegions(node)
 	}
@@ -65,15 +65,6 @@ func (c *SenderConfig) logUnknownRegions(node NodeConfig) {
 	}
 }
 
-// ConnectStreams runs a sender without any local port, for one flow between target and the two streams.
-func (c *SenderConfig) ConnectStreams(ctx context.Context, node NodeConfig, target wire.Target, input io.Reader, output io.WriteCloser) error {
-	started, err := c.startClient(ctx, node)
-	if err != nil {
-		return err
-	}
-	return errors.Join(proxy.RelayStreams(ctx, started.Opener, target, input, output), started.Close())
-}
-
 type senderService struct {
 	client           *client.Client
 	server           *proxy.Server
@@ -81,7 +72,7 @@ type senderService struct {
 }
 
 func (c *SenderConfig) startService(ctx context.Context, node NodeConfig) (*service, error) {
-	started, err := c.startClient(ctx, node)
+	started, err := c.startClient(ctx, node, client.Config{RetriesManifest: true})
 	if err != nil {
 		return nil, err
 	}
@@ -89,6 +80,7 @@ func (c *SenderConfig) startService(ctx context.Context, node NodeConfig) (*serv
 	if err := s.bindPorts(node, *c); err != nil {
 		return nil, errors.Join(err, s.close())
 	}
+	c.shareSession(node, s.server)
 	loggedError := "starting"
 	logStateChange := func() {
 		if status := started.GetStatus(); status.LastError != loggedError {

@@ -163,7 +163,7 @@ func (n *Network) NewNode(role Role, index int, flags ...string) (*Node, error) 
 	}
 	node := &Node{
 		Name: name, Role: role, StateDirectory: stateDirectory, LogPath: stateDirectory + ".log",
-		executable: n.plan.Executable, arguments: append(arguments, flags...),
+		executable: n.plan.Executable, arguments: OverrideArguments(arguments, flags...),
 	}
 	return node, identity.WriteFileAtomically(filepath.Join(stateDirectory, identity.ManifestFileName), n.signedManifest)
 }

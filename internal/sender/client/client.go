@@ -29,6 +29,8 @@ type Config struct {
 	// ListenAddress is the local UDP address, by default [::]:0.
 	ListenAddress netip.AddrPort
 	Routes        []sender.Route
+	// RetriesManifest lets Start succeed if the first download of the manifest fails. Flows are refused until a later one succeeds.
+	RetriesManifest bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -43,6 +45,8 @@ type Client struct {
 	done       chan struct{}
 	// loopError is valid once done is closed.
 	loopError error
+	// manifestError is the failure of the first download. It applies while store is empty.
+	manifestError error
 }
 
 // Start starts a sender. Without a stored manifest it first downloads one, which ctx limits.
@@ -54,9 +58,16 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	if config.Routes, err = sender.NormalizeRoutes(config.Routes); err != nil {
 		return nil, err
 	}
-	store, err := loadManifest(ctx, config.StateDirectory, invitation.Network)
+	store, err := openManifestStore(config.StateDirectory, invitation.Network)
 	if err != nil {
 		return nil, err
+	}
+	var manifestError error
+	if store.Get() == nil {
+		manifestError = discovery.FetchManifest(ctx, store, invitation.Network.Directories)
+	}
+	if manifestError != nil && !config.RetriesManifest {
+		return nil, manifestError
 	}
 	loop, err := netio.NewLoop(netio.LoopConfig{})
 	if err != nil {
@@ -69,12 +80,13 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	}
 	lifetime, stop := context.WithCancel(context.Background())
 	senderConfig := sender.Config{
-		Credential: invitation.Credential, Manifest: store.Get(), Routes: config.Routes, Logger: logqueue.WrapLogger(config.Logger),
+		Credential: invitation.Credential, Manifest: cmp.Or(store.Get(), &identity.Manifest{}), Routes: config.Routes, Logger: logqueue.WrapLogger(config.Logger),
 		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, nil),
 	}
 	wrapper := fallback.NewSenderWrapper(endpoint, loop, senderConfig.Logger)
 	client := &Client{Opener: &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: senderConfig.Logger}, stop: stop, done: make(chan struct{})}
 	client.store, client.expiryTime = store, invitation.Credential.Certificate.ExpiryTime.Time()
+	client.manifestError = manifestError
 	wrapper.SetMachine(client.sender)
 	endpoint.Start(wrapper)
 	store.Subscribe(func(manifest *identity.Manifest) {
@@ -97,8 +109,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	return client, nil
 }
 
-// loadManifest returns a store that holds a manifest of network.
-func loadManifest(ctx context.Context, stateDirectory string, network identity.Network) (*identity.ManifestStore, error) {
+func openManifestStore(stateDirectory string, network identity.Network) (*identity.ManifestStore, error) {
 	path := ""
 	if stateDirectory != "" {
 		if err := os.MkdirAll(stateDirectory, 0o700); err != nil {
@@ -106,17 +117,16 @@ func loadManifest(ctx context.Context, stateDirectory string, network identity.N
 		}
 		path = filepath.Join(stateDirectory, identity.ManifestFileName)
 	}
-	store, err := network.OpenStore(path)
-	if err == nil && store.Get() == nil {
-		err = discovery.FetchManifest(ctx, store, network.Directories)
-	}
-	return store, err
+	return network.OpenStore(path)
 }
 
 // GetStatus returns a snapshot of the sender.
 func (c *Client) GetStatus() sender.Status {
 	status := sender.Status{LastError: "the sender has stopped"}
 	c.loop.Call(func(now machine.Time) { status = c.sender.GetStatus(now) })
+	if c.store.Get() == nil {
+		status.LastError = fmt.Sprint("cannot download the manifest, retrying: ", c.manifestError)
+	}
 	return status
 }
 

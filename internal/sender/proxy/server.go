@@ -206,14 +206,19 @@ func (s *Server) Close() {
 
 // startAccepting runs serve in a goroutine per connection. serve must end or hand over the connection.
 func (s *Server) startAccepting(listener *net.TCPListener, serve func(conn *applicationConn)) {
+	s.acceptConnections(listener, func(conn net.Conn) { s.startHandler(conn.(*net.TCPConn), serve) })
+}
+
+// acceptConnections calls handle for one connection at a time, in the background, until Close.
+func (s *Server) acceptConnections(listener net.Listener, handle func(net.Conn)) {
 	s.handlers.Go(func() {
 		<-s.lifetime.Done()
 		_ = listener.Close()
 	})
 	s.handlers.Go(func() {
 		for s.lifetime.Err() == nil {
-			if tcpConn, err := listener.AcceptTCP(); err == nil {
-				s.startHandler(tcpConn, serve)
+			if conn, err := listener.Accept(); err == nil {
+				handle(conn)
 			} else if !errors.Is(err, net.ErrClosed) {
 				time.Sleep(acceptRetryDelay)
 			}

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -192,5 +193,32 @@ func TestConnectionsBeyondDescriptorLimitWait(t *testing.T) {
 		if data, err := io.ReadAll(conn); err != nil || string(data) != "data" {
 			t.Fatalf("connection %d received %q and error %v", index, data, err)
 		}
+	}
+}
+
+func TestSharedSessionReportsEveryEnding(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	path, data := filepath.Join(t.TempDir(), "s"), clienttest.GenerateBytes(1<<20)
+	server.ShareSession(clienttest.RequireValue(net.Listen("unix", path)), "settings")
+	echo, originErrors := startTarget(t, clienttest.EchoBytes), make(chan error, 1)
+	var output, brokenOutput outputBuffer
+	if err := RelaySharedStreams(t.Context(), path, "other", echo, nil, nil); !errors.Is(err, ErrNotShared) {
+		t.Errorf("other settings: error %v", err)
+	}
+	if err := RelaySharedStreams(t.Context(), path, "settings", echo, bytes.NewReader(data), &output); err != nil || !output.closed || !bytes.Equal(output.Bytes(), data) {
+		t.Errorf("echo: error %v, closed %t, %d of %d bytes", err, output.closed, output.Len(), len(data))
+	}
+	err := RelaySharedStreams(t.Context(), path, "settings", startTarget(t, clienttest.ResetAfterFirstByte), bytes.NewReader(data), &brokenOutput)
+	if err == nil || !strings.Contains(err.Error(), "connection reset") || brokenOutput.closed {
+		t.Errorf("origin reset: error %v, closed %t", err, brokenOutput.closed)
+	}
+	input, inputWriter := io.Pipe()
+	sink := startTarget(t, func(conn *net.TCPConn) {
+		_ = inputWriter.CloseWithError(syscall.EIO)
+		_, err := io.ReadAll(conn)
+		originErrors <- err
+	})
+	if err := RelaySharedStreams(t.Context(), path, "settings", sink, input, &brokenOutput); !errors.Is(err, syscall.EIO) || <-originErrors == nil {
+		t.Errorf("failed input: error %v, or the origin read EOF", err)
 	}
 }

@@ -17,6 +17,18 @@ func RelayStreams(ctx context.Context, opener *client.Opener, target wire.Target
 	if err != nil {
 		return err
 	}
+	return copyStreams(ctx, conn, input, output)
+}
+
+// streamFlow is the part of client.Conn that copyStreams needs.
+type streamFlow interface {
+	io.ReadWriter
+	CloseWrite() error
+	Abort()
+	WaitForEnd(ctx context.Context) error
+}
+
+func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output io.WriteCloser) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
 	context.AfterFunc(ctx, conn.Abort)

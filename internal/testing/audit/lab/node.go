@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/testing/audit"
 )
 
@@ -79,10 +80,10 @@ func (n *node) startLirra() error {
 	arguments, err := n.lab.provisioner.PrepareNode(n.role, n.index, n.getStateDirectory())
 	if n.role == audit.RoleRelay {
 		// As with the default --listen, the relay then works behind a NAT and after changeAddress.
-		arguments = append(arguments, "--listen", fmt.Sprint(":", getPort(n.role, n.index, 0)))
+		arguments = localnet.OverrideArguments(arguments, "--listen", fmt.Sprint(":", getPort(n.role, n.index, 0)))
 	}
 	if err == nil {
-		n.process, err = n.spawnProcess(n.lab.Lirra, append(arguments, n.extraArguments...)...)
+		n.process, err = n.spawnProcess(n.lab.Lirra, localnet.OverrideArguments(arguments, n.extraArguments...)...)
 	}
 	return err
 }

@@ -1,0 +1,48 @@
+package daemon
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+
+	"lirra.example/lirra/internal/sender/client"
+	"lirra.example/lirra/internal/sender/proxy"
+	"lirra.example/lirra/internal/wire"
+)
+
+const sharedSocketName = "connect.sock"
+
+// digestSettings identifies the settings that decide which credential and gateway a flow uses.
+func (c *SenderConfig) digestSettings() string {
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", c.Invitation, c.Routes)))
+}
+
+// shareSession lets ConnectStreams in other processes use server's session. The caller has locked the state directory.
+func (c *SenderConfig) shareSession(node NodeConfig, server *proxy.Server) {
+	path := filepath.Join(node.StateDirectory, sharedSocketName)
+	_ = os.Remove(path) // A killed sender leaves its socket.
+	if listener, err := net.Listen("unix", path); err != nil {
+		node.Logger.Debug("each 'lirra connect' will use its own session", "error", err)
+	} else {
+		server.ShareSession(listener, c.digestSettings())
+	}
+}
+
+// ConnectStreams carries one flow between target and the two streams. It uses the session of the sender
+// that runs in the same state directory with the same settings, or else starts a sender without local ports.
+func (c *SenderConfig) ConnectStreams(ctx context.Context, node NodeConfig, target wire.Target, input io.Reader, output io.WriteCloser) error {
+	err := proxy.RelaySharedStreams(ctx, filepath.Join(node.StateDirectory, sharedSocketName), c.digestSettings(), target, input, output)
+	if !errors.Is(err, proxy.ErrNotShared) {
+		return err
+	}
+	started, err := c.startClient(ctx, node, client.Config{})
+	if err != nil {
+		return err
+	}
+	return errors.Join(proxy.RelayStreams(ctx, started.Opener, target, input, output), started.Close())
+}

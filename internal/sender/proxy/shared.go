@@ -1,0 +1,120 @@
+package proxy
+
+import (
+	"context"
+	"encoding/gob"
+	"errors"
+	"io"
+	"net"
+	"time"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+// ErrNotShared reports that no running sender takes the flow, and that no byte has been read or sent.
+var ErrNotShared = errors.New("no running sender has the same settings")
+
+// sharedRequest starts a connection to a running sender's local socket.
+type sharedRequest struct {
+	// Settings identifies the invitation and routes that the flow must use.
+	Settings string
+	Target   wire.Target
+}
+
+// streamMessage carries a stream in either direction. Endings are explicit, because a
+// Unix socket has no reset. The sender's first message is empty and accepts the request.
+// Its last one has a Failure, or is empty after a clean end.
+type streamMessage struct {
+	Data    []byte
+	IsEOF   bool
+	Failure string
+}
+
+// messageStream is an io.ReadWriteCloser on streamMessages. Close sends EOF.
+type messageStream struct {
+	encoder *gob.Encoder
+	decoder *gob.Decoder
+	unread  streamMessage
+}
+
+func newMessageStream(conn net.Conn) *messageStream {
+	return &messageStream{encoder: gob.NewEncoder(conn), decoder: gob.NewDecoder(conn)}
+}
+
+// receiveMessage replaces s.unread, and returns the failure that the message reports.
+func (s *messageStream) receiveMessage() error {
+	s.unread = streamMessage{}
+	if s.decoder.Decode(&s.unread) != nil {
+		return errors.New("the connection to the running sender has broken")
+	} else if s.unread.Failure != "" {
+		return errors.New(s.unread.Failure)
+	}
+	return nil
+}
+
+func (s *messageStream) Read(buffer []byte) (int, error) {
+	for len(s.unread.Data) == 0 {
+		if s.unread.IsEOF {
+			return 0, io.EOF
+		} else if err := s.receiveMessage(); err != nil {
+			return 0, err
+		}
+	}
+	count := copy(buffer, s.unread.Data)
+	s.unread.Data = s.unread.Data[count:]
+	return count, nil
+}
+
+func (s *messageStream) Write(data []byte) (int, error) {
+	return len(data), s.encoder.Encode(streamMessage{Data: data})
+}
+
+func (s *messageStream) Close() error { return s.encoder.Encode(streamMessage{IsEOF: true}) }
+
+// ShareSession takes ownership of listener, and serves the calls of RelaySharedStreams that have the same settings.
+func (s *Server) ShareSession(listener net.Listener, settings string) {
+	s.acceptConnections(listener, func(conn net.Conn) {
+		s.handlers.Go(func() {
+			defer conn.Close()
+			defer context.AfterFunc(s.lifetime, func() { _ = conn.Close() })()
+			var request sharedRequest
+			stream, result := newMessageStream(conn), streamMessage{}
+			if stream.decoder.Decode(&request) != nil || request.Settings != settings || stream.encoder.Encode(streamMessage{}) != nil {
+				return
+			}
+			if err := RelayStreams(s.lifetime, s.opener, request.Target, stream, stream); err != nil {
+				result.Failure = err.Error()
+			}
+			_ = stream.encoder.Encode(result) // The peer treats a missing result as a failure.
+		})
+	})
+}
+
+// RelaySharedStreams is RelayStreams through the session of the sender that listens at socketPath.
+func RelaySharedStreams(ctx context.Context, socketPath, settings string, target wire.Target, input io.Reader, output io.WriteCloser) error {
+	const acceptTimeout = 2 * time.Second
+	conn, err := net.Dial("unix", socketPath)
+	if err != nil {
+		return ErrNotShared
+	}
+	defer conn.Close()
+	stream := newMessageStream(conn)
+	_ = conn.SetDeadline(time.Now().Add(acceptTimeout))
+	if stream.encoder.Encode(sharedRequest{settings, target}) != nil || stream.receiveMessage() != nil {
+		return ErrNotShared
+	}
+	_ = conn.SetDeadline(time.Time{})
+	return copyStreams(ctx, sharedFlow{stream, conn}, input, output)
+}
+
+// sharedFlow is a flow of another process.
+type sharedFlow struct {
+	*messageStream
+	conn net.Conn
+}
+
+func (f sharedFlow) CloseWrite() error { return f.Close() }
+
+func (f sharedFlow) Abort() { _ = f.conn.Close() }
+
+func (f sharedFlow) WaitForEnd(context.Context) error { return f.receiveMessage() }
