@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"net/netip"
 	"strings"
+	"sync"
 	"unicode"
 
 	"golang.org/x/net/idna"
 
+	"lirra.example/lirra/internal/lru"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -80,4 +82,34 @@ func FindRoute(routes []Route, host string) (region string) {
 		}
 	}
 	return best.Region
+}
+
+// routedAddresses holds the regions of the addresses to which routed names have resolved.
+type routedAddresses struct {
+	mutex   sync.Mutex
+	regions *lru.Cache[string, string]
+}
+
+// FindRegion returns the region for the flows to host, or "" for the default one. It is safe for concurrent use.
+func (s *Sender) FindRegion(host string) string {
+	s.routedAddresses.mutex.Lock()
+	defer s.routedAddresses.mutex.Unlock()
+	region := FindRoute(s.config.Routes, host)
+	if region == "" && s.routedAddresses.regions != nil {
+		region, _ = s.routedAddresses.regions.Get(host)
+	}
+	return region
+}
+
+// RecordAddress extends the route of name, if it has one, to address. It is safe for concurrent use.
+func (s *Sender) RecordAddress(name string, address netip.Addr) {
+	const maxAddressCount = 1 << 16
+	s.routedAddresses.mutex.Lock()
+	defer s.routedAddresses.mutex.Unlock()
+	if region := FindRoute(s.config.Routes, name); region != "" {
+		if s.routedAddresses.regions == nil {
+			s.routedAddresses.regions = lru.New[string, string](maxAddressCount)
+		}
+		s.routedAddresses.regions.Put(address.String(), region)
+	}
 }

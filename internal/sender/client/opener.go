@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"log/slog"
+	"net/netip"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
@@ -61,4 +62,12 @@ func (o *Opener) Dial(ctx context.Context, target wire.Target) (*Conn, error) {
 		return nil, err
 	}
 	return conn, nil
+}
+
+// FindRegion returns the region for the flows to host, or "" for the default one.
+func (o *Opener) FindRegion(host string) string { return o.sender.FindRegion(host) }
+
+// RecordAddress extends the route of name, if it has one, to address.
+func (o *Opener) RecordAddress(name string, address netip.Addr) {
+	o.sender.RecordAddress(name, address)
 }
