@@ -1,6 +1,7 @@
 package volunteer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -51,6 +52,9 @@ type Config struct {
 	// by default because it changes the router's configuration; turn it on with
 	// the owner's consent (journal/relay-registration.md).
 	EnablePortMapping bool
+	// Version is reported to the operator, and compared with the releases that the
+	// operator announces. The default is this module's version in the running program.
+	Version string
 	// StartPaused delays the registration until Resume.
 	StartPaused bool
 	// Logger may be nil.
@@ -75,6 +79,7 @@ func (c *Config) validate() error {
 }
 
 func (c *Config) applyDefaults() {
+	c.Version = cmp.Or(c.Version, getModuleVersion())
 	if !c.ListenAddress.IsValid() {
 		c.ListenAddress = netip.AddrPortFrom(netip.IPv6Unspecified(), c.ListenAddress.Port())
 	}

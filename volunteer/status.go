@@ -52,6 +52,8 @@ type Status struct {
 	PublicAddress string `json:"public_address,omitempty"`
 	// PortMapping is the router's answer, or empty if it was not asked.
 	PortMapping string `json:"port_mapping,omitempty"`
+	// Warnings holds what the owner should know although the relay works, such as a required upgrade.
+	Warnings []string `json:"warnings,omitempty"`
 
 	ActiveUserCount int `json:"active_user_count"`
 	// ServedUserCount counts a user once per attachment.
@@ -87,6 +89,7 @@ func (r *Relay) GetStatus() Status {
 func (r *Relay) buildStatus(now machine.Time) Status {
 	core := r.core.GetStatus(now)
 	status := Status{
+		Warnings:           r.listManifestWarnings(),
 		RelayID:            core.ID.String(),
 		Registered:         core.Registered,
 		Gateway:            core.GatewayName,

@@ -93,6 +93,7 @@ func (r *Relay) buildCoreConfig(ctx context.Context) relay.Config {
 		Key:            r.state.key,
 		Manifest:       r.state.manifests.Get(),
 		Rate:           wire.Rate(r.config.RateBytesPerSecond),
+		Version:        r.config.Version,
 		MaxSenderCount: r.config.MaxSenderCount,
 		Logger:         r.config.Logger,
 	}

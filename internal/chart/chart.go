@@ -10,7 +10,11 @@ const (
 )
 
 // Point is one sample. Y must be finite and not negative.
-type Point struct{ X, Y float64 }
+type Point struct {
+	X, Y float64
+	// FollowsGap omits the line from the previous point.
+	FollowsGap bool
+}
 
 // Series is a named set of points with one color.
 type Series struct {

@@ -8,10 +8,11 @@ import (
 	"strings"
 )
 
-// The plot area within the 600 × 300 view box.
+// Horizontal coordinates are percentages of the plot area, and vertical ones are pixels, so text keeps its size at any width.
 const (
-	plotLeft, plotRight = 62, 580
-	plotTop, plotBottom = 10, 256
+	plotWidth, plotHeight = 100, 220
+	// markerLabelWidth is the horizontal space that a marker's rotated label needs on a narrow screen.
+	markerLabelWidth = 4
 	// colorCount is the number of color classes in head.html.
 	colorCount = 8
 )
@@ -49,7 +50,7 @@ func ComputeTicks(limit float64) []Tick {
 // newScale maps the range of ticks linearly to the coordinates from start to end.
 func newScale(ticks []Tick, start, end float64) func(float64) float64 {
 	low, high := ticks[0].Position, ticks[len(ticks)-1].Position
-	return func(value float64) float64 { return math.Round((start+(value-low)/(high-low)*(end-start))*10) / 10 }
+	return func(value float64) float64 { return math.Round((start+(value-low)/(high-low)*(end-start))*100) / 100 }
 }
 
 func scaleTicks(ticks []Tick, scale func(float64) float64) []Tick {
@@ -68,18 +69,18 @@ func (c Chart) buildPlot() plot {
 		}
 	}
 	yTicks := ComputeTicks(highest)
-	scaleX, scaleY := newScale(c.XTicks, plotLeft, plotRight), newScale(yTicks, plotBottom, plotTop)
+	scaleX, scaleY := newScale(c.XTicks, 0, plotWidth), newScale(yTicks, plotHeight, 0)
 	built := plot{
 		Title: c.Title, XLabel: c.XLabel, YLabel: c.YLabel, Style: cmp.Or(c.Style, StyleLines),
 		XTicks: scaleTicks(c.XTicks, scaleX), YTicks: scaleTicks(yTicks, scaleY), Markers: scaleTicks(c.Markers, scaleX),
 		ShadedX: scaleX(c.Shaded[0]), ShadedWidth: scaleX(c.Shaded[1]) - scaleX(c.Shaded[0]),
 	}
 	// A point is a segment of length 0 with round caps, and a bar is a wide vertical segment.
-	format := map[string]string{StyleLines: "L%v %v", StylePoints: "M%v %vh0", StyleBars: "M%v %vV" + fmt.Sprint(plotBottom)}[built.Style]
+	format := map[string]string{StyleLines: "L%v %v", StylePoints: "M%v %vh0", StyleBars: "M%v %vV" + fmt.Sprint(plotHeight)}[built.Style]
 	for index, line := range c.Series {
 		var data strings.Builder
 		for sampleIndex, sample := range line.Points {
-			if sampleIndex == 0 {
+			if sampleIndex == 0 || sample.FollowsGap {
 				fmt.Fprintf(&data, "M%v %v", scaleX(sample.X), scaleY(sample.Y))
 			}
 			fmt.Fprintf(&data, format, scaleX(sample.X), scaleY(sample.Y))

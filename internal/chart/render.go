@@ -1,6 +1,7 @@
 package chart
 
 import (
+	"cmp"
 	_ "embed" // For Head.
 	"fmt"
 	"html"
@@ -61,21 +62,32 @@ func (m *markup) writePlot(p plot) {
 	for _, line := range p.Paths {
 		m.writeEscaped(`<span><span class="color%d">■</span>&nbsp;%s</span> `, line.ColorIndex, line.Name)
 	}
-	m.writeEscaped(`</div><svg viewBox="0 0 600 300" role="img" aria-label="%s" class="%s">`, p.Title, p.Style)
-	m.writeEscaped(`<rect x="%v" width="%v" y="10" height="246" fill="var(--shade)"/>`, p.ShadedX, p.ShadedWidth)
+	m.writeEscaped(`</div><svg height="%d" role="img" aria-label="%s" class="%s">`, plotHeight, p.Title, p.Style)
+	m.writeEscaped(`<rect x="%v%%" width="%v%%" height="100%%" fill="var(--shade)"/>`, p.ShadedX, p.ShadedWidth)
 	for _, tick := range p.YTicks {
-		m.writeEscaped(`<line x1="62" x2="580" y1="%v" y2="%[1]v"/><text x="56" y="%[1]v" dy="4" text-anchor="end">%s</text>`, tick.Position, tick.Label)
+		m.writeEscaped(`<line x2="100%%" y1="%v" y2="%[1]v"/><text x="-6" y="%[1]v" dy="4" text-anchor="end">%s</text>`, tick.Position, tick.Label)
 	}
 	for _, tick := range p.XTicks {
-		m.writeEscaped(`<line x1="%v" x2="%[1]v" y1="10" y2="260"/><text x="%[1]v" y="274" text-anchor="middle">%s</text>`, tick.Position, tick.Label)
+		m.writeEscaped(`<line x1="%v%%" x2="%[1]v%%" y2="102%%"/><text x="%[1]v%%" y="100%%" dy="18" text-anchor="middle">%s</text>`, tick.Position, tick.Label)
 	}
-	m.writeEscaped(`<text x="321" y="294" text-anchor="middle">%s</text>`, p.XLabel)
-	m.writeEscaped(`<text transform="translate(12 133) rotate(-90)" text-anchor="middle">%s</text>`, p.YLabel)
+	m.writeEscaped(`<text x="50%%" y="100%%" dy="38" text-anchor="middle">%s</text>`, p.XLabel)
+	m.writeEscaped(`<text transform="translate(-56 %d) rotate(-90)" text-anchor="middle">%s</text>`, plotHeight/2, p.YLabel)
+	m.writeEscaped(`<svg viewBox="0 0 %d %d" preserveAspectRatio="none">`, plotWidth, plotHeight)
 	for _, line := range p.Paths {
 		m.writeEscaped(`<path class="color%d" d="%s"><title>%s</title></path>`, line.ColorIndex, line.Data, line.Name)
 	}
-	for _, marker := range p.Markers {
-		m.writeEscaped(`<g class="event" transform="translate(%v 10)"><line y2="246"/><text transform="rotate(90)" x="2" y="-4">%s</text></g>`, marker.Position, marker.Label)
-	}
+	m.WriteString("</svg>")
+	m.writeMarkers(p.Markers)
 	m.WriteString("</svg></figure>\n")
+}
+
+// writeMarkers moves each label to the right of the previous one.
+func (m *markup) writeMarkers(markers []Tick) {
+	slices.SortStableFunc(markers, func(a, b Tick) int { return cmp.Compare(a.Position, b.Position) })
+	labelPosition := float64(-markerLabelWidth)
+	for _, marker := range markers {
+		labelPosition = max(marker.Position, labelPosition+markerLabelWidth)
+		m.writeEscaped(`<g class="event"><line x1="%v%%" x2="%[1]v%%" y2="100%%"/><svg x="%v%%"><text transform="rotate(90)" x="2" y="-4">%s</text></svg></g>`,
+			marker.Position, labelPosition, marker.Label)
+	}
 }

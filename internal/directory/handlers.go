@@ -35,6 +35,10 @@ func (s *Server) routeRequest(ctx context.Context, request *apiRequest, buffer [
 		return nil, s.storeManifest(request)
 	case method == http.MethodGet && path == discovery.VersionPath:
 		return s.getVersion()
+	case method == http.MethodPost && path == discovery.ReportPath:
+		return s.answerReportRequest(ctx, request)
+	case method == http.MethodPost && path == discovery.QueriesPath:
+		return s.pollQueries(ctx, request)
 	default:
 		return nil, &discovery.StatusError{Code: http.StatusNotFound, Message: "no endpoint has this method and path"}
 	}

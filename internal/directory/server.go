@@ -61,6 +61,7 @@ type Server struct {
 	manifests *manifestService
 	cells     cellCache
 	instances *instanceTable
+	queries   *queryBroker
 	users     userTable
 	metrics   metrics
 	history   history
@@ -78,7 +79,7 @@ func Listen(config Config) (*Server, error) {
 		cells:     cellCache{feed: discovery.NewSummaryFeed()},
 		manifests: newManifestService(config.Store),
 	}
-	server.instances = newInstanceTable(server.sockets)
+	server.instances, server.queries = newInstanceTable(server.sockets), newQueryBroker()
 	template := &x509.Certificate{NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, server.publicKey, config.Key.Signing)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// protectedSocketCount is the number of sockets up to which a source loses none. A gateway uses three.
+	// protectedSocketCount is the number of sockets up to which a source loses none. A gateway uses four.
 	protectedSocketCount = 4
 	// ipv6SourceBits is the length of the largest prefix that one subscriber commonly holds.
 	ipv6SourceBits = 48

@@ -28,6 +28,8 @@ type Status struct {
 	EvictedConnectionCount uint64    `json:"evicted_connection_count"`
 	// DuplicateGateways have more than one running process.
 	DuplicateGateways []wire.GatewayID `json:"duplicate_gateways,omitempty"`
+	// FollowsGap marks the first sample of the history after a pause of the replica.
+	FollowsGap bool `json:"-"`
 	// Total sums the live cells.
 	Total discovery.CellSummary   `json:"total"`
 	Cells []discovery.CellSummary `json:"cells,omitempty"`
@@ -39,9 +41,13 @@ func (s *Server) GetStatus() Status {
 	status.CellCount, status.ConnectionCount = len(status.Cells), s.sockets.getSocketCount()
 	status.RefusalCount, status.IntroductionCount, status.EvictedConnectionCount = s.metrics.refusals.Load(), s.metrics.introductions.Load(), s.metrics.evictions.Load()
 	status.DuplicateGateways = s.instances.listDuplicates()
-	for _, cell := range status.Cells {
+	for index := range status.Cells {
+		cell := &status.Cells[index]
+		cell.Capacity = max(cell.Capacity, cell.Load) // The estimate lags behind a rising load.
+		if !cell.Draining {
+			status.Total.UserCount += cell.UserCount // The users of a draining cell also have a session in their next one.
+		}
 		status.Total.RelayCount += cell.RelayCount
-		status.Total.UserCount += cell.UserCount
 		status.Total.FlowCount += cell.FlowCount
 		status.Total.ExcludedRelayCount += cell.ExcludedRelayCount
 		status.Total.Capacity += cell.Capacity
@@ -72,14 +78,21 @@ func (s *Server) GetHistory() []Status {
 func (s *Server) recordHistory(ctx context.Context) {
 	ticker := time.NewTicker(historyInterval)
 	defer ticker.Stop()
-	for {
+	for tickTime, resumeTime, followsGap := time.Now(), time.Now(), false; ; tickTime = time.Now() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		status := s.GetStatus()
-		status.Cells = nil
+		// After a pause of this process all tables are old, although the cells have kept running.
+		if status.Time.Sub(tickTime) > historyInterval+discovery.PushInterval {
+			resumeTime, followsGap = status.Time, true
+		}
+		if status.Time.Sub(resumeTime) < summaryLifetime {
+			continue
+		}
+		status.Cells, status.FollowsGap, followsGap = nil, followsGap, false
 		s.history.mutex.Lock()
 		s.history.samples = append(s.history.samples[max(len(s.history.samples)+1-historyLength, 0):], status)
 		s.history.mutex.Unlock()

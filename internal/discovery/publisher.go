@@ -40,6 +40,8 @@ type Publisher struct {
 	HandleIntroductions func(introductions []Introduction)
 	// HandlePushError, unless nil, receives the cause of each failed push.
 	HandlePushError func(err error)
+	// BuildReport, unless nil, answers the operator's queries.
+	BuildReport func(query ReportQuery) Report
 
 	instanceID string
 }
@@ -64,6 +66,7 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 		queues[index] = make(chan []byte, 1)
 		replica := NewReplica(entry, BuildGatewayAuthorization(p.Gateway, p.Key.Signing, entry.SigningKey), p.Dial)
 		group.Go(func() { p.pushTables(ctx, replica, entry.Name, queues[index]) })
+		group.Go(func() { p.answerQueries(ctx, replica) })
 		group.Go(func() { p.pollIntroductions(ctx, replica) })
 	}
 	for isLive := true; isLive && reflect.DeepEqual(p.Store.Get().Directories, manifest.Directories); isLive = sleep(ctx, PushInterval) {

@@ -26,6 +26,7 @@ const (
 type user struct {
 	relaystate.User
 	flowCount, busySessionCount atomic.Int64
+	activity                    userActivity
 	// pacer enforces Limits.UserRate.
 	pacer congestion.Pacer
 	// sessions and leftAt are guarded by the table's mutex.

@@ -32,6 +32,8 @@ type Config struct {
 	// MaxSenderCount limits the attachments, up to 4,096. Zero selects 64 plus
 	// 96 per Mbit/s of Rate, or 1,024 without a Rate.
 	MaxSenderCount int
+	// Version is reported to the operator.
+	Version string
 	// OnFiltered, unless nil, is called once, when the gateway's unsolicited IPv4 probes
 	// first fail to arrive. The caller can then request a port mapping for SetMappedPort.
 	OnFiltered func()

@@ -32,7 +32,7 @@ with 'publish'. That needs no key, so the state directory can stay offline.`,
 	n := &networkCommands{}
 	addStateDirectoryFlag(command.PersistentFlags(), &n.stateDirectory, "network", "the keys, the manifest and the user list")
 	command.AddCommand(n.newInitCommand(), n.newPublishCommand(), n.newPullCommand(), n.newShowCommand(), n.newInviteCommand(), n.newRevokeCommand())
-	command.AddCommand(slices.Concat(n.newNodeCommands(), n.newKeyCommands(), n.newPolicyCommands())...)
+	command.AddCommand(slices.Concat(n.newNodeCommands(), n.newKeyCommands(), n.newPolicyCommands(), n.newReportCommands())...)
 	return command
 }
 

@@ -177,6 +177,11 @@ func (s *gatewayService) buildPublisher() discovery.Publisher {
 			s.pushTime.Store(int64(netio.Now()))
 			loop.Call(func(now machine.Time) { s.gateway.SetCells(now, cells) })
 		},
+		BuildReport: func(query discovery.ReportQuery) discovery.Report {
+			var relays []discovery.RelayReport
+			loop.Call(func(now machine.Time) { relays = s.gateway.ListRelays(now) })
+			return discovery.BuildReport(query, s.entry.ID, s.gateway.ListUsers(netio.Now()), relays)
+		},
 		HandlePushError: func(err error) { s.pushError.Store(&err) },
 		HandleIntroductions: func(introductions []discovery.Introduction) {
 			loop.Call(func(now machine.Time) {

@@ -29,6 +29,7 @@ func (c *RelayConfig) startService(_ context.Context, node NodeConfig) (*service
 	debug.SetGCPercent(dataPathGCPercent)
 	config := volunteer.Config(*c)
 	config.StateDirectory, config.ListenAddress, config.Logger = node.StateDirectory, node.ListenAddress, node.Logger
+	config.Version = node.Version
 	relay, err := volunteer.Start(config)
 	if err != nil {
 		return nil, err
@@ -50,6 +51,7 @@ func (c *RelayConfig) startService(_ context.Context, node NodeConfig) (*service
 			if status.Relay = new(relay.GetStatus()); !status.Relay.Registered || status.Relay.State == volunteer.StateConnecting {
 				status.NotReadyReason = string(status.Relay.State)
 			}
+			status.Warnings = append(status.Warnings, status.Relay.Warnings...)
 		},
 		handlers: map[string]http.Handler{
 			"POST " + PausePath:  http.HandlerFunc(func(http.ResponseWriter, *http.Request) { relay.Pause() }),

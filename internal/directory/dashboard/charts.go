@@ -60,7 +60,9 @@ func buildCharts(history []directory.Status) []chart.Chart {
 
 func (q quantity) buildSeries(history []directory.Status, isCounter bool) chart.Series {
 	series := chart.Series{Name: q.name}
+	followsGap := false
 	for index, sample := range history {
+		followsGap = followsGap || sample.FollowsGap
 		value := q.getValue(sample)
 		if isCounter {
 			// A sum over the cells jumps when a cell appears, disappears or restarts.
@@ -70,7 +72,8 @@ func (q quantity) buildSeries(history []directory.Status, isCounter bool) chart.
 			}
 			value = (value - q.getValue(previous)) / sample.Time.Sub(previous.Time).Seconds()
 		}
-		series.Points = append(series.Points, chart.Point{X: history[len(history)-1].Time.Sub(sample.Time).Minutes(), Y: value})
+		series.Points = append(series.Points, chart.Point{X: history[len(history)-1].Time.Sub(sample.Time).Minutes(), Y: value, FollowsGap: followsGap})
+		followsGap = false
 	}
 	return series
 }

@@ -2,14 +2,17 @@
 package dashboard
 
 import (
+	"cmp"
+	"context"
 	_ "embed" // For pageSource.
 	"fmt"
 	"net/http"
-	"slices"
-	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
-	"lirra.example/lirra/internal/app/config"
+	"golang.org/x/time/rate"
+
 	"lirra.example/lirra/internal/chart"
 	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/discovery"
@@ -24,42 +27,64 @@ type Source interface {
 	GetStatus() directory.Status
 	// GetHistory returns earlier snapshots, oldest first.
 	GetHistory() []directory.Status
+	FetchReport(ctx context.Context, query discovery.ReportQuery) discovery.Report
+}
+
+const (
+	rankingLength = 10
+	// reportLifetime bounds the queries that open pages cause.
+	reportLifetime = 5 * time.Second
+	// reportWaitDuration keeps a slow gateway from delaying the page.
+	reportWaitDuration = 500 * time.Millisecond
+)
+
+type reportCache struct {
+	source    Source
+	refreshes rate.Sometimes
+	report    atomic.Pointer[discovery.Report]
+}
+
+func (c *reportCache) getReport() discovery.Report {
+	c.refreshes.Do(func() {
+		done := make(chan struct{})
+		go func() {
+			defer close(done)
+			c.report.Store(new(c.source.FetchReport(context.Background(), discovery.ReportQuery{Limit: rankingLength})))
+		}()
+		select {
+		case <-done:
+		case <-time.After(reportWaitDuration):
+		}
+	})
+	return *cmp.Or(c.report.Load(), &discovery.Report{})
 }
 
 // NewHandler returns the handler of the page. store provides the list of gateways.
 func NewHandler(source Source, store *identity.ManifestStore) http.Handler {
+	reports := &reportCache{source: source, refreshes: rate.Sometimes{Interval: reportLifetime}}
 	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
 		status, manifest := source.GetStatus(), store.Get()
 		writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 		writer.Header().Set("Cache-Control", "no-store")
 		content := fmt.Sprintf(`<p class="settings">%s, manifest %d</p><p>Cells: %d of %d. Relays: %d. Users: %d. Open flows: %d.</p>`,
-			status.Time.Format("2006-01-02 15:04:05 MST"), manifest.Serial, status.CellCount, len(manifest.Gateways),
+			status.Time.Format("2006-01-02 15:04:05 MST"), manifest.GetLatestSerial(), status.CellCount, len(manifest.Gateways),
 			status.Total.RelayCount, status.Total.UserCount, status.Total.FlowCount)
-		content += renderCellTable(manifest, status.Cells) + chart.RenderCharts(buildCharts(source.GetHistory()))
+		cells, notReadyCount := buildCellTable(manifest, status)
+		if notReadyCount > 0 {
+			content += fmt.Sprintf(`<p class="failed">Cells that are not ready: %d. They are listed first.</p>`, notReadyCount)
+		} else {
+			content += `<p class="passed">All cells are ready.</p>`
+		}
+		report := reports.getReport()
+		content += renderTables(cells) + chart.RenderCharts(buildCharts(source.GetHistory())) + renderTables(BuildUserTables(manifest, report)...) + renderTables(BuildRelayTables(manifest, report)...)
+		content += fmt.Sprintf(`<p>Users and relays are those of %d of %d gateways. <code>lirra network user ID</code> shows a user's name.</p>`, len(report.Gateways), len(manifest.Gateways))
 		fmt.Fprint(writer, strings.NewReplacer("{{head}}", chart.Head, "{{main}}", content).Replace(pageSource))
 	})
 }
 
-func renderCellTable(manifest *identity.Manifest, cells []discovery.CellSummary) string {
-	var rows [][]string
-	for _, gateway := range manifest.Gateways {
-		index := slices.IndexFunc(cells, func(cell discovery.CellSummary) bool { return cell.Gateway == gateway.ID })
-		if index < 0 {
-			rows = append(rows, []string{gateway.Name, gateway.Region, "not reporting"})
-			continue
-		}
-		cell, state := cells[index], "ready"
-		if cell.Draining {
-			state = "draining"
-		} else if cell.Saturated {
-			state = "saturated"
-		} else if cell.Impaired {
-			state = "impaired"
-		}
-		rows = append(rows, []string{
-			gateway.Name, gateway.Region, state, strconv.Itoa(cell.RelayCount), strconv.Itoa(cell.ExcludedRelayCount),
-			strconv.Itoa(cell.UserCount), strconv.Itoa(cell.FlowCount), config.FormatRate(cell.Load), config.FormatRate(cell.Capacity),
-		})
+func renderTables(tables ...Table) (content string) {
+	for _, table := range tables {
+		content += chart.RenderTable(table.Title, table.Columns, table.Rows)
 	}
-	return chart.RenderTable("Cells", []string{"gateway", "region", "state", "relays", "excluded", "users", "flows", "load", "capacity"}, rows)
+	return content
 }

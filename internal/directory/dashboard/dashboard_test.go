@@ -15,6 +15,7 @@ import (
 	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
 )
 
 // countingSource reports the number of GetStatus calls as its relay count.
@@ -27,6 +28,10 @@ func (s *countingSource) GetStatus() directory.Status {
 
 func (s *countingSource) GetHistory() []directory.Status {
 	return make([]directory.Status, s.callCount.Load()-1)
+}
+
+func (*countingSource) FetchReport(_ context.Context, query discovery.ReportQuery) discovery.Report {
+	return discovery.BuildReport(query, 1, []discovery.UserReport{{User: 4711, SessionCount: 9}}, []discovery.RelayReport{{Version: "<i>", RelayCount: 1}})
 }
 
 func newTestHandler(source Source) http.Handler {
@@ -47,8 +52,28 @@ func TestPageListsEveryGatewayOfTheManifest(t *testing.T) {
 	for range 3 {
 		recorder := httptest.NewRecorder()
 		handler.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "/", nil))
-		requireText(t, recorder.Body.String(), "Cells: 1 of 2", "&lt;b&gt;", "draining", "not reporting", "<svg", "</html>")
+		requireText(t, recorder.Body.String(), "Cells: 1 of 2", "&lt;b&gt;", "&lt;i&gt;", "4711", "draining", "not reporting", "<svg", "</html>")
 	}
+}
+
+func TestCellsThatAreNotReadyComeFirst(t *testing.T) {
+	manifest := &identity.Manifest{Gateways: []identity.GatewayEntry{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}
+	table, notReadyCount := buildCellTable(manifest, directory.Status{
+		DuplicateGateways: []wire.GatewayID{3}, Cells: []discovery.CellSummary{{Gateway: 1, RelayCount: 1}, {Gateway: 2}, {Gateway: 3, RelayCount: 1}},
+	})
+	for index, expected := range []string{"no relays", "duplicate key", "not reporting", "ready"} {
+		if table.Rows[index][1] != expected || notReadyCount != 3 {
+			t.Errorf("row %d is %v, expected the state %q; %d cells are not ready", index, table.Rows[index], expected, notReadyCount)
+		}
+	}
+}
+
+func TestPauseInterruptsTheLines(t *testing.T) {
+	history := make([]directory.Status, 4)
+	for index := range history {
+		history[index] = directory.Status{Time: time.Unix(20*int64(index), 0), CellCount: 1, FollowsGap: index == 2}
+	}
+	requireText(t, chart.RenderCharts(buildCharts(history)), `d="M0 0L0 0L33.33 0M66.67 0L66.67 0L100 0"`)
 }
 
 func TestCounterRatesOmitRestartsAndNewCells(t *testing.T) {

@@ -114,6 +114,10 @@ func (r *Registry) isReplay(now machine.Time, a *applicant) bool {
 
 // decideRegistration registers a if it belongs in this cell, and returns the verdict.
 func (r *Registry) decideRegistration(now machine.Time, a *applicant) relaywire.Message {
+	if r.isBanned(now, a.id, a.address.Addr()) {
+		r.counters.RefusedCount++
+		return relaywire.Message{Kind: relaywire.KindBanned}
+	}
 	if _, isDuplicate := r.replacedInstances.get(now, relayInstance{a.id, a.Registration.Instance}); isDuplicate {
 		r.counters.RefusedCount++
 		return relaywire.Message{Kind: relaywire.KindDuplicateKey}

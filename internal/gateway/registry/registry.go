@@ -47,6 +47,7 @@ type Relay struct {
 	State   *relaystate.Relay
 	// reachability holds a wire.Reachability, which all shards read.
 	reachability atomic.Uint32
+	failureCount atomic.Uint64
 
 	// The other fields belong to the Registry's event loop.
 	index        int
@@ -100,6 +101,7 @@ type Registry struct {
 
 	handshakes            expiringMap[handshakeKey, []byte]
 	pendingHandshakeCount int
+	bannedAddresses       expiringMap[wire.RelayID, netip.Addr]
 	// replacedInstances have lost their registration to another instance with the same key.
 	replacedInstances expiringMap[relayInstance, struct{}]
 
@@ -131,6 +133,7 @@ func NewRegistry(host machine.Host, config Config) *Registry {
 		handshakes:          expiringMap[handshakeKey, []byte]{lifetime: cookieLifetime, generationSize: maxRelayCount},
 		replacedInstances:   expiringMap[relayInstance, struct{}]{lifetime: replacedInstanceLifetime, generationSize: maxRelayCount},
 		observationLimiter:  newSourceLimiter(observationsPerSecond, groupObservationsPerSecond, 8*maxGroupRelayCount),
+		bannedAddresses:     expiringMap[wire.RelayID, netip.Addr]{lifetime: bannedAddressLifetime, generationSize: maxRelayCount},
 		helloLimiter:        newSourceLimiter(hellosPerSecond, groupHellosPerSecond, 2*maxGroupRelayCount),
 		handshakeLimiter:    newSourceLimiter(handshakesPerSecond, groupHandshakesPerSecond, maxGroupRelayCount),
 		unregisteredLimiter: newSourceLimiter(unregisteredPerSecond, addressUnregisteredPerSecond, addressUnregisteredPerSecond),
@@ -175,6 +178,7 @@ func (r *Registry) HandleDatagram(now machine.Time, source netip.AddrPort, datag
 func (r *Registry) Advance(now machine.Time) machine.Time {
 	if now >= r.tickTime {
 		r.removeSilentRelays(now)
+		r.removeBannedRelays(now)
 		r.balanceCells(now)
 		r.tickTime = now.Add(tickInterval)
 	}

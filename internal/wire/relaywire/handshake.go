@@ -14,7 +14,8 @@ const (
 	// MaxUnavailableCount bounds Registration.Unavailable.
 	MaxUnavailableCount = 8
 	// responseSize is the size of the second Noise message: an ephemeral key and a tag.
-	responseSize = 48
+	responseSize   = 48
+	maxVersionSize = 48
 )
 
 // Registration is the encrypted payload of the first handshake message.
@@ -30,12 +31,15 @@ type Registration struct {
 	Ticket []byte
 	// Unavailable lists gateways that did not answer or refused the relay.
 	Unavailable []wire.GatewayID
+	// Version is that of the relay's program. Only its first maxVersionSize bytes are sent.
+	Version string
 }
 
 // The optional fields of a Registration. A released tag is never reused.
 const (
-	registrationRate   wire.OptionTag = 1
-	registrationTicket wire.OptionTag = 2
+	registrationRate    wire.OptionTag = 1
+	registrationTicket  wire.OptionTag = 2
+	registrationVersion wire.OptionTag = 48
 )
 
 func (r Registration) append(buffer []byte) []byte {
@@ -46,6 +50,7 @@ func (r Registration) append(buffer []byte) []byte {
 	}
 	buffer = wire.AppendUintOption(buffer, registrationRate, uint64(max(r.Rate, 0)))
 	buffer = wire.AppendBytesOption(buffer, registrationTicket, r.Ticket)
+	buffer = wire.AppendBytesOption(buffer, registrationVersion, []byte(r.Version[:min(len(r.Version), maxVersionSize)]))
 	return buffer
 }
 
@@ -65,6 +70,8 @@ func parseRegistration(payload []byte) (Registration, error) {
 			r.Rate = readRate(&value)
 		case registrationTicket:
 			r.Ticket = value.ReadRest()
+		case registrationVersion:
+			r.Version = string(value.ReadBytes(min(value.Len(), maxVersionSize)))
 		default:
 		}
 	}

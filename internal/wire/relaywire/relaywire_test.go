@@ -34,6 +34,7 @@ var (
 		{Kind: KindHeartbeatReply, ShapingRate: 3 * wire.Mbit},
 		{Kind: KindIntroduction, Introduction: []byte("sealed")},
 		{Kind: KindDuplicateKey},
+		{Kind: KindBanned},
 		{Kind: KindClassified, Claim: Claim{Family: wire.IPv6}},
 	}
 )

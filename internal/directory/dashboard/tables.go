@@ -1,0 +1,128 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"lirra.example/lirra/internal/app/config"
+	"lirra.example/lirra/internal/directory"
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
+)
+
+const readyState = "ready"
+
+// Table is a table of text, for the page or a terminal.
+type Table struct {
+	Title   string
+	Columns []string
+	Rows    [][]string
+}
+
+// GetGatewayName falls back to the ID of a gateway that manifest does not list.
+func GetGatewayName(manifest *identity.Manifest, id wire.GatewayID) string {
+	if entry := manifest.FindGateway(id); entry != nil {
+		return entry.Name
+	}
+	return fmt.Sprint(id)
+}
+
+func describeCell(cell discovery.CellSummary, isDuplicated bool) string {
+	switch {
+	case isDuplicated:
+		return "duplicate key"
+	case cell.Draining:
+		return "draining"
+	case cell.RelayCount == cell.ExcludedRelayCount:
+		return "no relays"
+	case cell.Saturated:
+		return "saturated"
+	case cell.Impaired:
+		return "impaired"
+	default:
+		return readyState
+	}
+}
+
+// buildCellTable puts the cells that are not ready first, and returns their number.
+func buildCellTable(manifest *identity.Manifest, status directory.Status) (_ Table, notReadyCount int) {
+	cells := make(map[wire.GatewayID]discovery.CellSummary, len(status.Cells))
+	for _, cell := range status.Cells {
+		cells[cell.Gateway] = cell
+	}
+	var ready, notReady [][]string
+	for _, gateway := range manifest.Gateways {
+		cell, isReporting := cells[gateway.ID]
+		if !isReporting {
+			notReady = append(notReady, []string{gateway.Name, "not reporting", gateway.Region, "", "", "", "", "", ""})
+			continue
+		}
+		state := describeCell(cell, slices.Contains(status.DuplicateGateways, gateway.ID))
+		row := []string{
+			gateway.Name, state, gateway.Region, strconv.Itoa(cell.RelayCount), strconv.Itoa(cell.ExcludedRelayCount),
+			strconv.Itoa(cell.UserCount), strconv.Itoa(cell.FlowCount), config.FormatRate(cell.Load), config.FormatRate(cell.Capacity),
+		}
+		if state == readyState {
+			ready = append(ready, row)
+		} else {
+			notReady = append(notReady, row)
+		}
+	}
+	return Table{"Cells", []string{"gateway", "state", "region", "relays", "excluded", "users", "flows", "load", "capacity"}, append(notReady, ready...)}, len(notReady)
+}
+
+// BuildUserTable has one row per element of users.
+func BuildUserTable(title string, manifest *identity.Manifest, users []discovery.UserReport) Table {
+	table := Table{Title: title, Columns: []string{"user", "gateway", "sessions", "flows", "download", "upload", "when backlogged", "total", "errors"}}
+	for _, user := range users {
+		errorCount, backloggedRate := 0, ""
+		for _, failure := range user.Errors {
+			errorCount += failure.Count
+		}
+		if user.BackloggedRate > 0 {
+			backloggedRate = config.FormatRate(user.BackloggedRate)
+		}
+		table.Rows = append(table.Rows, []string{
+			cmp.Or(user.Name, fmt.Sprint(user.User)), GetGatewayName(manifest, user.Gateway), strconv.Itoa(user.SessionCount), strconv.Itoa(user.FlowCount),
+			config.FormatRate(user.DownloadRate), config.FormatRate(user.UploadRate), backloggedRate, config.FormatSize(user.TotalBytes), strconv.Itoa(errorCount),
+		})
+	}
+	return table
+}
+
+// BuildUserTables returns the rankings of users in report.
+func BuildUserTables(manifest *identity.Manifest, report discovery.Report) []Table {
+	return []Table{
+		BuildUserTable("Heaviest users", manifest, report.HeaviestUsers),
+		BuildUserTable("Slowest users", manifest, report.SlowestUsers),
+		BuildUserTable("Invitations with several sessions", manifest, report.SharedUsers),
+	}
+}
+
+// BuildRelayTables returns the classes and rankings of relays in report.
+func BuildRelayTables(manifest *identity.Manifest, report discovery.Report) []Table {
+	columns := []string{"version", "NAT class", "relays", "excluded", "load", "capacity", "failures"}
+	formatRelay := func(relay discovery.RelayReport) []string {
+		return []string{
+			cmp.Or(relay.Version, "unknown"), relay.Reachability, strconv.Itoa(relay.RelayCount), strconv.Itoa(relay.ExcludedCount),
+			config.FormatRate(relay.Load), config.FormatRate(relay.Capacity), fmt.Sprint(relay.FailureCount),
+		}
+	}
+	const relayCountIndex = 2
+	buildRanking := func(title string, relays []discovery.RelayReport) Table {
+		table := Table{Title: title, Columns: slices.Concat([]string{"relay", "gateway", "prefix"}, columns[:relayCountIndex], columns[relayCountIndex+1:])}
+		for _, relay := range relays {
+			cells := slices.Delete(formatRelay(relay), relayCountIndex, relayCountIndex+1)
+			table.Rows = append(table.Rows, append([]string{relay.ID, GetGatewayName(manifest, relay.Gateway), relay.Prefix.String()}, cells...))
+		}
+		return table
+	}
+	classes := Table{Title: "Relays by version and NAT class", Columns: columns}
+	for _, class := range report.RelayClasses {
+		classes.Rows = append(classes.Rows, formatRelay(class))
+	}
+	return []Table{classes, buildRanking("Busiest relays", report.BusiestRelays), buildRanking("Failing relays", report.FailingRelays)}
+}
