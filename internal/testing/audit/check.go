@@ -71,7 +71,10 @@ func Check(records []Record, faults []Fault) *Report {
 		if fault.LateBytes > probeAllowanceBytes {
 			report.addViolation(RuleEviction, "%d bytes after %d s: %v", fault.LateBytes, int(EvictionLimit), fault)
 		}
-		if budget := budgetBurstBytes + int64(budgetBytesPerSecond*max(0, fault.End-fault.Start-EvictionLimit)); fault.LateUserBytes > budget {
+		if fault.LateExcessBytes > 0 {
+			report.addViolation(RuleEviction, "%d bytes beyond the probing allowance: %v", fault.LateExcessBytes, fault)
+		}
+		if budget := BudgetBurstBytes + int64(BudgetBytesPerSecond*max(0, fault.End-fault.Start-EvictionLimit)); fault.LateUserBytes > budget {
 			report.addViolation(RuleEviction, "%d bytes from one user to one relay, expected at most %d: %v", fault.LateUserBytes, budget, fault)
 		}
 	}

@@ -98,6 +98,9 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 		"user above budget": {RuleEviction, func(r *testRun) {
 			r.addFault(101, 126, RoleRelay, "relay", ActionBlackhole).faults[0].LateUserBytes = 5597
 		}},
+		"late burst": {RuleEviction, func(r *testRun) {
+			r.addFault(101, 200, RoleRelay, "relay", ActionBlackhole).faults[0].LateExcessBytes = 1228
+		}},
 		"UDP block breaks":   {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleSender, "user", ActionBlockUDP).breakFlow() }},
 		"fault without load": {RuleCoverage, func(r *testRun) { r.addFault(300, 310, RoleRelay, "relay", ActionKill) }},
 		"only revoked load": {RuleCoverage, func(r *testRun) {

@@ -65,13 +65,15 @@ type Fault struct {
 	EarlyBytes, LateBytes int64
 	// LateUserBytes is the largest UDP payload total, of any packet size, that one sender sent to one blackhole after EvictionLimit.
 	LateUserBytes int64
+	// LateExcessBytes of senders' dropped packets exceeded the token bucket of their sender and blackhole after EvictionLimit.
+	LateExcessBytes int64
 }
 
 // String returns the line that ParseFaults reads.
 func (f Fault) String() string {
 	line := fmt.Sprintf("%.3f %.3f %s %s %s", f.Start, f.End, f.Role, f.Host, f.Action)
 	if f.hasByteCounts() {
-		line += fmt.Sprintf(" %d %d %d", f.EarlyBytes, f.LateBytes, f.LateUserBytes)
+		line += fmt.Sprintf(" %d %d %d %d", f.EarlyBytes, f.LateBytes, f.LateUserBytes, f.LateExcessBytes)
 	}
 	return line
 }
@@ -83,7 +85,7 @@ func ParseFaults(text string) (faults []Fault, err error) {
 			continue
 		}
 		var f Fault
-		count, _ := fmt.Sscan(line, &f.Start, &f.End, &f.Role, &f.Host, &f.Action, &f.EarlyBytes, &f.LateBytes, &f.LateUserBytes)
+		count, _ := fmt.Sscan(line, &f.Start, &f.End, &f.Role, &f.Host, &f.Action, &f.EarlyBytes, &f.LateBytes, &f.LateUserBytes, &f.LateExcessBytes)
 		isValid := count == len(strings.Fields(line)) && f.Start <= f.End && slices.Contains(faultRoles, f.Role) && slices.Contains(actions, f.Action)
 		if !isValid {
 			return nil, fmt.Errorf("fault line %d is %q, expected START END ROLE HOST ACTION with Unix seconds, a role in %v and an action in %v",

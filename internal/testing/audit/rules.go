@@ -31,9 +31,9 @@ const (
 	maxBufferedUploadBytes = 30_000
 	// probeAllowanceBytes is three full-size probes from each end of three sessions.
 	probeAllowanceBytes = 3 * 2 * 3 * 1400
-	// budgetBurstBytes and budgetBytesPerSecond are the documented budget of one user at one dropping relay.
-	budgetBurstBytes     = 4096
-	budgetBytesPerSecond = 150
+	// BudgetBurstBytes and BudgetBytesPerSecond are the documented budget of one user at one dropping relay.
+	BudgetBurstBytes     = 4096
+	BudgetBytesPerSecond = 150
 	replyOverloaded      = 1
 )
 

@@ -94,12 +94,15 @@ func (l *lab) readCounters(table string) ([]counter, error) {
 	return counters, err
 }
 
-// buildUserCounterRules counts the datagrams from each sender to each of relays.
+// buildUserCounterRules has two counters for each sender and each of relays:
+// all datagrams, and the dropped ones beyond the token bucket. The size of an nftables bucket is its burst plus one second of its rate.
 func (l *lab) buildUserCounterRules(relays []*node) string {
 	var rules []string
 	for _, sender := range l.hosts[audit.RoleSender] {
 		for _, relay := range relays {
-			rules = append(rules, fmt.Sprintf("ip saddr %v ip daddr %v ip protocol udp counter", sender, relay.ip))
+			match := fmt.Sprintf("ip saddr %v ip daddr %v ip protocol udp", sender, relay.ip)
+			rules = append(rules, match+" counter", fmt.Sprintf("%s meta length > %d limit rate over %d bytes/second burst %d bytes counter",
+				match, minDataLength, audit.BudgetBytesPerSecond, audit.BudgetBurstBytes-audit.BudgetBytesPerSecond))
 		}
 	}
 	return strings.Join(rules, "; ")
@@ -119,7 +122,8 @@ func (l *lab) measureBlackhole(ctx context.Context, table string, fault *audit.F
 		return err
 	}
 	fault.EarlyBytes, fault.LateBytes = early[0].byteCount, total[0].byteCount-early[0].byteCount
-	for index := 1; index < len(total); index++ {
+	for index := 1; index < len(total); index += 2 {
+		fault.LateExcessBytes += total[index+1].byteCount - early[index+1].byteCount
 		payloadBytes := total[index].byteCount - early[index].byteCount - headerSize*(total[index].packetCount-early[index].packetCount)
 		fault.LateUserBytes = max(fault.LateUserBytes, payloadBytes)
 	}
