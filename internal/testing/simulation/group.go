@@ -59,22 +59,20 @@ func (g *Group) RunFor(duration time.Duration, threadCount int) {
 	worldCount := int64(len(g.Worlds))
 	jobCount := int64((duration+g.step-1)/g.step) * worldCount
 	// A job is one step of one world. Jobs below limit may start.
-	var started, finished, limit atomic.Int64
-	limit.Store(worldCount)
+	var started, finished atomic.Int64
+	limit := newJobLimit(worldCount)
 	g.parity ^= 1
 	var threads sync.WaitGroup
 	for range threadCount {
 		threads.Go(func() {
 			for job := started.Load(); job < jobCount; job = started.Load() {
-				if job >= limit.Load() || !started.CompareAndSwap(job, job+1) {
-					// A step is shorter than the latency of waking a blocked thread.
-					runtime.Gosched()
+				if limit.waitUntilAbove(job); !started.CompareAndSwap(job, job+1) {
 					continue
 				}
 				g.runStep(g.Worlds[worldCount-1-job%worldCount])
 				if count := finished.Add(1); count%worldCount == 0 && count < jobCount {
 					g.parity ^= 1
-					limit.Add(worldCount)
+					limit.raise(worldCount)
 				}
 			}
 		})
@@ -86,4 +84,40 @@ func (g *Group) runStep(w *World) {
 	w.member.outboxes[g.parity].reset()
 	w.receiveMessages()
 	w.RunFor(g.step)
+}
+
+// jobLimit is a counter that threads wait for.
+type jobLimit struct {
+	value   atomic.Int64
+	changed *sync.Cond
+}
+
+func newJobLimit(value int64) *jobLimit {
+	l := &jobLimit{changed: sync.NewCond(new(sync.Mutex))}
+	l.value.Store(value)
+	return l
+}
+
+// waitUntilAbove spins first, because a step can be shorter than the latency of waking a
+// thread. It then blocks, because on a busy machine the awaited thread may need this core.
+func (l *jobLimit) waitUntilAbove(job int64) {
+	const maxSpinCount = 300
+	for range maxSpinCount {
+		if l.value.Load() > job {
+			return
+		}
+		runtime.Gosched()
+	}
+	l.changed.L.Lock()
+	defer l.changed.L.Unlock()
+	for l.value.Load() <= job {
+		l.changed.Wait()
+	}
+}
+
+func (l *jobLimit) raise(count int64) {
+	l.changed.L.Lock()
+	defer l.changed.L.Unlock()
+	l.value.Add(count)
+	l.changed.Broadcast()
 }
