@@ -2,6 +2,9 @@ package checker
 
 import "lirra.example/lirra/internal/machine"
 
+// ProxyHopStallCounter names the count of waits over PromisedStall that includes the hop between the proxy and the origin.
+const ProxyHopStallCounter = "fleet.stall_count_including_proxy_hop"
+
 // proxyState measures a flow at an origin proxy, whose timestamped reports arrive late and in order.
 type proxyState struct {
 	upload, download waitQueue

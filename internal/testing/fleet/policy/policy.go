@@ -55,7 +55,7 @@ func (p Policy) NewWindowPolicy(colludingWith func(wire.RelayID) bool) window.Po
 		policy = window.Adaptive{}
 	}
 	if colludingWith != nil {
-		return colluder{policy, colludingWith}
+		return &colluder{Policy: policy, isGroupMember: colludingWith}
 	}
 	return policy
 }
@@ -64,23 +64,14 @@ type single struct{ window.Adaptive }
 
 func (single) GetSize() window.Size { return window.Size{Min: 1, Base: 1, Max: 1} }
 
-// fixedSize has the default base size, and neither grows nor redraws by measured delivery.
-type fixedSize struct{ window.Adaptive }
-
-func (f fixedSize) GetSize() window.Size {
-	size := f.Adaptive.GetSize()
-	size.Max = size.Base
-	return size
-}
-
-type uniform struct{ fixedSize }
+type uniform struct{ window.Adaptive }
 
 func (uniform) PrepareLookup(request discovery.LookupRequest) discovery.LookupRequest {
 	request.Uniform = true
 	return request
 }
 
-type relayAck struct{ fixedSize }
+type relayAck struct{ window.Adaptive }
 
 // receiptTimeout matches the time in which the adaptive policy evicts a dead relay.
 const receiptTimeout = 3 * time.Second
@@ -112,19 +103,22 @@ func HandleGatewayMessage(now machine.Time, session *transport.Session, message 
 	}
 }
 
-// colluder never reports its group's relays, and falsely reports every other relay after a while.
+// falseReportLimit exceeds what a gateway accepts from one user. A report closes
+// its path, so more reports would only keep the user from running ordinary traffic.
+var falseReportLimit = machine.RateLimit{PerSecond: 0.3, Burst: 8}
+
+// colluder never reports its group's relays, and reports every other relay as a blackhole.
 type colluder struct {
 	window.Policy
 	isGroupMember func(wire.RelayID) bool
+	falseReports  machine.TokenBucket
 }
 
-func (c colluder) Review(observation window.Observation) window.Decision {
+func (c *colluder) Review(observation window.Observation) window.Decision {
 	decision := c.Policy.Review(observation)
-	// The delays differ by relay, so that the user keeps enough relays for its own traffic.
-	accusationDelay := 10*time.Second + time.Duration(observation.Candidate.ID%50)*time.Second
 	switch {
 	case !c.isGroupMember(observation.Candidate.ID):
-		if observation.Age > accusationDelay {
+		if c.falseReports.Take(observation.Time, falseReportLimit, 1) {
 			decision.Verdict = wire.VerdictBlackhole
 		}
 	case decision.Verdict != wire.VerdictNone:

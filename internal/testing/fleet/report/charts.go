@@ -128,14 +128,8 @@ func (r timelineReader) getShares(name string, quantity checker.Quantity) chart.
 
 func (r timelineReader) buildChart(title, yLabel string, lines ...chart.Series) chart.Chart {
 	run := r.scenario.Run
-	timeline := chart.Chart{
+	return chart.Chart{
 		Title: title, XLabel: "seconds (the measurement window is shaded)", YLabel: yLabel,
-		XTicks: chart.ComputeTicks(run.DrainEndS), Series: lines, Shaded: run.GetMeasurementWindow(),
+		XTicks: chart.ComputeTicks(run.DrainEndS), Series: lines, Shaded: run.GetMeasurementWindow(), Markers: buildMarkers(r.scenario),
 	}
-	for _, event := range r.scenario.Events {
-		if event.AtS <= run.DrainEndS {
-			timeline.Markers = append(timeline.Markers, chart.Tick{Position: event.AtS, Label: event.Action})
-		}
-	}
-	return timeline
 }

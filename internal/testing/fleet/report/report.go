@@ -36,7 +36,8 @@ func WriteFiles(outputDirectory string, s *scenario.Scenario, output *checker.Ou
 	page := struct {
 		*result.Result
 		Charts []chart.Chart
-	}{evaluated, buildCharts(s, output, evaluated)}
+		Faults result.Table
+	}{evaluated, buildCharts(s, output, evaluated), buildFaultTable(s)}
 	return errors.Join(
 		writeFile(filepath.Join(outputDirectory, "result.json"), evaluated.WriteJSON),
 		writeFile(filepath.Join(outputDirectory, "report.html"), func(writer io.Writer) error { return pageTemplate.Execute(writer, page) }),

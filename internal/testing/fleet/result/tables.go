@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"text/tabwriter"
+
+	"lirra.example/lirra/internal/testing/fleet/checker"
 )
 
 // Table is a part of the result as text, for the terminal and the report.
@@ -24,24 +26,30 @@ func (t *Table) addRow(cells ...any) {
 	t.Rows = append(t.Rows, row)
 }
 
+// FormatValue returns the value with its reference, if it is a ratio.
+func (c Criterion) FormatValue() string {
+	switch window := c.RelativeToWindowS; {
+	case c.NoSamples:
+		return fmt.Sprintf("%v (no samples)", c.Value)
+	case c.RelativeToIdeal:
+		return fmt.Sprintf("%v x ideal", c.Value)
+	case window[1] > 0:
+		return fmt.Sprintf("%v x %v-%v", c.Value, window[0], window[1])
+	default:
+		return c.Value.String()
+	}
+}
+
 // BuildCriteriaTable returns one row for each criterion.
 func (r *Result) BuildCriteriaTable() Table {
 	table := Table{Title: "Criteria", Columns: []string{"metric", "scope", "statistic", "window (s)", "value", "limit", "basis", "result"}}
 	for _, criterion := range r.Criteria {
-		value := criterion.Value.String()
-		if criterion.NoSamples {
-			value += " (no samples)"
-		} else if criterion.RelativeToIdeal {
-			value += " x ideal"
-		} else if window := criterion.RelativeToWindowS; window[1] > 0 {
-			value += fmt.Sprintf(" x %v-%v", window[0], window[1])
-		}
 		scope := criterion.Scope
 		if criterion.Cells != "" {
 			scope += ", " + criterion.Cells + " cells"
 		}
 		table.addRow(criterion.Metric, scope, criterion.Statistic, fmt.Sprintf("%v-%v", criterion.WindowS[0], criterion.WindowS[1]),
-			value, criterion.Operator+" "+Number(criterion.Limit).String(), criterion.Basis, criterion.GetVerdict())
+			criterion.FormatValue(), criterion.Operator+" "+Number(criterion.Limit).String(), criterion.Basis, criterion.GetVerdict())
 	}
 	return table
 }
@@ -103,6 +111,9 @@ func (r *Result) ListHeadlines() []string {
 		fmt.Sprintf("Relays: %v wire bytes per goodput byte, %v%% swallowed, eviction p99 %v s and max %v s",
 			s.RelayBytesPerGoodputByte, s.SwallowedByteFraction*100, s.EvictionP99S, s.EvictionMaxS),
 	)
+	if count := s.Counters[checker.ProxyHopStallCounter]; count > 0 {
+		lines = append(lines, fmt.Sprintf("Origin proxy: applications waited over %v for progress %v times; stall_s omits the hop beyond the proxy", checker.PromisedStall, count))
+	}
 	if s.OperatorRSSBytes == 0 { // Virtual time measures no process.
 		return lines
 	}

@@ -94,8 +94,9 @@ func (s *Scenario) GetUser(index int) User {
 }
 
 // IsVictim reports whether the hostile group at groupIndex attacks the user at userIndex.
+// It spares its colluders, whose confirmations then show perfect delivery.
 func (s *Scenario) IsVictim(groupIndex, userIndex int) bool {
-	return s.NewRandom("victim", groupIndex, userIndex).Float64() < s.HostileGroups[groupIndex].VictimUserShare
+	return s.GetColludingGroup(userIndex) != groupIndex && s.NewRandom("victim", groupIndex, userIndex).Float64() < s.HostileGroups[groupIndex].VictimUserShare
 }
 
 // IsSelected reports whether user_share selects a user for a traffic class, and no other
