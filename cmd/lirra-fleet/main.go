@@ -39,7 +39,8 @@ func executeCommand() (exitStatus int) {
 			"1 if one fails, and 2 for bad input or an invalid run.",
 		SilenceUsage: true, SilenceErrors: true,
 	}
-	root.AddCommand(newRunCommand(&exitStatus), newSimulateCommand(&exitStatus), newMergeCommand(&exitStatus), &cobra.Command{
+	root.AddCommand(newRunCommand(&exitStatus), newSimulateCommand(&exitStatus), newMergeCommand(&exitStatus))
+	root.AddCommand(newBenchCommand(&exitStatus), &cobra.Command{
 		Use: runner.WorkerCommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return worker.Run(command.Context(), os.Stdin, os.Stdout)

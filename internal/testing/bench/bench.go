@@ -1,16 +1,19 @@
 //go:build linux
 
-// Package bench measures real Lirra processes under faults, verifies every
+// Package bench measures real Lirra processes under faults and under load, verifies every
 // transferred byte, and reports each measurement beside its target.
 package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +24,8 @@ type Case struct {
 	Name, Description string
 
 	timeout time.Duration
+	// isExclusive keeps other runs from overlapping with this case's.
+	isExclusive bool
 	// run returns an error if the product breaks a promise. It records speeds instead of checking them.
 	run func(ctx context.Context, trial *trial) error
 }
@@ -33,14 +38,33 @@ type Config struct {
 	OutputDirectory string
 	// RunCount is the number of runs per case, and ParallelCount the number of simultaneous runs.
 	RunCount, ParallelCount int
+	// GatewayArguments are appended to every gateway's command line.
+	GatewayArguments []string
+	LoadConfig
 	// HandleResult, unless nil, is called concurrently after each run.
 	HandleResult func(Result)
 }
 
+// Validate returns an error that names every count, rate or duration that is not positive, by its flag.
+func (c Config) Validate() (err error) {
+	values := map[string]float64{
+		"runs": float64(c.RunCount), "parallel": float64(c.ParallelCount), "users": float64(c.UserCount), "relays": float64(c.RelayCount),
+		"rate": float64(c.OfferedRate), "loops": float64(c.LoopCount), "duration": c.Duration.Seconds(),
+		"directory-relays": float64(c.DirectoryRelayCount), "directory-cores": float64(c.DirectoryCoreCount), "lookup-scale": c.LookupScale,
+	}
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if !(values[name] > 0) {
+			err = errors.Join(err, fmt.Errorf("--%s is %v, expected a positive value", name, values[name]))
+		}
+	}
+	return err
+}
+
 // trial is the environment of one run.
 type trial struct {
-	executable, directory string
-	measurements          []Measurement
+	Config
+	directory    string
+	measurements []Measurement
 }
 
 func (t *trial) recordValue(name string, value float64, unit string, target Target) {
@@ -67,10 +91,17 @@ func SelectCases(cases []Case, patterns []string) ([]Case, error) {
 func RunCases(ctx context.Context, config Config, cases []Case) []Result {
 	results := make([]Result, config.RunCount*len(cases))
 	var group errgroup.Group
+	var cores sync.RWMutex
 	group.SetLimit(config.ParallelCount)
 	for index := range results {
 		group.Go(func() error {
-			results[index] = runCase(ctx, config, cases[index%len(cases)])
+			selected, lock := cases[index%len(cases)], cores.RLocker()
+			if selected.isExclusive {
+				lock = &cores
+			}
+			lock.Lock()
+			defer lock.Unlock()
+			results[index] = runCase(ctx, config, selected)
 			if config.HandleResult != nil {
 				config.HandleResult(results[index])
 			}
@@ -84,7 +115,7 @@ func RunCases(ctx context.Context, config Config, cases []Case) []Result {
 func runCase(ctx context.Context, config Config, selected Case) Result {
 	ctx, cancel := context.WithTimeoutCause(ctx, selected.timeout, fmt.Errorf("timeout after %v", selected.timeout))
 	defer cancel()
-	current := &trial{executable: config.Executable}
+	current := &trial{Config: config}
 	parent, err := filepath.Abs(config.OutputDirectory)
 	if err == nil {
 		current.directory, err = os.MkdirTemp(parent, selected.Name+"-")
@@ -102,14 +133,13 @@ func runCase(ctx context.Context, config Config, selected Case) Result {
 	return result
 }
 
-// waitForDuration sleeps for duration, unless ctx ends first.
+// waitForDuration sleeps for duration, and returns the cause if ctx has ended.
 func waitForDuration(ctx context.Context, duration time.Duration) error {
 	select {
 	case <-ctx.Done():
-		return ctx.Err()
 	case <-time.After(duration):
-		return nil
 	}
+	return context.Cause(ctx)
 }
 
 // waitUntil polls check until it returns nil. If ctx ends first, it returns the last error of check.

@@ -87,3 +87,34 @@ func TestSelectCases(t *testing.T) {
 		}
 	}
 }
+
+func TestLookupTargetsRequireTheExpectedAnswersInTime(t *testing.T) {
+	for _, test := range []struct {
+		isOverload bool
+		latency    time.Duration
+		err        error
+		expected   bool
+	}{
+		{false, 0, nil, true}, {false, 10*time.Millisecond + 1, nil, false}, {false, 0, errLookupRefused, false}, {false, 0, io.EOF, false},
+		{true, 0, errLookupRefused, true}, {true, 0, nil, false}, {true, 0, io.EOF, false},
+	} {
+		var outcomes lookupOutcomes
+		for range 10 {
+			outcomes.addOutcome(0, 0, nil)
+			outcomes.addOutcome(0, test.latency, test.err)
+		}
+		var recorded trial
+		err := outcomes.recordValues(&recorded, test.isOverload, time.Second, time.Second)
+		if hasPassed := err == nil && !(Result{Measurements: recorded.measurements}).HasFailed(); hasPassed != test.expected {
+			t.Errorf("wrong verdict for %+v", test)
+		}
+	}
+}
+
+func TestValidateNamesTheFlag(t *testing.T) {
+	config := newTestConfig(t, "")
+	config.Duration = 0
+	if err := config.Validate(); err == nil || err.Error() != "--duration is 0, expected a positive value" {
+		t.Errorf("Validate returned %v", err)
+	}
+}

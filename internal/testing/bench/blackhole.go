@@ -8,7 +8,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,10 +40,6 @@ type wrappedRelay struct {
 
 // addWrappedRelays adds wrappedRelayCount relays to loop, which must not run yet, and returns them by ID.
 func (c *cluster) addWrappedRelays(loop *netio.Loop) (map[string]*wrappedRelay, error) {
-	store, err := identity.OpenManifestStore(filepath.Join(c.directory, identity.ManifestFileName), nil)
-	if err != nil {
-		return nil, err
-	}
 	relays := map[string]*wrappedRelay{}
 	for range wrappedRelayCount {
 		key, err := identity.GenerateKeyPair(rand.Reader)
@@ -67,7 +62,7 @@ func (c *cluster) addWrappedRelays(loop *netio.Loop) (map[string]*wrappedRelay, 
 		if err != nil {
 			return nil, err
 		}
-		core := relay.New(wrapper, relay.Config{Key: key, Manifest: store.Get(), Rate: standardSize.relayRate, Seed: generateSeed()})
+		core := relay.New(wrapper, relay.Config{Key: key, Manifest: c.Network.Manifest, Rate: standardSize.relayRate, Seed: generateSeed()})
 		wrapper.SetRelay(core)
 		endpoint.Start(wrapper)
 		relays[core.GetStatus(netio.Now()).ID.String()] = control
@@ -77,6 +72,8 @@ func (c *cluster) addWrappedRelays(loop *netio.Loop) (map[string]*wrappedRelay, 
 
 // waitForRelayCount returns once the directory offers expectedCount classified relays.
 func waitForRelayCount(ctx context.Context, expectedCount int, fetchStatus func() (daemon.Status, error)) error {
+	ctx, cancel := context.WithTimeout(ctx, ioTimeout)
+	defer cancel()
 	err := waitUntil(ctx, func() error {
 		status, err := fetchStatus()
 		if err == nil && status.Directory.Total.RelayCount < expectedCount {
@@ -109,16 +106,13 @@ func measureBlackhole(d direction) experiment {
 }
 
 func (c *cluster) transferThroughBlackhole(ctx context.Context, d direction, relays map[string]*wrappedRelay) error {
-	fetchStatus := func() (daemon.Status, error) { return daemon.FetchStatus(ctx, c.directoryNode.Admin) }
-	if err := waitForRelayCount(ctx, len(c.relaysByID)+len(relays), fetchStatus); err != nil {
+	if err := c.waitForRelays(ctx, len(c.relaysByID)+len(relays)); err != nil {
 		return err
 	}
 	// The first sender has cached its candidates.
-	sender, err := c.replaceSender(ctx, loopbackAddress)
-	if err != nil {
+	if err := c.replaceSender(ctx, loopbackAddress); err != nil {
 		return err
 	}
-	defer sender.stopAndWait()
 	var (
 		blackholeID string
 		faultTime   machine.Time

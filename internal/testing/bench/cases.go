@@ -8,6 +8,7 @@ import (
 	"syscall"
 	"time"
 
+	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -22,17 +23,12 @@ var standardSize = clusterSize{relayCount: 32, relayRate: 2000 * wire.Kbit}
 type experiment func(ctx context.Context, c *cluster) error
 
 func newLocalCase(name, description string, size clusterSize, run experiment) Case {
-	return Case{name, description, localCaseTimeout, func(ctx context.Context, trial *trial) error {
-		c, err := startCluster(ctx, trial, size)
-		if err != nil {
-			return err
-		}
-		defer c.stopNodes()
-		return run(ctx, c)
+	return Case{Name: name, Description: description, timeout: localCaseTimeout, run: func(ctx context.Context, trial *trial) error {
+		return trial.runCluster(ctx, size, run)
 	}}
 }
 
-// ListLocalCases returns the cases that run on `lirra up`.
+// ListLocalCases returns the cases that run on loopback.
 func ListLocalCases() []Case {
 	var cases []Case
 	addCase := func(name, description string, run experiment) {
@@ -49,14 +45,16 @@ func ListLocalCases() []Case {
 	addBothDirections("kill-all", "SIGKILL of every relay in use", standardSize, relayFault{syscall.SIGKILL, allRelays, requireAtMost(2)}.measureGap)
 	addCase("idle-push", "the origin sends first on an idle flow whose relays have all just died", measureIdlePush)
 	addBothDirections("blackhole", "a relay sends receipts and drops data",
-		clusterSize{standardSize.relayCount - wrappedRelayCount, standardSize.relayRate}, measureBlackhole)
-	addCase("kill-gateway", "SIGKILL of the gateway resets both ends", measureKillReset(func(c *cluster) node { return c.gateway }))
-	addCase("kill-sender", "SIGKILL of the sender resets both ends", measureKillReset(func(c *cluster) node { return c.sender }))
+		clusterSize{relayCount: standardSize.relayCount - wrappedRelayCount, relayRate: standardSize.relayRate}, measureBlackhole)
+	addCase("kill-gateway", "SIGKILL of the gateway resets both ends", measureKillReset(localnet.RoleGateway))
+	addCase("kill-sender", "SIGKILL of the sender resets both ends", measureKillReset(localnet.RoleSender))
 	addBothDirections("reset", "a reset from the writer reaches the reader", standardSize, measurePeerReset)
 	addBothDirections("half-close", "a transfer toward an end that has half-closed", standardSize, measureHalfClose)
 	addBothDirections("blocked-reader", "a reader blocks for 20 s beside other flows", standardSize, measureBlockedReader)
 	addBothDirections("tcp-fallback", "one 16 MB flow of a sender without UDP", standardSize, measureTCPFallback)
 	addCase("idle-bursts", "bursts between idle periods of 2 to 35 s cause no lookup", measureIdleBursts)
 	addCase("kill-directory", "SIGKILL of the directory and of the 4 busiest relays", measureDirectoryLoss)
-	return append(cases, newLocalCase("overload", "600 flows of 200 KB in 12 s over 8 relays of 1 Mbit/s", clusterSize{8, 1000 * wire.Kbit}, measureOverload))
+	cases = append(cases, newLocalCase("overload", "600 flows of 200 KB in 12 s over 8 relays of 1 Mbit/s",
+		clusterSize{relayCount: 8, relayRate: 1000 * wire.Kbit}, measureOverload))
+	return append(cases, listCostCases()...)
 }

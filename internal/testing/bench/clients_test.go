@@ -30,12 +30,10 @@ type clientTest struct {
 	payload                              []byte
 }
 
-func testClients(t *testing.T, executable string) {
-	c := clienttest.RequireValue(startCluster(t.Context(), &trial{executable: executable, directory: t.TempDir()}, clusterSize{8, standardSize.relayRate}))
-	defer c.stopNodes()
+func testClients(t *testing.T, c *cluster) {
 	fetchForwardedBytes := func() (total float64) {
 		for _, relay := range c.relaysByID {
-			total += clienttest.RequireValue(relay.fetchMetric(t.Context(), "lirra_relay_forwarded_bytes_total"))
+			total += clienttest.RequireValue(fetchMetric(t.Context(), relay, "lirra_relay_forwarded_bytes_total"))
 		}
 		return total
 	}
@@ -47,7 +45,7 @@ func testClients(t *testing.T, executable string) {
 					t.Skip(err)
 				}
 				initialBytes := fetchForwardedBytes()
-				run(clientTest{t, programPath, scheme + "://" + c.proxyAddress.String(), t.TempDir(), clienttest.GenerateBytes(clientPayloadSize)})
+				run(clientTest{t, programPath, scheme + "://" + c.ProxyAddress.String(), t.TempDir(), clienttest.GenerateBytes(clientPayloadSize)})
 				if forwarded := fetchForwardedBytes() - initialBytes; forwarded < clientPayloadSize {
 					t.Errorf("the relays forwarded %v bytes, expected at least %d: the client bypassed the proxy", forwarded, clientPayloadSize)
 				}

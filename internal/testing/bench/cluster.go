@@ -7,14 +7,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"net/netip"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 
 	"lirra.example/lirra/internal/app/admin"
@@ -24,95 +19,70 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// clusterSize holds the arguments of `lirra up`.
+// clusterSize describes a network like that of `lirra up`. A relayRate of 0 is unlimited, and a loopCount of 0 selects Config.LoopCount.
 type clusterSize struct {
-	relayCount int
-	relayRate  wire.Rate
+	relayCount, loopCount int
+	relayRate             wire.Rate
 }
 
-type node struct {
-	localnet.NodeDescription
-	// process holds a pidfd, so a signal cannot reach a process that reuses the PID.
-	process *os.Process
-}
-
-// cluster is a running `lirra up`, controlled through cluster.json, signals and admin ports.
+// cluster is a running network of one directory, one gateway, relays and a sender.
 type cluster struct {
 	*trial
-	supervisor                     *process
-	proxyAddress                   netip.AddrPort
-	sender, gateway, directoryNode node
-	relaysByID                     map[string]node
+	*localnet.Cluster
+	sender     *localnet.Node
+	relaysByID map[string]*localnet.Node
+	// fail ends the experiment's context with an error.
+	fail context.CancelCauseFunc
 }
 
-func startCluster(ctx context.Context, trial *trial, size clusterSize) (*cluster, error) {
-	command := exec.Command(trial.executable, "up", "--state-dir", trial.directory, "--listen", loopbackAddress.String(),
-		"--relays", strconv.Itoa(size.relayCount), "--relay-rate", fmt.Sprintf("%dB/s", size.relayRate))
-	supervisor, err := startProcess(command, filepath.Join(trial.directory, "up.log"))
-	if err != nil {
-		return nil, err
-	}
-	c := &cluster{trial: trial, supervisor: supervisor, relaysByID: map[string]node{}}
-	if err := supervisor.waitUntilReady(ctx, func() error { return c.loadNodes(ctx) }); err != nil {
-		supervisor.stopAndWait()
-		return nil, err
-	}
-	return c, nil
-}
-
-func (c *cluster) loadNodes(ctx context.Context) error {
-	description, err := localnet.ReadDescription(c.directory)
+// runCluster calls run while a new cluster is running.
+func (t *trial) runCluster(ctx context.Context, size clusterSize, run experiment) (err error) {
+	c := &cluster{trial: t, relaysByID: map[string]*localnet.Node{}}
+	gatewayFlags := localnet.OverrideArguments([]string{fmt.Sprint("--loops=", cmp.Or(size.loopCount, t.LoopCount))}, t.GatewayArguments...)
+	c.Cluster, err = localnet.StartCluster(ctx, localnet.ClusterConfig{
+		Executable: t.Executable, StateDirectory: t.directory, RelayCount: size.relayCount, RelayRate: size.relayRate,
+		Flags: map[localnet.Role][]string{localnet.RoleGateway: gatewayFlags},
+	})
 	if err != nil {
 		return err
 	}
-	c.proxyAddress = description.Proxy
-	for _, entry := range description.Nodes {
-		loaded := node{NodeDescription: entry}
-		if loaded.process, err = os.FindProcess(entry.PID); err != nil {
+	c.sender = c.getNode(localnet.RoleSender)
+	defer c.stopNodes()
+	for _, relay := range c.ListNodes(localnet.RoleRelay) {
+		status, err := relay.GetStatus(ctx)
+		if err != nil {
 			return err
 		}
-		switch entry.Role {
-		case localnet.RoleSender:
-			c.sender = loaded
-		case localnet.RoleGateway:
-			c.gateway = loaded
-		case localnet.RoleDirectory:
-			c.directoryNode = loaded
-		case localnet.RoleRelay:
-			status, err := daemon.FetchStatus(ctx, entry.Admin)
-			if err != nil {
-				return err
-			}
-			c.relaysByID[status.Relay.RelayID] = loaded
-		}
+		c.relaysByID[status.Relay.RelayID] = relay
 	}
-	return nil
+	ctx, c.fail = context.WithCancelCause(ctx)
+	defer c.fail(nil)
+	return run(ctx, c)
 }
+
+// getNode returns the first node of role.
+func (c *cluster) getNode(role localnet.Role) *localnet.Node { return c.ListNodes(role)[0] }
 
 // stopNodes saves the final status of the sender and the gateway, if they still run, and stops the cluster.
 func (c *cluster) stopNodes() {
 	ctx, cancel := context.WithTimeout(context.Background(), processStopTimeout)
 	defer cancel()
-	for _, current := range []node{c.sender, c.gateway} {
-		if status, err := admin.SendRequest(ctx, http.MethodGet, current.Admin, admin.StatusPath); err == nil {
-			_ = os.WriteFile(filepath.Join(c.directory, current.Name+".status.json"), status, 0o600) // The file is only a diagnostic.
+	for _, node := range []*localnet.Node{c.sender, c.getNode(localnet.RoleGateway)} {
+		if status, err := fetchAdminPage(ctx, node, admin.StatusPath); err == nil {
+			_ = os.WriteFile(filepath.Join(c.directory, node.Name+".status.json"), status, 0o600) // The file is only a diagnostic.
 		}
 	}
-	c.supervisor.stopAndWait()
+	c.Stop()
 }
 
-func signalNodes(signal syscall.Signal, nodes ...node) error {
-	for _, current := range nodes {
-		if err := current.process.Signal(signal); err != nil {
-			return fmt.Errorf("send signal %d to %s: %w", signal, current.Name, err)
-		}
-	}
-	return nil
+// waitForRelays returns once the directory offers expectedCount classified relays.
+func (c *cluster) waitForRelays(ctx context.Context, expectedCount int) error {
+	return waitForRelayCount(ctx, expectedCount, func() (daemon.Status, error) { return c.getNode(localnet.RoleDirectory).GetStatus(ctx) })
 }
 
 // fetchWindow returns the sender's relays in descending order of traffic, and its recent evictions.
 func (c *cluster) fetchWindow(ctx context.Context) (members []window.RelayStatus, evictions []window.Eviction, err error) {
-	status, err := daemon.FetchStatus(ctx, c.sender.Admin)
+	status, err := c.sender.GetStatus(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -131,7 +101,7 @@ func (c *cluster) signalBusiestRelays(ctx context.Context, signal syscall.Signal
 	if len(members) == 0 {
 		return cmp.Or(err, errors.New("the sender's window is empty"))
 	}
-	var selected []node
+	var selected []*localnet.Node
 	for _, member := range members[:min(limit, len(members))] {
 		relay, found := c.relaysByID[member.Relay]
 		if !found {
@@ -141,18 +111,4 @@ func (c *cluster) signalBusiestRelays(ctx context.Context, signal syscall.Signal
 	}
 	c.recordValue("relays signaled", float64(len(selected)), "", Target{})
 	return signalNodes(signal, selected...)
-}
-
-// fetchMetric returns the value of a metric without labels.
-func (n node) fetchMetric(ctx context.Context, name string) (float64, error) {
-	content, err := admin.SendRequest(ctx, http.MethodGet, n.Admin, admin.MetricsPath)
-	if err != nil {
-		return 0, err
-	}
-	for line := range strings.Lines(string(content)) {
-		if value, found := strings.CutPrefix(line, name+" "); found {
-			return strconv.ParseFloat(strings.TrimSpace(value), 64)
-		}
-	}
-	return 0, fmt.Errorf("%s has no metric %s", n.Name, name)
 }

@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"lirra.example/lirra/internal/app/localnet"
 )
 
 const (
@@ -95,7 +97,7 @@ func writeUntilError(writer net.Conn, seed [32]byte) error {
 }
 
 // measureKillReset kills a node under a download and an idle flow.
-func measureKillReset(selectNode func(*cluster) node) experiment {
+func measureKillReset(role localnet.Role) experiment {
 	return func(ctx context.Context, c *cluster) error {
 		idleFlow, err := c.openFlow(ctx)
 		if err != nil {
@@ -112,7 +114,7 @@ func measureKillReset(selectNode func(*cluster) node) experiment {
 		observer.observeIdleEnd("idle origin", Target{}, idleFlow.origin)
 		observer.observeEnd("writing origin", requireAtMost(10), func() error { return writeUntilError(activeFlow.origin, seed) })
 		return observer.observeReader(c.trial, "reading application", activeFlow.application, seed, func() error {
-			return signalNodes(syscall.SIGKILL, selectNode(c))
+			return signalNodes(syscall.SIGKILL, c.getNode(role))
 		})
 	}
 }
@@ -127,7 +129,7 @@ func measurePeerReset(d direction) experiment {
 		seed := generateSeed()
 		go func() { _ = writeUntilError(writer, seed) }() // The fault closes writer.
 		return new(resetObserver).observeReader(c.trial, "reader", reader, seed, func() error {
-			return errors.Join(writer.SetLinger(0), writer.Close())
+			return errors.Join(writer.(*net.TCPConn).SetLinger(0), writer.Close())
 		})
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"syscall"
 	"time"
+
+	"lirra.example/lirra/internal/app/localnet"
 )
 
 const (
@@ -70,7 +72,7 @@ func measureIdlePush(ctx context.Context, c *cluster) error {
 func measureDirectoryLoss(ctx context.Context, c *cluster) error {
 	const killedRelayCount = 4
 	result, err := c.transferOnNewFlow(ctx, transfer{direction: download, size: bulkSize, faultOffset: bulkFaultOffset, injectFault: func() error {
-		if err := signalNodes(syscall.SIGKILL, c.directoryNode); err != nil {
+		if err := signalNodes(syscall.SIGKILL, c.getNode(localnet.RoleDirectory)); err != nil {
 			return err
 		}
 		return c.signalBusiestRelays(ctx, syscall.SIGKILL, killedRelayCount)

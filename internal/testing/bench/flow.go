@@ -3,14 +3,17 @@
 package bench
 
 import (
+	"bufio"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
+	"net/http"
 	"net/netip"
+	"strings"
 	"time"
+
+	"golang.org/x/net/proxy"
 )
 
 // ioTimeout limits each read. It exceeds the promised 10 s, so that a longer stall is measured.
@@ -36,52 +39,80 @@ func (d direction) getOpposite() direction {
 	return download
 }
 
+// stream is a connection that can half-close.
+type stream interface {
+	net.Conn
+	CloseWrite() error
+}
+
 // flow holds both ends of one connection through the network.
-type flow struct{ application, origin *net.TCPConn }
+type flow struct{ application, origin stream }
+
+type dialFunc = func(network, address string) (net.Conn, error)
 
 // openFlow connects through the SOCKS5 proxy to a new origin. Both ends close when ctx ends.
-func (c *cluster) openFlow(ctx context.Context) (*flow, error) {
+func (c *cluster) openFlow(ctx context.Context) (*flow, error) { return dialFlow(ctx, c.dialSOCKS) }
+
+func dialFlow(ctx context.Context, dial dialFunc) (*flow, error) {
 	listener, err := net.ListenTCP("tcp4", net.TCPAddrFromAddrPort(loopbackAddress))
 	if err != nil {
 		return nil, err
 	}
 	defer listener.Close()
-	application, err := net.DialTCP("tcp4", nil, net.TCPAddrFromAddrPort(c.proxyAddress))
+	application, err := dial("tcp", listener.Addr().String())
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(ctx, func() { application.Close() })
-	if err := requestSOCKSConnect(application, listener.Addr().(*net.TCPAddr).AddrPort()); err != nil {
-		return nil, err
-	}
 	_ = listener.SetDeadline(time.Now().Add(ioTimeout)) // AcceptTCP reports a closed listener.
 	origin, err := listener.AcceptTCP()
 	if err != nil {
 		return nil, fmt.Errorf("the proxy reported success, but the origin has no connection: %w", err)
 	}
 	context.AfterFunc(ctx, func() { origin.Close() })
-	return &flow{application, origin}, nil
+	return &flow{application.(stream), origin}, nil
 }
 
-// requestSOCKSConnect distinguishes a refusal from a broken handshake, which x/net/proxy's errors do not.
-func requestSOCKSConnect(conn net.Conn, target netip.AddrPort) error {
-	const version, noAuthentication, connectCommand, ipv4Type = 5, 0, 1, 1
-	request := append([]byte{version, 1, noAuthentication, version, connectCommand, 0, ipv4Type}, target.Addr().Unmap().AsSlice()...)
-	if _, err := conn.Write(binary.BigEndian.AppendUint16(request, target.Port())); err != nil {
-		return err
+// Dial implements proxy.Dialer. It connects to the sender, and limits the wait for its reply.
+func (c *cluster) Dial(string, string) (net.Conn, error) {
+	conn, err := net.Dial("tcp", c.ProxyAddress.String())
+	if err == nil {
+		err = conn.SetReadDeadline(time.Now().Add(ioTimeout))
 	}
-	_ = conn.SetReadDeadline(time.Now().Add(ioTimeout)) // Read reports a closed connection.
-	var replies [2 + 10]byte
-	if _, err := io.ReadFull(conn, replies[:]); err != nil {
-		return fmt.Errorf("read the SOCKS5 reply: %w", err)
-	}
-	if code := replies[3]; code != 0 {
-		return fmt.Errorf("%w with SOCKS5 code %d", errRefused, code)
-	}
-	return nil
+	return conn, err
 }
 
-func (f *flow) getEnds(d direction) (writer, reader *net.TCPConn) {
+func (c *cluster) dialSOCKS(network, address string) (net.Conn, error) {
+	dialer, err := proxy.SOCKS5("tcp", c.ProxyAddress.String(), nil, c)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := dialer.Dial(network, address)
+	// Only the text of the library's error tells a reply code from a broken handshake.
+	if err != nil && strings.Contains(err.Error(), ": unknown error ") {
+		err = fmt.Errorf("%w: %w", errRefused, err)
+	}
+	return conn, err
+}
+
+// dialHTTP discards bytes that follow the proxy's reply, so the origin must not send before it returns.
+func (c *cluster) dialHTTP(network, address string) (net.Conn, error) {
+	conn, err := c.Dial(network, address)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(conn, "CONNECT %s HTTP/1.0\r\n\r\n", address)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%w with %s", errRefused, response.Status)
+	}
+	if err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
+	return conn, nil
+}
+
+func (f *flow) getEnds(d direction) (writer, reader stream) {
 	if d == download {
 		return f.origin, f.application
 	}

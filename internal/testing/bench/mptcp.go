@@ -81,7 +81,7 @@ func ListTestbedCases(testbedDirectory string) []Case {
 }
 
 func (c comparison) newCase(testbedDirectory, transportName string, run func(context.Context, *testbed) error) Case {
-	return Case{c.name + "-" + transportName, c.description, testbedCaseTimeout, func(ctx context.Context, trial *trial) error {
+	return Case{Name: c.name + "-" + transportName, Description: c.description, timeout: testbedCaseTimeout, run: func(ctx context.Context, trial *trial) error {
 		workDirectory, err := os.MkdirTemp("", "lirra-testbed-")
 		if err != nil {
 			return err

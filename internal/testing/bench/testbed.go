@@ -84,7 +84,7 @@ func (t *testbed) fetchStatus(ctx context.Context, namespace string) (status dae
 func (t *testbed) startNode(ctx context.Context, network *localnet.Network, namespace string, role localnet.Role, index int, flags ...string) error {
 	provisioned, err := network.NewNode(role, index)
 	if err == nil {
-		_, err = t.runScript(ctx, "start", localnet.OverrideArguments([]string{namespace, t.executable, string(role), "--state-dir", provisioned.StateDirectory, "--admin", testbedAdminAddress}, flags...)...)
+		_, err = t.runScript(ctx, "start", localnet.OverrideArguments([]string{namespace, t.Executable, string(role), "--state-dir", provisioned.StateDirectory, "--admin", testbedAdminAddress}, flags...)...)
 	}
 	return err
 }

@@ -1,20 +1,23 @@
 //go:build linux
 
-package main
+package bench
 
 import (
 	"context"
-	"crypto/ed25519"
 	cryptorand "crypto/rand"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"path/filepath"
 	"runtime"
 	"sync"
 	"time"
 
+	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/wire"
@@ -25,43 +28,34 @@ const (
 	meanRelayLifetime = 5 * time.Minute
 )
 
-// network holds the keys and the manifest, which both processes derive from the seed.
-type network struct {
-	rootKey, directoryKey identity.NodeKey
-	gatewayKeys           []identity.NodeKey
-	manifest              *identity.Manifest
-}
-
-func newNetwork(o options) (*network, error) {
-	var seed [32]byte
-	binary.BigEndian.PutUint64(seed[:], o.seed)
-	random, keys := rand.NewChaCha8(seed), make([]identity.NodeKey, 2+o.relayCount/cellSize)
-	for index := range keys {
-		var err error
-		if keys[index], err = identity.GenerateNodeKey(random); err != nil {
-			return nil, err
-		}
+// startDirectory starts the only directory of a network with cellCount gateways, whose processes never run.
+func (t *trial) startDirectory(ctx context.Context, cellCount int) (*localnet.Network, *localnet.Node, error) {
+	addresses, err := localnet.FindFreeAddresses(loopbackAddress.Addr(), 1+cellCount)
+	if err != nil {
+		return nil, nil, err
 	}
-	getPublicKey := func(key identity.NodeKey) ed25519.PublicKey { return key.Signing.Public().(ed25519.PublicKey) }
-	n := &network{rootKey: keys[0], directoryKey: keys[1], gatewayKeys: keys[2:]}
-	n.manifest = &identity.Manifest{
-		Serial: 1, RootKey: getPublicKey(n.rootKey),
-		Directories: []identity.DirectoryEntry{{Addresses: make([]netip.AddrPort, 1), SigningKey: getPublicKey(n.directoryKey)}},
+	network, err := localnet.Provision(localnet.Plan{
+		Executable: t.Executable, StateDirectory: t.directory, DirectoryAddresses: addresses[:1], GatewayAddresses: addresses[1:],
+	})
+	if err != nil {
+		return nil, nil, err
 	}
-	for index, key := range n.gatewayKeys {
-		n.manifest.Gateways = append(n.manifest.Gateways, identity.GatewayEntry{ID: wire.GatewayID(index + 1), SigningKey: getPublicKey(key)})
+	node, err := network.NewNode(localnet.RoleDirectory, 0)
+	if err != nil {
+		return nil, nil, err
 	}
-	return n, nil
+	node.Environment = []string{fmt.Sprint("GOMAXPROCS=", t.DirectoryCoreCount)}
+	return network, node, node.Start(ctx)
 }
 
 // issueAuthorizations returns the Authorization headers of count new users.
-func (n *network) issueAuthorizations(count int) []string {
+func issueAuthorizations(network *localnet.Network, count int) []string {
 	authorizations, workerCount := make([]string, count), runtime.GOMAXPROCS(0)
 	var group sync.WaitGroup
 	for first := range workerCount {
 		group.Go(func() {
 			for index := first; index < count; index += workerCount {
-				credential, _ := identity.IssueCredential(n.rootKey.Signing, wire.UserID(rand.Uint64()), cryptorand.Reader) // This reader never fails.
+				credential, _ := identity.IssueCredential(network.RootKey, wire.UserID(rand.Uint64()), cryptorand.Reader) // This reader never fails.
 				authorizations[index] = discovery.BuildUserAuthorization(credential)
 			}
 		})
@@ -87,18 +81,22 @@ func updateEntries(entries []discovery.TableEntry, random *rand.Rand) {
 	}
 }
 
-// startGateways runs one production publisher per cell, and returns once each has pushed a table.
-func (n *network) startGateways(ctx context.Context, seed uint64) (stop func(), err error) {
+// startPublishers runs one production publisher per cell, and returns once each has pushed a table.
+func startPublishers(ctx context.Context, network *localnet.Network) (stop func(), err error) {
 	var group sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	stop = func() { cancel(); group.Wait() }
-	pushed := make(chan struct{}, len(n.gatewayKeys))
-	for index, key := range n.gatewayKeys {
-		random := rand.New(rand.NewPCG(seed, uint64(index)))
+	pushed := make(chan struct{}, len(network.Manifest.Gateways))
+	for index := range network.Manifest.Gateways {
+		key, err := loadGatewayKey(network, index)
+		if err != nil {
+			return stop, err
+		}
+		random := rand.New(rand.NewPCG(rand.Uint64(), uint64(index)))
 		table := discovery.CellTable{Summary: discovery.CellSummary{RelayCount: cellSize}, Entries: make([]discovery.TableEntry, cellSize)}
 		reportPush := sync.OnceFunc(func() { pushed <- struct{}{} })
 		publisher := discovery.Publisher{
-			Gateway: n.manifest.Gateways[index].ID, Key: key, Store: identity.NewStaticManifestStore(n.manifest), Logger: slog.Default(),
+			Gateway: network.Manifest.Gateways[index].ID, Key: key, Store: identity.NewStaticManifestStore(network.Manifest), Logger: slog.Default(),
 			BuildTable:          func() (discovery.CellTable, bool) { updateEntries(table.Entries, random); return table, true },
 			HandleCells:         func([]discovery.CellSummary) { reportPush() },
 			HandleIntroductions: func([]discovery.Introduction) {},
@@ -108,7 +106,7 @@ func (n *network) startGateways(ctx context.Context, seed uint64) (stop func(), 
 			publisher.Run(ctx)
 		})
 	}
-	for range n.gatewayKeys {
+	for range network.Manifest.Gateways {
 		select {
 		case <-pushed:
 		case <-ctx.Done():
@@ -118,4 +116,12 @@ func (n *network) startGateways(ctx context.Context, seed uint64) (stop func(), 
 		}
 	}
 	return stop, nil
+}
+
+func loadGatewayKey(network *localnet.Network, index int) (identity.NodeKey, error) {
+	node, err := network.NewNode(localnet.RoleGateway, index)
+	if err != nil {
+		return identity.NodeKey{}, err
+	}
+	return identity.LoadOrCreateNodeKey(filepath.Join(node.StateDirectory, daemon.KeyFileName))
 }

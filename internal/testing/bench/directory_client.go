@@ -1,6 +1,6 @@
 //go:build linux
 
-package main
+package bench
 
 import (
 	"bufio"
@@ -22,13 +22,13 @@ import (
 	"lirra.example/lirra/internal/discovery"
 )
 
-// lookupTimeout equals a sender's timeout for one replica.
+// lookupTimeout counts from a lookup's scheduled time.
 const lookupTimeout = 3 * time.Second
 
-var errRefused = errors.New("refused with a retry delay")
+var errLookupRefused = errors.New("refused with a retry delay")
 
-// client sends many users' lookups on one connection, at less cost than an http.Transport.
-type client struct {
+// lookupClient sends many users' lookups on one connection, at less cost than an http.Transport.
+type lookupClient struct {
 	dialer     net.Dialer
 	address    string
 	tlsConfig  *tls.Config
@@ -39,9 +39,9 @@ type client struct {
 	usesNewConnections bool
 }
 
-// newClient gives each client its own loopback source address, so that TIME_WAIT cannot exhaust the ports.
-func newClient(index int, address netip.AddrPort, tlsConfig *tls.Config, usesNewConnections bool) *client {
-	return &client{address: address.String(), tlsConfig: tlsConfig, usesNewConnections: usesNewConnections, dialer: net.Dialer{
+// newLookupClient gives each client its own loopback source address, so that TIME_WAIT cannot exhaust the ports.
+func newLookupClient(index int, address netip.AddrPort, tlsConfig *tls.Config, usesNewConnections bool) *lookupClient {
+	return &lookupClient{address: address.String(), tlsConfig: tlsConfig, usesNewConnections: usesNewConnections, dialer: net.Dialer{
 		LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 254, byte(index>>8), byte(index))}, KeepAlive: -1,
 		Control: func(_, _ string, socket syscall.RawConn) error {
 			var optionError error
@@ -53,7 +53,7 @@ func newClient(index int, address netip.AddrPort, tlsConfig *tls.Config, usesNew
 	}}
 }
 
-func (c *client) closeConnection() {
+func (c *lookupClient) closeConnection() {
 	if c.connection != nil {
 		_ = c.connection.Close() // The lookup's outcome is already known.
 		c.connection = nil
@@ -61,7 +61,7 @@ func (c *client) closeConnection() {
 }
 
 // exchangeMessages sends the request and leaves the response's body in c.buffer.
-func (c *client) exchangeMessages(next lookup, deadline time.Time) (response *http.Response, err error) {
+func (c *lookupClient) exchangeMessages(next lookup, deadline time.Time) (response *http.Response, err error) {
 	if c.connection == nil {
 		c.dialer.Deadline = deadline
 		if c.connection, err = tls.DialWithDialer(&c.dialer, "tcp", c.address, c.tlsConfig); err != nil {
@@ -88,15 +88,15 @@ func (c *client) exchangeMessages(next lookup, deadline time.Time) (response *ht
 	return response, err
 }
 
-// sendLookup returns nil for a full and well-formed sample, and errRefused for a refusal with a retry delay.
-func (c *client) sendLookup(next lookup) error {
+// sendLookup returns nil for a full and well-formed sample, and errLookupRefused for a refusal with a retry delay.
+func (c *lookupClient) sendLookup(next lookup) error {
 	deadline := next.scheduledAt.Add(lookupTimeout)
 	if time.Now().After(deadline) {
 		return errors.New("timeout while all clients were busy")
 	}
 	response, err := c.exchangeMessages(next, deadline)
 	if discovery.IsHandshakeRefusal(err) {
-		return errRefused
+		return errLookupRefused
 	}
 	if err != nil {
 		c.closeConnection()
@@ -104,7 +104,7 @@ func (c *client) sendLookup(next lookup) error {
 	}
 	if response.StatusCode != http.StatusOK {
 		if seconds, _ := strconv.Atoi(response.Header.Get("Retry-After")); seconds > 0 && response.StatusCode == http.StatusServiceUnavailable {
-			return errRefused
+			return errLookupRefused
 		}
 		return fmt.Errorf("unexpected status %s", response.Status)
 	}

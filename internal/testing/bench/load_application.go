@@ -1,6 +1,6 @@
 //go:build linux
 
-package cost
+package bench
 
 import (
 	"errors"

@@ -1,8 +1,9 @@
 //go:build linux
 
-package cost
+package bench
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/netio"
 )
 
@@ -17,6 +19,9 @@ const (
 	kibibyte = 1 << 10
 	mebibyte = 1 << 20
 )
+
+// noAllocationTarget admits the allocations of metrics requests and of the control plane, but none per packet.
+var noAllocationTarget = requireAtMost(0.1)
 
 // usage holds the cumulative counts of a process and its load, or their change in an interval.
 type usage struct {
@@ -29,26 +34,25 @@ func (u usage) getGoodputPerCore() float64 { return u.gigabits / u.cpuSeconds }
 
 // meter measures one process under a load.
 type meter struct {
-	config  Config
-	load    *loadGenerator
-	process process
+	load *loadGenerator
+	node *localnet.Node
 	// packetMetrics names the process's packet counters.
 	packetMetrics []string
 }
 
-// measureInterval returns the usage during config.Duration, after config.WarmUp.
+// measureInterval returns the usage during Config.Duration, after Config.WarmUp.
 // The requests for metrics fall outside the interval of the CPU time, but their
 // allocations are counted.
-func (m meter) measureInterval(profileName string) (usage, error) {
-	if err := m.load.network.sleep(m.config.WarmUp); err != nil {
+func (m meter) measureInterval(ctx context.Context, profileName string) (usage, error) {
+	if err := waitForDuration(ctx, m.load.cluster.WarmUp); err != nil {
 		return usage{}, err
 	}
 	allocationMetrics := []string{"go_memstats_mallocs_total"}
-	startCounts, startCountError := m.process.readMetricSums(allocationMetrics, m.packetMetrics)
+	startCounts, startCountError := fetchMetricSums(ctx, m.node, allocationMetrics, m.packetMetrics)
 	start, startError := m.readUsage()
-	waitError := m.waitForDuration(profileName)
+	waitError := m.load.cluster.waitForMeasurement(ctx, m.node, profileName)
 	end, endError := m.readUsage()
-	endCounts, endCountError := m.process.readMetricSums(allocationMetrics, m.packetMetrics)
+	endCounts, endCountError := fetchMetricSums(ctx, m.node, allocationMetrics, m.packetMetrics)
 	if err := errors.Join(startCountError, startError, waitError, endError, endCountError); err != nil {
 		return usage{}, err
 	}
@@ -60,19 +64,20 @@ func (m meter) measureInterval(profileName string) (usage, error) {
 
 func (m meter) readUsage() (usage, error) {
 	verifiedBytes := m.load.sumWorkers(func(w *worker) int64 { return w.verifiedBytes })
-	cpuTime, err := m.process.readCPUTime()
+	cpuTime, err := readCPUTime(m.node)
 	return usage{seconds: time.Duration(netio.Now()).Seconds(), cpuSeconds: cpuTime.Seconds(), gigabits: convertToGigabits(verifiedBytes)}, err
 }
 
 func convertToGigabits(byteCount int64) float64 { return float64(byteCount) * 8 / 1e9 }
 
-func (m meter) waitForDuration(profileName string) error {
-	if m.config.ProfileDirectory == "" {
-		return m.load.network.sleep(m.config.Duration)
+// waitForMeasurement takes Config.Duration, and meanwhile profiles node if that is configured.
+func (t *trial) waitForMeasurement(ctx context.Context, node *localnet.Node, profileName string) error {
+	if t.ProfileDirectory == "" {
+		return waitForDuration(ctx, t.Duration)
 	}
-	profile, err := m.process.fetchAdminPage(fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", math.Ceil(m.config.Duration.Seconds())))
-	if err := errors.Join(err, m.load.network.sleep(0), os.MkdirAll(m.config.ProfileDirectory, 0o755)); err != nil {
+	profile, err := fetchAdminPage(ctx, node, fmt.Sprintf("/debug/pprof/profile?seconds=%.0f", math.Ceil(t.Duration.Seconds())))
+	if err := errors.Join(err, context.Cause(ctx), os.MkdirAll(t.ProfileDirectory, 0o755)); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(m.config.ProfileDirectory, profileName+".prof"), profile, 0o644)
+	return os.WriteFile(filepath.Join(t.ProfileDirectory, profileName+".prof"), profile, 0o644)
 }
