@@ -38,9 +38,6 @@ func Parse(name string) (Policy, error) {
 	}
 }
 
-// UsesPooledState reports whether gateways may pool far-end confirmations.
-func (p Policy) UsesPooledState() bool { return p != RelayAck }
-
 // NewWindowPolicy returns the policy of one user. colludingWith is nil for an honest user.
 func (p Policy) NewWindowPolicy(colludingWith func(wire.RelayID) bool) window.Policy {
 	var policy window.Policy

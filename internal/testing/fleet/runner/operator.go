@@ -118,12 +118,11 @@ func (o *operatorNodes) listGatewayFlags(index int) []string {
 	if egressSource.IsLoopback() {
 		egressSource = netip.AddrFrom4([4]byte{127, 251, byte(index >> 8), byte(index)})
 	}
-	return append([]string{
+	return localnet.OverrideArguments([]string{
 		fmt.Sprint("--loops=", r.GatewayLoopCount),
 		fmt.Sprint("--egress-source=", egressSource),
 		"--egress-allow=" + strings.Join(originPrefixes, ","),
 		fmt.Sprint("--separate-addresses=", r.HostsPath != ""),
-		fmt.Sprint("--pooled-state=", r.policy.UsesPooledState()),
 	}, r.GatewayArguments...)
 }
 

@@ -16,7 +16,6 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/fleet/checker"
-	"lirra.example/lirra/internal/testing/fleet/policy"
 	"lirra.example/lirra/internal/testing/fleet/population"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 	"lirra.example/lirra/internal/testing/fleet/worker"
@@ -63,7 +62,6 @@ type timedAction struct {
 type machineRun struct {
 	*RunOptions
 	scenario *scenario.Scenario
-	policy   policy.Policy
 	layout   *layout
 	// partition holds the relays and users of all workers of this machine.
 	partition population.Partition
@@ -82,7 +80,7 @@ type machineRun struct {
 
 // Run executes this machine's part of a scenario on real sockets and returns the exit status.
 func Run(ctx context.Context, options RunOptions) (int, error) {
-	s, selectedPolicy, err := options.prepareRun()
+	s, _, err := options.prepareRun()
 	if err != nil {
 		return ExitInvalid, err
 	}
@@ -101,7 +99,7 @@ func Run(ctx context.Context, options RunOptions) (int, error) {
 		}
 	}
 	r := &machineRun{
-		RunOptions: &options, scenario: s, policy: selectedPolicy, privateAddress: privateAddress,
+		RunOptions: &options, scenario: s, privateAddress: privateAddress,
 		recorder: checker.NewRecorder(s, 0), messages: make(chan workerMessage, 1024), rankings: map[int][]*worker.Ranking{},
 	}
 	if err := r.planLayout(ctx); err != nil {

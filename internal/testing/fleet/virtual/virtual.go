@@ -40,7 +40,7 @@ type Config struct {
 	Policy   policy.Policy
 	// Regions has at least one gateway and one directory.
 	Regions population.OperatorRegions
-	// DisablePooledState runs the gateways without pooled state whatever the policy.
+	// DisablePooledState runs the gateways without pooled state.
 	DisablePooledState bool
 	// WarmUp precedes second 0. It defaults to population.DefaultWarmUp.
 	WarmUp time.Duration
@@ -113,7 +113,7 @@ func startFleet(config Config) (*fleet, error) {
 	var err error
 	f.deployment, err = deployment.Start(deployment.Config{
 		Gateways: f.placeNodes(gatewayNetwork, config.Regions.Gateways), Directories: f.placeNodes(directoryNetwork, config.Regions.Directories),
-		DisablePooledState: config.DisablePooledState || !config.Policy.UsesPooledState(), HandleUnknownMessage: policy.HandleGatewayMessage,
+		DisablePooledState: config.DisablePooledState, HandleUnknownMessage: policy.HandleGatewayMessage,
 		Dial: f.dialOrigin, Seed: population.DeriveSeed(s, "operator"), IsDualStack: s.HasIPv6(),
 		GetRegionDelay: func(first, second string) time.Duration {
 			return s.GetRegionRTT(s.FindRegion(first), s.FindRegion(second)) / 2
