@@ -31,9 +31,11 @@ const (
 	maxBufferedUploadBytes = 30_000
 	// probeAllowanceBytes is three full-size probes from each end of three sessions.
 	probeAllowanceBytes = 3 * 2 * 3 * 1400
-	// BudgetBurstBytes and BudgetBytesPerSecond are the documented budget of one user at one dropping relay.
-	BudgetBurstBytes, BudgetBytesPerSecond = 4096, 150
-	replyOverloaded                        = 1
+	// BudgetBurstBytes is the size of the documented token bucket of one user at one dropping relay.
+	BudgetBurstBytes = 4096
+	// BudgetBytesPerSecond is its rate.
+	BudgetBytesPerSecond = 150
+	replyOverloaded      = 1
 )
 
 // Rule names one check. docs/audit.md maps promises to rules.

@@ -11,7 +11,7 @@ import (
 	"lirra.example/lirra/internal/testing/payload"
 )
 
-const requestSize = 16
+const encodedRequestSize = 16
 
 func encodeRequest(response payload.Stream) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, response.Offset), response.Size)
@@ -20,7 +20,7 @@ func encodeRequest(response payload.Stream) []byte {
 // originConn answers requests on one TCP connection. A client sends its next request only after the whole response.
 type originConn struct {
 	socket        machine.Socket
-	request       [requestSize]byte
+	request       [encodedRequestSize]byte
 	requestLength int
 	response      payload.Stream
 	buffers       [1][]byte
@@ -49,7 +49,7 @@ func (c *originConn) readRequest() error {
 	}
 	c.buffers[0] = c.request[c.requestLength:]
 	count, err := c.socket.Read(c.buffers[:])
-	if c.requestLength += count; c.requestLength == requestSize {
+	if c.requestLength += count; c.requestLength == encodedRequestSize {
 		c.requestLength = 0
 		c.response = payload.Stream{Offset: binary.BigEndian.Uint64(c.request[:]), Size: binary.BigEndian.Uint64(c.request[8:])}
 	}

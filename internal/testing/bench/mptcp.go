@@ -56,13 +56,17 @@ var comparisons = []comparison{
 	}},
 }
 
-// mptcpVariant is one configuration of Linux MPTCP. Each is the best of the three in some comparison.
-type mptcpVariant struct{ name, congestionControl, sysctls string }
+// kernelTransport is one configuration of Linux MPTCP, or without subflows plain TCP on the best link. Each is the best in some comparison.
+type kernelTransport struct {
+	name, congestionControl, sysctls string
+	subflowCount                     int
+}
 
-var mptcpVariants = []mptcpVariant{
-	{"mptcp-bbr", "bbr", ""},
-	{"mptcp-cubic", "cubic", ""},
-	{"mptcp-cubic-stale1", "cubic", "net.mptcp.stale_loss_cnt=1"},
+var kernelTransports = []kernelTransport{
+	{"mptcp-bbr", "bbr", "", testbedLinkCount},
+	{"mptcp-cubic", "cubic", "", testbedLinkCount},
+	{"mptcp-cubic-stale1", "cubic", "net.mptcp.stale_loss_cnt=1", testbedLinkCount},
+	{"tcp-cubic", "cubic", "", 0},
 }
 
 // ListTestbedCases returns the cases that compare Lirra with Linux MPTCP on the
@@ -71,9 +75,12 @@ func ListTestbedCases(testbedDirectory string) []Case {
 	var cases []Case
 	for _, workload := range comparisons {
 		cases = append(cases, workload.newCase(testbedDirectory, "lirra", workload.measureLirra))
-		for _, variant := range mptcpVariants {
+		for _, variant := range kernelTransports {
+			if variant.subflowCount == 0 && strings.Contains(workload.clientFlags, "-blackhole") {
+				continue // Plain TCP never recovers.
+			}
 			cases = append(cases, workload.newCase(testbedDirectory, variant.name, func(ctx context.Context, t *testbed) error {
-				return workload.measureMPTCP(ctx, t, variant)
+				return workload.measureKernel(ctx, t, variant)
 			}))
 		}
 	}
@@ -118,9 +125,9 @@ func (c comparison) measureLirra(ctx context.Context, t *testbed) error {
 	return err
 }
 
-func (c comparison) measureMPTCP(ctx context.Context, t *testbed, variant mptcpVariant) error {
+func (c comparison) measureKernel(ctx context.Context, t *testbed, variant kernelTransport) error {
 	t.environment = []string{"SYSCTLS=" + variant.sysctls}
-	arguments := fmt.Sprintf("%s -subflow-count %d %s", variant.congestionControl, testbedLinkCount, c.clientFlags)
+	arguments := fmt.Sprintf("%s -subflow-count %d %s", variant.congestionControl, variant.subflowCount, c.clientFlags)
 	_, runError := t.runScript(ctx, "measure", strings.Fields(arguments)...)
 	output, err := os.ReadFile(filepath.Join(t.workDirectory, "results", testbedName+".json"))
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os"
 	"runtime"
@@ -68,8 +69,21 @@ func readRSSBytes(node *localnet.Node) (float64, error) {
 	return float64(rollup.Rss), err
 }
 
+// fetchAdminPage has no timeout of its own, unlike admin.SendRequest, because a profile takes any time.
 func fetchAdminPage(ctx context.Context, node *localnet.Node, path string) ([]byte, error) {
-	return admin.SendRequest(ctx, http.MethodGet, node.GetAdminAddress(), path)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, fmt.Sprint("http://", node.GetAdminAddress(), path), nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("GET %s from %s: %s", path, node.Name, response.Status)
+	}
+	return io.ReadAll(response.Body)
 }
 
 // fetchMetricSums returns, for each group of metrics without labels, the sum of their values.

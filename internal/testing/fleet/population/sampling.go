@@ -16,6 +16,9 @@ const collapseResolution = 20 * time.Millisecond
 // trimIntervalS is the period at which unused buffers are released. A sender does not trim shared resources.
 const trimIntervalS = 10
 
+// maxSessionLookupDuration is for how long after a lookup through a session its bytes are sampled. A sender's status is too costly to read every second.
+const maxSessionLookupDuration = 30 * time.Second
+
 // linkSampler turns a host's cumulative counters into intervals.
 type linkSampler struct {
 	previous     link.Counters
@@ -95,9 +98,16 @@ func (u *userSlot) sampleLink(now, endTime machine.Time) {
 	for ; u.meter.retryCount.Load() > 0; u.meter.retryCount.Add(-1) {
 		recorder.RecordDirectoryRequest(sample.startTime, index)
 	}
+	if u.sessionLookupCount == u.sender.GetSessionLookupCount() && now.Sub(u.sessionLookupTime) > maxSessionLookupDuration {
+		return
+	}
 	for ; u.sessionLookupCount < u.sender.GetSessionLookupCount(); u.sessionLookupCount++ {
 		recorder.RecordDirectoryRequest(sample.startTime, index)
+		u.sessionLookupTime = now
 	}
+	candidateBytes := u.sender.GetStatus(now).Counters.Window.CandidateBytes
+	recorder.RecordDirectoryBytes(sample.startTime, index, int(candidateBytes-u.candidateBytes))
+	u.candidateBytes = candidateBytes
 }
 
 func (p *Population) recordCounters(prefix string, counters any) {

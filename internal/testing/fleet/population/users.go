@@ -32,8 +32,9 @@ type userSlot struct {
 	applications *workload.User
 	sampler      linkSampler
 	meter        DirectoryMeter
-	// sessionLookupCount counts the current sender's recorded lookups through its session.
-	sessionLookupCount uint64
+	// These are the current sender's recorded lookups and offers through its session, their bytes, and the time of the last.
+	sessionLookupCount, candidateBytes uint64
+	sessionLookupTime                  machine.Time
 
 	// These count the events in effect.
 	restartCount, outageCount, blockCount int
@@ -140,7 +141,7 @@ func (u *userSlot) stopSender(now machine.Time) {
 	if u.stopProxy != nil {
 		u.stopProxy()
 	}
-	u.host, u.sender, u.stopProxy, u.sessionLookupCount = nil, nil, nil, 0
+	u.host, u.sender, u.stopProxy, u.sessionLookupCount, u.candidateBytes = nil, nil, nil, 0, 0
 	u.generation++
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"lirra.example/lirra/internal/chart"
 	"lirra.example/lirra/internal/testing/fleet/population"
@@ -46,26 +45,13 @@ func buildFaultTable(s *scenario.Scenario) result.Table {
 	return table
 }
 
-// buildMarkers marks every start and end of a fault. Of labels that would overlap, only the first is shown, with a "+".
+// buildMarkers marks every start and end of a fault.
 func buildMarkers(s *scenario.Scenario) []chart.Tick {
-	// A chart is about this many characters wide.
-	const characterCount = 70
 	var markers []chart.Tick
 	for index, listed := range listFaults(s) {
-		markers = append(markers, chart.Tick{Position: listed.startS, Label: fmt.Sprint(index + 1)})
+		markers = append(markers, chart.Tick{Position: listed.startS, Label: fmt.Sprint(index+1, " starts")})
 		if listed.endS > listed.startS && listed.endS < s.Run.DrainEndS {
 			markers = append(markers, chart.Tick{Position: listed.endS, Label: fmt.Sprint(index+1, " ends")})
-		}
-	}
-	slices.SortStableFunc(markers, func(a, b chart.Tick) int { return cmp.Compare(a.Position, b.Position) })
-	for index, labelIndex := 1, 0; index < len(markers); index++ {
-		labeled, marker := &markers[labelIndex], &markers[index]
-		if (marker.Position-labeled.Position)/s.Run.DrainEndS*characterCount > float64(len(labeled.Label)+1) {
-			labelIndex = index
-			continue
-		}
-		if marker.Label = ""; !strings.HasSuffix(labeled.Label, "+") {
-			labeled.Label += "+"
 		}
 	}
 	return markers

@@ -44,7 +44,7 @@ func TestReportIsCompleteAndSelfContained(t *testing.T) {
 			t.Errorf("result.json has %d criteria (error %v), expected %d", len(decoded.Criteria), err, len(s.Criteria))
 		}
 		page, _ := os.ReadFile(filepath.Join(outputDirectory, "report.html"))
-		for text, expected := range map[string]int{"<svg": expectedPlotCount, ">kill_gateways<": 1, ">1+</text>": 4, "Failed: max stall_s": 1, ">starved_user_fraction<": 1} {
+		for text, expected := range map[string]int{`role="img"`: expectedPlotCount, ">kill_gateways<": 1, ">1 starts<": 4, "Failed: max stall_s": 1, ">starved_user_fraction<": 1} {
 			if count := strings.Count(string(page), text); count != expected {
 				t.Errorf("%d requests: %q occurs %d times, expected %d", requestCount, text, count, expected)
 			}

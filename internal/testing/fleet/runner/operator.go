@@ -14,6 +14,7 @@ import (
 
 	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/testing/fleet/policy"
 	"lirra.example/lirra/internal/testing/fleet/population"
 	"lirra.example/lirra/internal/testing/link"
 )
@@ -42,6 +43,9 @@ type operatorNodes struct {
 func (o *operatorNodes) findExecutable(ctx context.Context) (string, error) {
 	if o.run.LirraPath != "" {
 		return o.run.LirraPath, nil
+	}
+	if policy.Policy(o.run.Policy) == policy.RelayAck {
+		return os.Executable() // A production gateway lacks its part of that policy.
 	}
 	if path, err := localnet.FindExecutable(ctx, o.stateDirectory); err == nil {
 		return path, nil
