@@ -9,6 +9,7 @@ import (
 
 	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/transport/congestion"
 	"lirra.example/lirra/internal/wire"
 )
@@ -27,6 +28,7 @@ type user struct {
 	relaystate.User
 	flowCount, busySessionCount atomic.Int64
 	activity                    userActivity
+	memory                      transport.MemoryAccount
 	// pacer enforces Limits.UserRate.
 	pacer congestion.Pacer
 	// sessions and leftAt are guarded by the table's mutex.

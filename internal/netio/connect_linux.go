@@ -40,7 +40,7 @@ func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket.initializeBuffers()
+	socket.initializeBuffers(initialReadWindow)
 	// A write by the previous owner may have consumed a reset, which read would report as EOF.
 	if _, err := unix.Getpeername(duplicate); err != nil {
 		socket.err = unix.ECONNRESET
@@ -61,7 +61,7 @@ func (l *Loop) startListener(address netip.AddrPort, accept acceptFunc) (*Listen
 	if err != nil {
 		return nil, err
 	}
-	limitSegmentSize(uintptr(fd))
+	prepareHandshake(uintptr(fd), initialReadWindow)
 	if err = errors.Join(configureTCP(fd), setOption(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, int32(1))); err == nil {
 		address, err = bindSocket(fd, family, address)
 	}
@@ -94,7 +94,7 @@ func (t *tcpListener) acceptConnections(maxCount int) {
 		switch errno {
 		case 0:
 			if socket, err := t.loop.registerTCP(int(fd)); err == nil {
-				socket.initializeBuffers()
+				socket.initializeBuffers(initialReadWindow)
 				t.accept(t.loop.now, socket, remote.decode())
 			}
 		case unix.ECONNABORTED, unix.EINTR:

@@ -87,8 +87,11 @@ func (l *Loop) acceptConns(listener *net.TCPListener, accept acceptFunc) {
 // configureDialedSocket is a net.Dialer.Control function. A linger time of zero makes close send a reset.
 func configureDialedSocket(_, _ string, rawConn syscall.RawConn) error {
 	var err error
-	controlError := rawConn.Control(func(fd uintptr) { err = applyZeroLinger(syscall.SetsockoptLinger, fd) })
-	return errors.Join(controlError, err, rawConn.Control(limitSegmentSize))
+	controlError := rawConn.Control(func(fd uintptr) {
+		prepareHandshake(fd, initialReadWindow)
+		err = applyZeroLinger(syscall.SetsockoptLinger, fd)
+	})
+	return errors.Join(controlError, err)
 }
 
 // applyZeroLinger is generic because a descriptor is an int on Unix and a Handle on Windows.

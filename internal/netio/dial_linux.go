@@ -16,10 +16,11 @@ const maxQueuedConnectCount = 1024
 
 // connectAttempt is one outgoing connection before its handshake has completed.
 type connectAttempt struct {
-	loop    *Loop
-	address netip.AddrPort
-	source  netip.Addr
-	finish  func(machine.Socket, error)
+	loop       *Loop
+	address    netip.AddrPort
+	source     netip.Addr
+	finish     func(machine.Socket, error)
+	windowSize int
 	// socket is nil until the connect call has returned.
 	socket    *tcpSocket
 	isAborted bool
@@ -27,7 +28,7 @@ type connectAttempt struct {
 
 // startConnect calls finish on the loop when the connection is established or has failed.
 func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish func(machine.Socket, error)) (abort func(), err error) {
-	attempt := &connectAttempt{loop: l, address: address, source: source, finish: finish}
+	attempt := &connectAttempt{loop: l, address: address, source: source, finish: finish, windowSize: l.poller.windowBudget.getFirstWindow()}
 	if l.poller.ports == (portRange{}) {
 		return attempt.abort, attempt.enqueue()
 	}
@@ -40,7 +41,7 @@ func (a *connectAttempt) openConnectingSocket() (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	limitSegmentSize(uintptr(fd))
+	prepareHandshake(uintptr(fd), a.windowSize)
 	if err = configureTCP(fd); err == nil && a.source.IsValid() {
 		// Selecting the port at connect lets connections to different destinations share it.
 		_ = setOption(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, int32(1))
@@ -70,7 +71,7 @@ func (a *connectAttempt) register(fd int, err error) error {
 			a.finish(nil, err)
 			return
 		}
-		socket.initializeBuffers()
+		socket.initializeBuffers(a.windowSize)
 		a.finish(socket, nil)
 	}
 	return nil

@@ -76,10 +76,10 @@ func TestOnlyUnansweredSegmentsCauseAPeerTimeout(t *testing.T) {
 
 func TestWindowBudgetBoundsAllWindows(t *testing.T) {
 	const limit = 4 << 20
-	budget, sizes, extraBytes := windowBudget{limit}, make([]int, 100), 0
+	budget, sizes, extraBytes := windowBudget{limit, limit}, make([]int, 100), 0
 	for index := range sizes {
-		sizes[index] = budget.resizeWindow(initialReadWindow, maxReadWindow)
-		extraBytes += sizes[index] - initialReadWindow
+		sizes[index] = budget.resizeWindow(0, maxReadWindow)
+		extraBytes += sizes[index] - minReadWindow
 	}
 	for _, size := range sizes {
 		budget.resizeWindow(size, 0)

@@ -33,7 +33,7 @@ type LoopConfig struct {
 	// matters more, as on a gateway: journal/gateway-cpu.md has the gain. The portable
 	// implementation ignores it.
 	CoalesceInterval time.Duration
-	// ReadWindowBytes bounds the sum of the TCP receive windows beyond 64 KiB each, by default
+	// ReadWindowBytes bounds the sum of the TCP receive windows beyond 32 KiB each, by default
 	// to 1 GiB. The portable implementation ignores it.
 	ReadWindowBytes int64
 }

@@ -139,7 +139,9 @@ func (s *PipeSocket) Read(buffers [][]byte) (int, error) {
 	if count == 0 {
 		return 0, machine.ErrWouldBlock
 	}
-	p.window.size = min(p.window.recordRead(Now(), count, p.toSocket.size == 0, func() time.Duration { return 0 }), pipeCapacity)
+	now := Now()
+	p.window.size = min(p.window.getNextSize(now, func() time.Duration { return 0 }), pipeCapacity)
+	p.window.recordRead(now, count, p.toSocket.size == 0)
 	if p.toSocket.size <= p.window.size/2 {
 		p.writable.Broadcast()
 	}

@@ -53,7 +53,8 @@ func (p *poller) open(loop *Loop) error {
 	p.sendQueue = newSendQueue(&loop.counters)
 	p.receiveBatch = newReceiveBatch(loop.config)
 	p.backloggedListeners = map[*tcpListener]bool{}
-	p.windowBudget.freeBytes = cmp.Or(loop.config.ReadWindowBytes, defaultReadWindowBytes)
+	windowBytes := cmp.Or(loop.config.ReadWindowBytes, defaultReadWindowBytes)
+	p.windowBudget = windowBudget{windowBytes, windowBytes}
 	p.ports, p.connectQueues = getPortRange(), map[netip.AddrPort][]*connectAttempt{}
 	if err := p.waiter.open(loop); err != nil {
 		p.waiter.close()

@@ -53,7 +53,7 @@ func configureTCP(fd int) error {
 
 // registerTCP takes ownership of fd.
 func (l *Loop) registerTCP(fd int) (*tcpSocket, error) {
-	socket := &tcpSocket{loop: l, buffers: kernelBuffers{window: readWindow{size: initialReadWindow}, unsentLimit: maxUnsentBytes}}
+	socket := &tcpSocket{loop: l, buffers: kernelBuffers{unsentLimit: maxUnsentBytes}}
 	var err error
 	socket.descriptor, err = l.poller.register(fd, tcpEventMask, socket)
 	return socket, err
@@ -158,11 +158,13 @@ func (s *tcpSocket) Read(buffers [][]byte) (int, error) {
 	if s.closed {
 		return 0, s.err
 	}
+	// After the read, the kernel would have advertised the old window again.
+	s.resizeReadWindow(s.buffers.window.getNextSize(s.loop.now, s.getRoundTrip))
 	count, err := s.transfer(unix.SYS_RECVMSG, "recvmsg", buffers, machine.Readable)
 	if count == 0 {
 		return 0, cmp.Or(s.err, err, io.EOF)
 	}
-	s.recordRead(count, count < countBytes(buffers))
+	s.buffers.window.recordRead(s.loop.now, count, count < countBytes(buffers))
 	if s.hasUrgentData {
 		s.postEvents(machine.Readable)
 	}

@@ -54,7 +54,7 @@ func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
 		return nil, removeAddresses(err)
 	}
 	_ = conn.SetDeadline(time.Time{})
-	_ = conn.SetReadBuffer(initialReadWindow)
+	_ = conn.SetReadBuffer(initialReadWindow / receiveBufferFactor)
 	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepaliveIdle, Interval: keepaliveInterval, Count: keepaliveCount})
 	socket := &tcpSocket{loop: l, conn: conn, rawConn: rawConn, readerDone: make(chan struct{}), writerDone: make(chan struct{})}
 	socket.PipeSocket, socket.pipeConn = NewPipe(l.Post)
@@ -93,10 +93,11 @@ func (s *tcpSocket) copyUntilReadError() error {
 		if written, _ := s.pipeConn.Write(buffer[:count]); written < count {
 			return nil
 		}
-		if size := window.recordRead(Now(), count, true, s.getRoundTrip); size != window.size {
+		if size := window.getNextSize(Now(), s.getRoundTrip); size != window.size {
 			window.size = size
-			_ = s.conn.SetReadBuffer(size)
+			_ = s.conn.SetReadBuffer(size / receiveBufferFactor)
 		}
+		window.recordRead(Now(), count, true)
 	}
 }
 

@@ -28,21 +28,26 @@ type kernelBuffers struct {
 	writeBlockedAt machine.Time
 }
 
-// initializeBuffers replaces the kernel's automatic tuning, which takes each large read for a high
-// rate. It must follow the handshake, because the buffer size at that time limits the window scale.
-func (s *tcpSocket) initializeBuffers() {
-	s.applyReadWindow(initialReadWindow)
+// initializeBuffers replaces the kernel's automatic tuning, which takes each large read for a high rate.
+func (s *tcpSocket) initializeBuffers(windowSize int) {
+	s.resizeReadWindow(windowSize)
+	s.limitUnsentBytes(int32(windowSize))
 }
 
-func (s *tcpSocket) applyReadWindow(size int) {
-	_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, int32(size))
-	_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, int32(size))
+func (s *tcpSocket) resizeReadWindow(requested int) {
+	window := &s.buffers.window
+	size := s.loop.poller.windowBudget.resizeWindow(window.size, requested)
+	if size == window.size {
+		return
+	}
+	window.size = size
+	_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, int32(size/receiveBufferFactor))
 	if size <= initialReadWindow {
 		return
 	}
-	// The kernel doubles the value, after limiting it to net.core.rmem_max. Only automatic tuning exceeds that limit.
-	if actual, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF); actual < 2*size {
-		_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(0))
+	// Only automatic tuning can exceed net.core.rmem_max.
+	if actual, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF); actual <= size-receiveBufferFactor {
+		_ = unlockBuffers(s.fd)
 	}
 }
 
@@ -52,15 +57,6 @@ func (s *tcpSocket) getRoundTrip() time.Duration {
 		return 0
 	}
 	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
-}
-
-func (s *tcpSocket) recordRead(byteCount int, isDrained bool) {
-	window := &s.buffers.window
-	size := window.recordRead(s.loop.now, byteCount, isDrained, s.getRoundTrip)
-	if size = s.loop.poller.windowBudget.resizeWindow(window.size, size); size != window.size {
-		window.size = size
-		s.applyReadWindow(size)
-	}
 }
 
 func (s *tcpSocket) recordWrite(isShort bool) {
@@ -75,20 +71,32 @@ func (s *tcpSocket) recordWrite(isShort bool) {
 	if buffers.writeBlockedAt = 0; isShort {
 		buffers.writeBlockedAt = s.loop.now
 	}
-	if limit != buffers.unsentLimit {
-		buffers.unsentLimit = limit
+	s.limitUnsentBytes(limit)
+}
+
+func (s *tcpSocket) limitUnsentBytes(limit int32) {
+	if limit != s.buffers.unsentLimit {
+		s.buffers.unsentLimit = limit
 		_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, limit)
 	}
 }
 
-// windowBudget bounds the sum of a loop's read windows beyond initialReadWindow each.
-type windowBudget struct{ freeBytes int64 }
+// windowBudget bounds the sum of a loop's read windows beyond minReadWindow each.
+type windowBudget struct{ totalBytes, freeBytes int64 }
+
+// getFirstWindow leaves half of the budget to the sockets that have shown their rate.
+func (b *windowBudget) getFirstWindow() int {
+	if b.freeBytes < b.totalBytes/2 {
+		return minReadWindow
+	}
+	return initialReadWindow
+}
 
 // resizeWindow returns the size up to requested that a window of the current size gets. No window
 // gets more than remains afterwards, so every socket finds a part of the budget.
 func (b *windowBudget) resizeWindow(current, requested int) int {
-	b.freeBytes += int64(max(current-initialReadWindow, 0))
-	granted := int(min(int64(requested), max(int64(current), initialReadWindow+b.freeBytes/2)))
-	b.freeBytes -= int64(max(granted-initialReadWindow, 0))
+	b.freeBytes += int64(max(current-minReadWindow, 0))
+	granted := int(min(int64(requested), max(int64(current), minReadWindow+b.freeBytes/2)))
+	b.freeBytes -= int64(max(granted-minReadWindow, 0))
 	return granted
 }

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	minReadWindow     = 16 << 10
+	minReadWindow     = 32 << 10
 	initialReadWindow = 64 << 10
 	maxReadWindow     = 16 << 20
 	// A window holds the bytes read in readSampleInterval, up to maxBatchWindow, so that reads are large.
@@ -15,8 +15,8 @@ const (
 	readSampleInterval = 100 * time.Millisecond
 	maxBatchWindow     = 2 << 20
 	slowWindowDuration = time.Second
-	// roundTripsPerWindow is the factor by which a window grows while it limits the rate.
-	roundTripsPerWindow = 4
+	// roundTripsPerWindow lets a window that limits the rate triple, even if half of it is the kernel's overhead.
+	roundTripsPerWindow = 6
 )
 
 // readWindow is the number of bytes that may wait between a writer and the event loop. It follows the rate
@@ -36,22 +36,31 @@ func (w *readWindow) markReadable(now machine.Time) {
 	}
 }
 
-// recordRead counts a read of byteCount bytes and returns the size that the window should have.
-// getRoundTrip returns the round-trip time to the writer, and is called at most once per sample.
-func (w *readWindow) recordRead(now machine.Time, byteCount int, isDrained bool, getRoundTrip func() time.Duration) int {
-	w.markReadable(now)
-	w.backlogDuration += now.Sub(w.readableSince)
-	if w.readableSince = now; isDrained {
-		w.readableSince = 0
-	}
-	size := w.size
-	if elapsed := now.Sub(w.sampleStart); elapsed >= readSampleInterval && w.sampleBytes >= minReadWindow/2 {
-		size, w.sampleBytes = w.computeSize(elapsed, getRoundTrip()), 0
-	}
-	if w.sampleBytes == 0 {
+func (w *readWindow) recordRead(now machine.Time, byteCount int, isDrained bool) {
+	if w.updateBacklog(now); w.sampleBytes == 0 {
 		w.sampleStart, w.backlogDuration = now, 0
 	}
-	w.sampleBytes += byteCount
+	if w.sampleBytes += byteCount; isDrained {
+		w.readableSince = 0
+	}
+}
+
+func (w *readWindow) updateBacklog(now machine.Time) {
+	if w.readableSince != 0 {
+		w.backlogDuration, w.readableSince = w.backlogDuration+now.Sub(w.readableSince), now
+	}
+}
+
+// getNextSize precedes a read, and returns the size that the window should have. getRoundTrip
+// returns the round-trip time to the writer, and is called only at the end of a sample.
+func (w *readWindow) getNextSize(now machine.Time, getRoundTrip func() time.Duration) int {
+	elapsed := now.Sub(w.sampleStart)
+	if elapsed < readSampleInterval || w.sampleBytes < minReadWindow/4 {
+		return w.size
+	}
+	w.updateBacklog(now)
+	size := w.computeSize(elapsed, getRoundTrip())
+	w.sampleBytes = 0
 	return size
 }
 

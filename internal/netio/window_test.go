@@ -7,12 +7,14 @@ import (
 	"lirra.example/lirra/internal/machine"
 )
 
-// runReads drains a full window for 30 s, at bytesPerSecond or one window per roundTrip, whichever is less.
+// runReads drains a full window for 3 minutes, at bytesPerSecond or one window per roundTrip, whichever is less.
 func runReads(window *readWindow, now *machine.Time, bytesPerSecond int, roundTrip time.Duration) {
-	for end := now.Add(30 * time.Second); *now < end; {
+	for end := now.Add(3 * time.Minute); *now < end; {
 		window.markReadable(now.Add(roundTrip))
 		*now = now.Add(max(roundTrip, time.Duration(window.size)*time.Second/time.Duration(bytesPerSecond)))
-		window.size = window.recordRead(*now, window.size, true, func() time.Duration { return roundTrip })
+		size := window.getNextSize(*now, func() time.Duration { return roundTrip })
+		window.recordRead(*now, window.size, true)
+		window.size = size
 	}
 }
 
@@ -26,7 +28,7 @@ func TestReadWindowFollowsTheRate(t *testing.T) {
 		{8_000, time.Millisecond, minReadWindow, minReadWindow},
 		{10_000_000, 300 * time.Millisecond, 6_000_000, maxReadWindow},
 		{1_000_000, 10 * time.Millisecond, initialReadWindow, 110_000},
-		{30_000, 10 * time.Millisecond, 29_000, 31_000},
+		{40_000, 10 * time.Millisecond, 36_000, 44_000},
 	} {
 		if runReads(&window, &now, step.bytesPerSecond, step.roundTrip); window.size < step.minSize || window.size > step.maxSize {
 			t.Errorf("size = %d after %+v", window.size, step)
@@ -38,7 +40,8 @@ func TestIdleWriterKeepsItsReadWindow(t *testing.T) {
 	window := readWindow{size: initialReadWindow}
 	for index := range 100 {
 		now := machine.Time(time.Minute) * machine.Time(1+index)
-		if size := window.recordRead(now, 5000, true, func() time.Duration { return 0 }); size != initialReadWindow {
+		window.recordRead(now, 5000, true)
+		if size := window.getNextSize(now, func() time.Duration { return 0 }); size != initialReadWindow {
 			t.Fatalf("size = %d after read %d, expected %d", size, index, initialReadWindow)
 		}
 	}

@@ -26,6 +26,12 @@ func (f *Flow) Attach(now machine.Time, socket machine.Socket) {
 	f.Flow.Attach(now, socket)
 }
 
+// SetEarlyData sends data with the open. Call it in the same callback as Sender.Open.
+func (f *Flow) SetEarlyData(data []byte) {
+	f.isPinned = f.isPinned || len(data) > 0
+	f.Flow.SetEarlyData(data)
+}
+
 // Abort resets the flow on behalf of the application.
 func (f *Flow) Abort(now machine.Time) {
 	f.isPinned = true

@@ -98,10 +98,12 @@ func TestSendBufferMatchesModel(t *testing.T) {
 			"fill": func(t *rapid.T) {
 				limit := drawOffset(t, end, len(content)) - end
 				socket.limit = drawOffset(t, end, len(content)) - end
-				if count, _ := buffer.Fill(pool, limit, socket); count != min(limit, socket.limit) {
-					t.Fatalf("Fill(%d) = %d with %d bytes available", limit, count, socket.limit)
+				availableBytes := socket.limit + len(content) - len(socket.input) - end
+				availableBytes = min(availableBytes, len(content)-end)
+				if count, _ := buffer.Fill(pool, limit, socket); count != min(limit, availableBytes) || buffer.HasMore() != (availableBytes > limit) {
+					t.Fatalf("Fill(%d) = %d and HasMore = %t with %d bytes available", limit, count, buffer.HasMore(), availableBytes)
 				}
-				end += min(limit, socket.limit)
+				end += min(limit, availableBytes)
 			},
 			"release": func(t *rapid.T) {
 				start = drawOffset(t, start, end)

@@ -98,6 +98,21 @@ func (b *ReceiveBuffer) Drain(pool *Pool, socket machine.Socket) (int, error) {
 	return count, err
 }
 
+// WriteThrough passes data to socket without storing it. Every contiguous byte
+// must be drained, and data must follow them. The bytes that socket takes count as received.
+func (b *ReceiveBuffer) WriteThrough(pool *Pool, data []byte, socket machine.Socket) error {
+	vector := append(pool.vector, data)
+	count, err := socket.Write(vector)
+	pool.recycleVector(vector)
+	if count > 0 {
+		b.drainedOffset += wire.Offset(count)
+		b.advanceContiguousEnd(Range{b.contiguousEnd, b.drainedOffset})
+		b.highestEnd = max(b.highestEnd, b.drainedOffset)
+		b.Release(pool, b.drainedOffset)
+	}
+	return err
+}
+
 // Release discards the bytes below upTo, which is clamped to the drained offset,
 // and the repair symbols of blocks that start below it.
 func (b *ReceiveBuffer) Release(pool *Pool, upTo wire.Offset) {

@@ -12,30 +12,53 @@ import (
 type SendBuffer struct {
 	table chunkTable
 	end   wire.Offset
+	// lookahead is the byte at end, if the socket has already supplied it.
+	lookahead    [1]byte
+	hasLookahead bool
 }
 
 // GetStart returns the offset of the first byte that has not been released.
 func (b *SendBuffer) GetStart() wire.Offset { return b.table.start }
 
-// GetEnd returns the number of bytes read from the socket so far.
+// GetEnd returns the number of bytes appended so far.
 func (b *SendBuffer) GetEnd() wire.Offset { return b.end }
 
-// Fill appends at most limit bytes with one vectored socket.Read of up to 1,024
-// chunks, and returns its result. It does not read if limit is not positive.
+// GetKnownEnd is GetEnd, plus one if HasMore.
+func (b *SendBuffer) GetKnownEnd() wire.Offset {
+	if b.hasLookahead {
+		return b.end + 1
+	}
+	return b.end
+}
+
+// HasMore reports whether a byte is certain to follow GetEnd. That byte occupies no chunk.
+func (b *SendBuffer) HasMore() bool { return b.hasLookahead }
+
+// Fill appends at most limit bytes with one vectored socket.Read of up to 1,023 chunks. It also reads
+// the byte after them, for HasMore. The socket's error is returned only with a count of zero.
 func (b *SendBuffer) Fill(pool *Pool, limit int, socket machine.Socket) (int, error) {
-	if limit <= 0 {
+	if limit == 0 && b.hasLookahead {
 		return 0, nil
 	}
-	vector, offset, end := pool.vector, b.end, b.end+wire.Offset(limit)
-	for offset < end && len(vector) < maxVectorLength {
+	start := b.end
+	if b.hasLookahead {
+		b.Append(pool, b.lookahead[:])
+	}
+	vector, offset, end := pool.vector, b.end, start+wire.Offset(limit)
+	for offset < end && len(vector) < maxVectorLength-1 {
 		slice := b.table.reserveSlice(pool, offset, end)
 		vector, offset = append(vector, slice), offset+wire.Offset(len(slice))
 	}
+	vector = append(vector, b.lookahead[:])
 	count, err := socket.Read(vector)
 	pool.recycleVector(vector)
 	b.end += wire.Offset(max(count, 0))
+	b.end, b.hasLookahead = min(b.end, offset), b.end > offset
 	b.table.truncate(pool, b.end, offset)
-	return count, err
+	if b.end == start {
+		return 0, err
+	}
+	return int(b.end - start), nil
 }
 
 // CopyTo fills destination from offset. It panics unless the buffer holds those bytes.
@@ -54,3 +77,12 @@ func (b *SendBuffer) Release(pool *Pool, upTo wire.Offset) {
 
 // Clear discards every byte. GetStart then equals GetEnd, which is unchanged.
 func (b *SendBuffer) Clear(pool *Pool) { b.Release(pool, b.end) }
+
+// GetHeldBytes returns the size of the buffer's chunks.
+func (b *SendBuffer) GetHeldBytes() int { return int(b.table.chunkCount) * ChunkSize }
+
+// Append adds data after the last byte.
+func (b *SendBuffer) Append(pool *Pool, data []byte) {
+	b.table.write(pool, b.end, data)
+	b.end += wire.Offset(len(data))
+}

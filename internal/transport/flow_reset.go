@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// A reset follows the bytes that preceded it, as in TCP: an origin may answer 413 and close with the
+// request unread. Each end waits for those bytes only briefly, because their reader may be blocked.
+const (
+	// resetSendTimeout bounds the wait for the peer's confirmation, and resetWriteTimeout that for the local TCP peer's.
+	resetSendTimeout  = 2 * time.Second
+	resetWriteTimeout = 500 * time.Millisecond
+)
+
+// handleSocketError ends the flow once the peer has the bytes that the socket received before the error.
+func (f *Flow) handleSocketError(now machine.Time) {
+	if f.session == nil {
+		f.Fail(now, wire.ReasonConnectionReset)
+	} else if f.pendingReset == wire.ReasonNone {
+		f.pendingReset, f.deadline = wire.ReasonConnectionReset, now.Add(resetSendTimeout)
+		f.send.isReadable, f.send.isPeerClosed = !f.send.isExhausted, true
+		// The stall bound counts from now, and no state before the reset ends that wait.
+		f.endedAt, f.endVersion = cmp.Or(f.endedAt, now), math.MaxUint32
+	}
+	f.receive.isWritable, f.receive.waitingSince = false, 0
+	f.requestProcessing()
+}
+
+// handlePeerReset ends the flow once the socket has delivered the bytes received so far.
+func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
+	if f.isResetByPeer {
+		return
+	}
+	f.isResetByPeer = true
+	if reason != wire.ReasonConnectionReset || !f.isAccepted || f.pendingReset != wire.ReasonNone {
+		f.Fail(now, reason)
+		return
+	}
+	f.pendingReset, f.deadline, f.receive.waitingSince = reason, now.Add(resetWriteTimeout), 0
+	f.releaseSendSide()
+	f.schedulePoll(now, finishPollDelay)
+}
+
+func (f *Flow) advanceReset(now machine.Time) {
+	var isFlushed bool
+	if f.isResetByPeer {
+		isFlushed = f.socket != nil && f.flushToSocket(now)
+	} else {
+		f.readSocket(now)
+		isFlushed = !f.send.hasPendingBytes() && (f.send.isExhausted || !f.send.hasCredit())
+	}
+	if isFlushed || now >= f.deadline {
+		f.Fail(now, f.pendingReset)
+	} else if !f.isQueued[pollQueueKind] || f.receive.pollAt > f.deadline {
+		f.schedulePoll(now, min(f.receive.getNextPollDelay(), f.deadline.Sub(now)))
+	}
+}
+
+// flushToSocket reports whether no received byte can still reach the local TCP peer.
+func (f *Flow) flushToSocket(now machine.Time) bool {
+	f.drainReceiveBuffer(now)
+	unacknowledgedBytes, err := f.socket.GetUnacknowledgedBytes()
+	return err != nil || unacknowledgedBytes == 0 && f.receive.isWritable
+}
