@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -48,7 +49,7 @@ func (r *Replica) downloadManifest(ctx context.Context, knownRevision uint64) ([
 	if err != nil {
 		return nil, fmt.Errorf("decompress manifest: %w", err)
 	}
-	return io.ReadAll(io.LimitReader(reader, identity.MaxManifestSize+1))
+	return io.ReadAll(io.LimitReader(reader, r.getResponseLimit()))
 }
 
 // FetchManifest updates store from the first directory that answers and is not known to be outdated. It asks
@@ -62,10 +63,12 @@ func PollManifest(ctx context.Context, store *identity.ManifestStore, bootstrap 
 	ManifestFetcher{Store: store, Bootstrap: bootstrap}.Poll(ctx, isUrgent, logger)
 }
 
-// ManifestFetcher downloads the public manifest.
+// ManifestFetcher downloads the manifest.
 type ManifestFetcher struct {
 	Store     *identity.ManifestStore
 	Bootstrap []identity.DirectoryEntry
+	// OperatorKey, unless nil, also fetches the policy from directories that have their listed key.
+	OperatorKey ed25519.PrivateKey
 	// Dial is optional.
 	Dial DialFunc
 }
@@ -99,7 +102,11 @@ func (f ManifestFetcher) Fetch(ctx context.Context) error {
 }
 
 func (f ManifestFetcher) fetchFrom(ctx context.Context, directory identity.DirectoryEntry, knownRevision uint64, requiresNewer bool) error {
-	replica := NewReplica(directory, "", f.Dial)
+	var authorization string
+	if f.OperatorKey != nil && directory.SigningKey != nil {
+		authorization = BuildOperatorAuthorization(f.OperatorKey, directory.SigningKey)
+	}
+	replica := NewReplica(directory, authorization, f.Dial)
 	defer replica.Close()
 	switch signed, err := replica.downloadManifest(ctx, knownRevision); {
 	case err != nil:

@@ -69,8 +69,12 @@ func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed 
 		replica := NewReplica(directories[index], "", nil)
 		defer replica.Close()
 		switch version, err := parseVersion(replica.Call(ctx, http.MethodGet, VersionPath, nil)); {
-		case err != nil || isForced || manifest.DescendsFrom(version):
+		case err != nil || isForced:
 			return err
+		case version == identity.Version{}:
+			return errors.New("the directory has not yet received the policy")
+		case manifest.DescendsFrom(version):
+			return nil
 		case version.Serial > manifest.GetLatestSerial():
 			return fmt.Errorf("%w, which has serial %d", identity.ErrOutdatedManifest, version.Serial)
 		default:

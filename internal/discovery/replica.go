@@ -99,6 +99,14 @@ func NewPinnedTLSConfig(key ed25519.PublicKey) *tls.Config {
 // Close closes the replica's idle connections.
 func (r *Replica) Close() { r.transport.CloseIdleConnections() }
 
+// getResponseLimit is lower without authorization, because the server may then be unauthenticated and the client a small router.
+func (r *Replica) getResponseLimit() int64 {
+	if r.authorization == "" {
+		return identity.MaxPublicManifestSize
+	}
+	return identity.MaxManifestSize
+}
+
 // Call sends one request and returns the response's body. A refusal is a *StatusError.
 // It fails after StallTimeout without progress, and has no limit on its total duration.
 func (r *Replica) Call(ctx context.Context, method, path string, body []byte) ([]byte, error) {
@@ -120,7 +128,7 @@ func (r *Replica) Call(ctx context.Context, method, path string, body []byte) ([
 	if err != nil {
 		return nil, fmt.Errorf("contact directory: %w", stripLocalAddress(err))
 	}
-	content, err := io.ReadAll(ProgressReader{io.LimitReader(response.Body, identity.MaxManifestSize), func() { watchdog.Reset(StallTimeout) }})
+	content, err := io.ReadAll(ProgressReader{io.LimitReader(response.Body, r.getResponseLimit()), func() { watchdog.Reset(StallTimeout) }})
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return nil, fmt.Errorf("read directory response: %w", stripLocalAddress(err))
 	}

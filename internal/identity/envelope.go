@@ -13,6 +13,8 @@ import (
 const (
 	// MaxManifestSize bounds a signed manifest with its policy. It holds about 600,000 revocations.
 	MaxManifestSize = 16 << 20
+	// MaxPublicManifestSize bounds one without its policy. It holds about 13,000 gateways.
+	MaxPublicManifestSize = 4 << 20
 	// envelopeFormatVersion is that of a manifest with a root chain.
 	envelopeFormatVersion = 2
 
@@ -108,6 +110,9 @@ func encodeEnvelope(value any) ([]byte, error) {
 	signed, err := json.Marshal(value)
 	if err == nil {
 		_, err = VerifyManifest(signed, nil)
+	}
+	if err == nil && len(signed) > MaxPublicManifestSize && len(StripPolicy(signed)) > MaxPublicManifestSize {
+		err = fmt.Errorf("manifest without its policy exceeds the limit of %d bytes", MaxPublicManifestSize)
 	}
 	return signed, err
 }

@@ -16,7 +16,7 @@ import (
 func (p *program) newRelayCommand() *cobra.Command {
 	command := &cobra.Command{
 		Short:   "Run a volunteer relay, which forwards encrypted datagrams to a gateway",
-		Example: `  lirra relay --network lirra-network-1-... --rate 2Mbit --data-cap "50 GB"`,
+		Example: `  lirra relay --network lirra-network-2-... --rate 2Mbit --data-cap "50 GB"`,
 	}
 	settings := &daemon.RelayConfig{}
 	p.bindNode(command, settings, "[::]:0", "local UDP address; port 0 selects a free port")

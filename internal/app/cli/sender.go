@@ -32,7 +32,7 @@ func addClientFlags(flags *pflag.FlagSet, settings *daemon.SenderConfig) {
 func (p *program) newSenderCommand() *cobra.Command {
 	command := &cobra.Command{
 		Short:   "Run a user's local SOCKS5 and HTTP proxy",
-		Example: "  lirra sender --invitation lirra-invitation-1-...\n  curl --proxy socks5h://127.0.0.1:1080 https://example.com/",
+		Example: "  lirra sender --invitation lirra-invitation-2-...\n  curl --proxy socks5h://127.0.0.1:1080 https://example.com/",
 	}
 	settings := &daemon.SenderConfig{}
 	p.bindNode(command, settings, defaultProxyAddress, proxyAddressUsage)

@@ -63,8 +63,9 @@ type gatewayService struct {
 	loops   []*netio.Loop
 	gateway *gateway.Gateway
 	// summary belongs to the latest table, and pushTime to the latest one that a directory accepted.
-	summary   atomic.Pointer[discovery.CellSummary]
-	pushTime  atomic.Int64
+	summary  atomic.Pointer[discovery.CellSummary]
+	pushTime atomic.Int64
+	// pushError is that of a later push. It stays nil while a push is merely slow.
 	pushError atomic.Pointer[error]
 	// The tasks run until lifetime ends, which stop causes.
 	tasks    *errgroup.Group
@@ -77,6 +78,7 @@ func (s *gatewayService) start(address netip.AddrPort) (err error) {
 		return fmt.Errorf("--egress-source: %w", err)
 	}
 	s.summary.Store(&discovery.CellSummary{})
+	s.pushError.Store(&errUnconfirmedManifest)
 	if limit := computeFlowLimit(getDescriptorLimit()); limit < s.config.Limits.MaxFlowCount {
 		s.config.Limits.MaxFlowCount = limit
 		s.logger.Warn("the descriptor limit lowers --max-flows", "descriptor_limit", getDescriptorLimit(), "max_flows", limit)
@@ -175,6 +177,7 @@ func (s *gatewayService) buildPublisher() discovery.Publisher {
 		},
 		HandleCells: func(cells []discovery.CellSummary) {
 			s.pushTime.Store(int64(netio.Now()))
+			s.pushError.Store(nil)
 			loop.Call(func(now machine.Time) { s.gateway.SetCells(now, cells) })
 		},
 		BuildReport: func(query discovery.ReportQuery) discovery.Report {
@@ -205,16 +208,12 @@ func (s *gatewayService) fillStatus(status *Status) {
 	status.Gateway = snapshot
 	status.addWarning(s.flowLog.GetError())
 	status.addWarning(s.store.GetStorageError())
-	switch {
+	switch pushError := s.pushError.Load(); {
 	case manifest.FindGateway(s.entry.ID) == nil:
 		status.NotReadyReason = "the manifest no longer lists this gateway"
 	case snapshot.Draining:
 		status.NotReadyReason = "draining"
-	case netio.Now().Sub(machine.Time(s.pushTime.Load())) > pushTimeout:
-		cause := errUnconfirmedManifest
-		if err := s.pushError.Load(); err != nil {
-			cause = *err
-		}
-		status.NotReadyReason = "no directory accepts the relay table: " + cause.Error()
+	case pushError != nil && netio.Now().Sub(machine.Time(s.pushTime.Load())) > pushTimeout:
+		status.NotReadyReason = "no directory accepts the relay table: " + (*pushError).Error()
 	}
 }

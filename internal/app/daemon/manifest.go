@@ -73,7 +73,8 @@ func (o *operatorIdentity) addBackgroundTasks(run func(ctx context.Context) erro
 			tasks.Go(func() { task(lifetime) })
 		}
 		// Polling needs no directory's key, so it also works after all of them were replaced.
-		tasks.Go(func() { discovery.PollManifest(lifetime, o.store, o.bootstrap, o.replicator.IsIsolated, o.logger) })
+		fetcher := discovery.ManifestFetcher{Store: o.store, Bootstrap: o.bootstrap, OperatorKey: o.key.Signing}
+		tasks.Go(func() { fetcher.Poll(lifetime, o.replicator.IsIsolated, o.logger) })
 		return run(ctx)
 	}
 }
