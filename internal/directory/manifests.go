@@ -75,12 +75,17 @@ func (s *Server) storeManifest(request *apiRequest) error {
 		return err
 	}
 	// Verifying here keeps unauthenticated uploads away from the store's lock.
-	if uploaded, err := identity.VerifyManifest(body, store.Get().GetNetwork().RootKey); err != nil {
+	uploaded, err := identity.VerifyManifest(body, store.Get().GetNetwork().RootKey)
+	if err != nil {
 		return err
 	} else if !uploaded.HasPolicy() {
 		return errors.New("the manifest lacks its policy, as a sender's or relay's copy does")
 	}
-	if err := store.Update(body); errors.Is(err, identity.ErrConflict) {
+	var decided identity.Version
+	if request.URL.Query().Get(discovery.ForceParameter) == "true" && uploaded.GetVersion().Epoch > store.Get().GetVersion().Epoch {
+		decided = uploaded.GetVersion() // The replaced key may have signed anything.
+	}
+	if err := store.Overrule(body, decided); errors.Is(err, identity.ErrConflict) {
 		return &discovery.StatusError{Code: http.StatusConflict, Message: err.Error()}
 	} else if err != nil || isOperator {
 		return err // A node that passes on a manifest must not wait for this disk.

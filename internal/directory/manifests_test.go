@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"path/filepath"
@@ -95,6 +96,23 @@ func TestPublishNeedsADurableMajorityAndRefusesForks(t *testing.T) {
 	if discovery.PublishManifest(t.Context(), c.Manifest.Directories[0], identity.StripPolicy(c.SignChange(published, c.RotateRoot))) == nil {
 		t.Error("a replica accepted a manifest without its policy")
 	}
+}
+
+func TestOnlyAKeyRotationCanBeForced(t *testing.T) {
+	c, base := startThreeReplicas(t)
+	leaked := c.SignChange(base, func(manifest *identity.Manifest) { manifest.Policy.Serial = math.MaxUint32 })
+	identitytest.RequireValue(0, c.publishToMajority(leaked))
+	store := openStore("", leaked)
+	c.startReplicator(c.Gateways[0].Signing, store)
+	for keyIndex := range uint16(2) {
+		signed := c.SignChange(base, func(manifest *identity.Manifest) {
+			manifest.Serial, manifest.PolicyKeyIndex = manifest.Policy.Serial, keyIndex
+		})
+		if _, err := discovery.PublishToMajority(t.Context(), openStore("", signed).Get(), signed, true); (err == nil) != (keyIndex > 0) {
+			t.Errorf("policy key %d returned %v", keyIndex, err)
+		}
+	}
+	c.waitUntil("the gateway has the new policy key", func() bool { return store.Get().PolicyKeyIndex == 1 })
 }
 
 func TestOutdatedGatewayIsNotConfirmedByAnOutdatedMinority(t *testing.T) {

@@ -13,6 +13,9 @@ import (
 	"lirra.example/lirra/internal/identity"
 )
 
+// ForceParameter is the query parameter that lets a key rotation replace a manifest from which it does not descend.
+const ForceParameter = "force"
+
 // minorityDelay is how long a command waits for the other directories once more than half have succeeded.
 const minorityDelay = 2 * time.Second
 
@@ -54,9 +57,13 @@ func parseVersion(content []byte, err error) (version identity.Version, _ error)
 
 // PublishManifest uploads a signed manifest to one directory. It succeeds once the directory's disk holds it.
 func PublishManifest(ctx context.Context, directory identity.DirectoryEntry, signed []byte) error {
+	return uploadManifest(ctx, directory, ManifestPath, signed)
+}
+
+func uploadManifest(ctx context.Context, directory identity.DirectoryEntry, path string, signed []byte) error {
 	replica := NewReplica(directory, "", nil)
 	defer replica.Close()
-	_, err := replica.Call(ctx, http.MethodPut, ManifestPath, signed)
+	_, err := replica.Call(ctx, http.MethodPut, path, signed)
 	return err
 }
 
@@ -88,7 +95,7 @@ func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed 
 		if checks[index] != nil {
 			return checks[index]
 		}
-		return PublishManifest(ctx, directories[index], signed)
+		return uploadManifest(ctx, directories[index], fmt.Sprintf("%s?%s=%t", ManifestPath, ForceParameter, isForced), signed)
 	})
 	if err != nil {
 		err = fmt.Errorf("manifest %d may or may not take effect: %w", manifest.GetLatestSerial(), err)
@@ -118,11 +125,11 @@ func FetchPublished(ctx context.Context, local *identity.Manifest, keys []ed2551
 	if err != nil {
 		return nil, errors.Join(append([]error{err}, results...)...)
 	}
-	// The newest one supersedes the most answers, even if a minority holds a conflicting change.
+	// The newest one descends from the most answers, even if a minority holds a conflicting change.
 	scores := make([]int, len(manifests))
 	for index, manifest := range manifests {
 		for _, other := range manifests {
-			if manifest != nil && other != nil && manifest.Supersedes(other.GetVersion()) {
+			if manifest != nil && other != nil && manifest.DescendsFrom(other.GetVersion()) {
 				scores[index]++
 			}
 		}

@@ -85,7 +85,7 @@ func (r *Replicator) followDirectory(ctx context.Context, entry identity.Directo
 		if r.recordVersion(entry, version); err == nil {
 			err = r.reconcile(ctx, poll.replica, version)
 		}
-		if manifest := r.store.Get(); 2*r.countDirectories(manifest, manifest.Supersedes) >= max(len(manifest.Directories), 1) {
+		if manifest := r.store.Get(); 2*r.countDirectories(manifest, manifest.DescendsFrom) >= max(len(manifest.Directories), 1) {
 			r.confirm()
 		}
 		if err != nil && !isFailing && ctx.Err() == nil {
@@ -123,7 +123,7 @@ func (r *Replicator) reconcile(ctx context.Context, replica *Replica, version id
 	switch hasManifest := replica.revision.Load() <= manifest.GetRevision(); {
 	case hasManifest && !manifest.IsOperatorKey(identity.GetPublicKey(r.key)):
 		return nil // A removed node receives no policy.
-	case hasManifest && manifest.Supersedes(version):
+	case hasManifest && manifest.DescendsFrom(version):
 		if version == own {
 			return nil
 		}

@@ -60,13 +60,17 @@ func TestRootRotationReachesOfflineNodesAndOutranksTheLeakedKey(t *testing.T) {
 	for _, stored := range [][]byte{format1, first, identity.StripPolicy(first), leaked} {
 		for _, update := range [][]byte{third, identity.StripPolicy(third)} {
 			store := openStoreWith(stored)
-			if err := store.Update(update); err != nil || !store.Get().RootKey.Equal(network.GetRootKey(2).Public()) {
+			if err := store.Overrule(update, openStoreWith(third).Get().GetVersion()); err != nil || !store.Get().RootKey.Equal(network.GetRootKey(2).Public()) {
 				t.Errorf("the third root key was not adopted: %v", err)
 			}
 			if err := store.Update(leaked); !errors.Is(err, identity.ErrOutdatedManifest) {
 				t.Errorf("a manifest of the replaced root key returned %v", err)
 			}
 		}
+	}
+
+	if err := openStoreWith(network.SignRevocation(first, 7)).Update(third); !errors.Is(err, identity.ErrConflict) {
+		t.Errorf("a rotation that lacks a revocation returned %v, expected a conflict", err)
 	}
 
 	forged, otherKey := network.Manifest, network.DeriveKey("other")

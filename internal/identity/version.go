@@ -68,19 +68,13 @@ func (m *Manifest) DescendsFrom(version Version) bool {
 		binary.BigEndian.Uint64(history[len(history)-int(distance)*versionHashSize:]) == version.Hash
 }
 
-// Supersedes reports whether a node that holds version may replace it with the manifest.
-// A key rotation needs no ancestry, because the replaced key may have signed anything.
-func (m *Manifest) Supersedes(version Version) bool {
-	return version.Epoch < m.GetVersion().Epoch || m.DescendsFrom(version)
-}
-
 // checkSuccessor fails unless next may replace the manifest.
 func (m *Manifest) checkSuccessor(next *Manifest) error {
 	cause := ErrConflict
 	switch {
-	case next.GetRevision() >= m.GetRevision() && (!next.HasPolicy() || next.Supersedes(m.GetVersion())):
+	case next.GetRevision() >= m.GetRevision() && (!next.HasPolicy() || next.DescendsFrom(m.GetVersion())):
 		return nil
-	case !m.HasPolicy() || m.Supersedes(next.GetVersion()):
+	case !m.HasPolicy() || next.getEpoch() < m.getEpoch() || !next.HasPolicy() || m.DescendsFrom(next.GetVersion()):
 		cause = ErrOutdatedManifest
 	}
 	return fmt.Errorf("%w: serial %d, stored %d", cause, next.GetLatestSerial(), m.GetLatestSerial())

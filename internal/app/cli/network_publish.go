@@ -77,7 +77,7 @@ func (n *networkCommands) newPullCommand() *cobra.Command {
 				return err
 			}
 			if hasDiverged {
-				fmt.Fprintf(command.OutOrStdout(), "The unpublished revocations were kept. Repeat any other unpublished change, which %s holds, and publish.\n", operator.ReplacedManifestFileName)
+				fmt.Fprintf(command.OutOrStdout(), "The unpublished revocations and key rotations were kept. Repeat any other unpublished change, which %s holds, and publish.\n", operator.ReplacedManifestFileName)
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(), "The state directory has manifest %d.\n", network.GetManifest().GetLatestSerial())
 			return err

@@ -123,12 +123,12 @@ func TestRestoredBackupUndoesNoRevocationAndRevokesUnrecordedInvitations(t *test
 		t.Errorf("the backup's manifest returned %v, expected a conflict", err)
 	}
 	identitytest.RequireValue(restored.RotateRoot(restored.getPath(SuccessorKeyFileName)))
+	afterRotation := restored.inviteUser("carol", InviteOptions{})
 	if !identitytest.RequireValue(restored.Import(network.signed)) || !restored.manifest.DescendsFrom(network.manifest.GetVersion()) {
 		t.Fatal("Import did not report and resolve the conflict")
 	}
-	restored.expectResults(t, time.Now(), nil, unrecorded)
+	restored.expectResults(t, time.Now(), nil, unrecorded, afterRotation)
 	requireSuccess(t, restored.revokeNames("alice"))
-	identitytest.RequireValue(restored.RotateRoot(restored.getPath(SuccessorKeyFileName)))
 	restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, alice, bob, unrecorded)
 }
 

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"lirra.example/lirra/internal/identity"
@@ -24,7 +25,7 @@ const (
 )
 
 // A replacement key has newSuffix until the manifest names it, and its predecessor then gets oldSuffix.
-// A crash at any point therefore leaves the keys of the stored manifest.
+// A crash at any point therefore leaves the keys of the stored manifest. Directories accept only the predecessor until the publication.
 const (
 	newSuffix = ".new"
 	oldSuffix = ".old"
@@ -58,7 +59,7 @@ func (r keyRole) readKey(path string, manifest *identity.Manifest) (identity.Nod
 
 func (n *Network) loadKey(role keyRole, manifest *identity.Manifest) (_ ed25519.PrivateKey, err error) {
 	var key identity.NodeKey
-	for _, suffix := range []string{newSuffix, oldSuffix, ""} {
+	for _, suffix := range []string{newSuffix, ""} {
 		if key, err = role.readKey(n.getPath(role.fileName+suffix), manifest); err == nil {
 			break
 		}
@@ -80,13 +81,10 @@ func (n *Network) ListSigningKeys() (keys []ed25519.PrivateKey) {
 func (n *Network) settleKeyFiles() error {
 	for _, role := range []keyRole{rootRole, successorRole, policyRole} {
 		path := n.getPath(role.fileName)
-		var renames [][2]string
-		if _, err := role.readKey(path+oldSuffix, n.manifest); err == nil {
-			renames = append(renames, [2]string{oldSuffix, newSuffix}) // Import has discarded a rotation.
-		} else if _, err := role.readKey(path+newSuffix, n.manifest); err != nil {
+		if _, err := role.readKey(path+newSuffix, n.manifest); err != nil {
 			continue
 		}
-		for _, suffixes := range append(renames, [2]string{"", oldSuffix}, [2]string{newSuffix, ""}) {
+		for _, suffixes := range [][2]string{{"", oldSuffix}, {newSuffix, ""}} {
 			if err := os.Rename(path+suffixes[0], path+suffixes[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
@@ -129,6 +127,17 @@ func (n *Network) RotateRoot(successorPath string) (issuerName string, err error
 		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: issuerName, Key: manifest.RootKey})
 		return errors.Join(identity.SaveNodeKey(n.getPath(RootKeyFileName+newSuffix), root), n.appendRoot(manifest, root.Signing))
 	})
+}
+
+// copyKeys repeats the rotations of rotated in manifest. A node that has seen a root chain refuses every other one.
+func copyKeys(manifest, rotated *identity.Manifest) {
+	for _, issuer := range rotated.Issuers {
+		if number, err := strconv.Atoi(strings.TrimPrefix(issuer.Name, retiredRootPrefix)); err == nil && strings.HasPrefix(issuer.Name, retiredRootPrefix) && number >= manifest.RootChain.Len() {
+			manifest.Issuers = append(manifest.Issuers, issuer)
+		}
+	}
+	// The higher index outranks rotated itself, whose serial may be higher.
+	manifest.RootKey, manifest.RootChain, manifest.PolicyKey, manifest.PolicyKeyIndex = rotated.RootKey, rotated.RootChain, rotated.PolicyKey, rotated.PolicyKeyIndex+1
 }
 
 // RotatePolicyKey replaces the policy key. It does not need the previous one.

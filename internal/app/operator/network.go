@@ -162,7 +162,7 @@ func (n *Network) storeManifest(signed []byte) error {
 }
 
 // Import replaces the manifest with signed, unless it already has all changes of signed. If both have
-// changes of their own, it signs the local revocations again, discards the other local changes and returns true.
+// changes of their own, it signs the local revocations and key rotations again, discards the other local changes and returns true.
 func (n *Network) Import(signed []byte) (hasDiverged bool, err error) {
 	local := n.manifest
 	imported, err := identity.VerifyManifest(signed, local.GetNetwork().RootKey)
@@ -181,13 +181,25 @@ func (n *Network) Import(signed []byte) (hasDiverged bool, err error) {
 	}
 	published := imported.ListRevocations()
 	merged := published
-	if merged.Add(local.ListRevocations()...); slices.Equal(merged, published) {
-		return true, n.storeManifest(signed)
-	}
+	merged.Add(local.ListRevocations()...)
 	base := Network{n.directory, n.lock, imported, signed}
-	if err := base.updatePolicy(func(policy *identity.Policy) error { policy.Revocations = merged; return nil }); err != nil {
-		return true, err
+	switch {
+	case local.RootChain.Len() > imported.RootChain.Len() || local.GetVersion().Epoch > imported.GetVersion().Epoch:
+		err = base.UpdateManifest(func(manifest *identity.Manifest) error {
+			manifest.Policy.Revocations = merged
+			copyKeys(manifest, local)
+			return nil
+		})
+	case !slices.Equal(merged, published):
+		err = base.updatePolicy(func(policy *identity.Policy) error {
+			policy.Revocations = merged
+			return nil
+		})
+	default:
+		err = base.storeManifest(signed)
 	}
-	*n = base
-	return true, nil
+	if err == nil {
+		*n = base
+	}
+	return true, err
 }
