@@ -40,7 +40,7 @@ func executeCommand() (exitStatus int) {
 		SilenceUsage: true, SilenceErrors: true,
 	}
 	root.AddCommand(newRunCommand(&exitStatus), newSimulateCommand(&exitStatus), newMergeCommand(&exitStatus))
-	root.AddCommand(newBenchCommand(&exitStatus), &cobra.Command{
+	root.AddCommand(newHostsCommand(), newBenchCommand(&exitStatus), &cobra.Command{
 		Use: runner.WorkerCommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return worker.Run(command.Context(), os.Stdin, os.Stdout)
@@ -59,11 +59,9 @@ func addOutputFlag(command *cobra.Command, options *runner.Options) {
 	cobra.CheckErr(command.MarkFlagRequired("output-dir"))
 }
 
-func addScenarioFlags(command *cobra.Command, options *runner.Options) {
-	addOutputFlag(command, options)
+func addSizeFlags(command *cobra.Command, options *runner.Options) {
 	flags := command.Flags()
 	flags.SortFlags = false
-	flags.StringVar(&options.Policy, "policy", "adaptive", "relay selection policy: adaptive, single, uniform or relay-ack")
 	flags.Float64Var(&options.Scale, "scale", 1, "factor for the numbers of relays, users and flows")
 	flags.Func("seed", "`integer` that replaces the scenario's seed", func(text string) error {
 		seed, err := strconv.ParseInt(text, 10, 64)
@@ -72,6 +70,13 @@ func addScenarioFlags(command *cobra.Command, options *runner.Options) {
 	})
 	flags.IntVar(&options.GatewayCount, "gateways", 0, "number of gateways (default: derived from the scenario)")
 	flags.IntVar(&options.DirectoryCount, "directories", 0, "number of directories (default: derived from the scenario)")
+}
+
+func addScenarioFlags(command *cobra.Command, options *runner.Options) {
+	addOutputFlag(command, options)
+	addSizeFlags(command, options)
+	flags := command.Flags()
+	flags.StringVar(&options.Policy, "policy", "adaptive", "relay selection policy: adaptive, single, uniform or relay-ack")
 	flags.DurationVar(&options.WarmUp, "warm-up", 0, "time before second 0 in which relays, then senders, start (default: 2 ms per user, from 4 s to 1 min)")
 }
 
@@ -138,5 +143,19 @@ func newMergeCommand(exitStatus *int) *cobra.Command {
 	}
 	addOutputFlag(command, &options)
 	command.Flags().BoolVar(&allowMissing, "allow-missing", false, "report missing machines without making the run invalid")
+	return command
+}
+
+func newHostsCommand() *cobra.Command {
+	options, namePrefix := runner.Options{Stdout: os.Stdout}, ""
+	command := &cobra.Command{
+		Use: "hosts SCENARIO.toml", Short: "Print a hosts file for a run on several machines", Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			options.ScenarioPath = arguments[0]
+			return runner.PrintHosts(options, namePrefix)
+		},
+	}
+	addSizeFlags(command, &options)
+	command.Flags().StringVar(&namePrefix, "name-prefix", "node", "the machines' names without their indexes")
 	return command
 }

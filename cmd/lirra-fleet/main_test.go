@@ -129,7 +129,7 @@ func TestSimulateKeepsPromisesUnderEveryFault(t *testing.T) {
 }
 
 // runMachines runs and merges one process per line of hosts, in which @ stands for a loopback prefix.
-func runMachines(t *testing.T, hosts string, flags ...string) (directory, mergedDirectory string) {
+func runMachines(t *testing.T, scenarioPath, hosts string, flags ...string) (directory, mergedDirectory string) {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("runs for 30 s")
@@ -157,12 +157,20 @@ func runMachines(t *testing.T, hosts string, flags ...string) (directory, merged
 
 func TestOriginProxyKeepsPromisesUnderEveryFault(t *testing.T) {
 	t.Parallel()
-	runMachines(t, "@11 gateway\n@12\n@13\n", "--origin-proxy", "--workers", "2", "--base-port", fmt.Sprint(8000+os.Getpid()%256*2))
+	runMachines(t, scenarioPath, "@11 gateway\n@12\n@13\n", "--origin-proxy", "--workers", "2", "--base-port", fmt.Sprint(8000+os.Getpid()%256*2))
+}
+
+func TestSeveralMachinesHaveRegionsAndOriginResets(t *testing.T) {
+	t.Parallel()
+	_, mergedDirectory := runMachines(t, "testdata/field.toml", "@21 gateway\n@22\n", "--origin-proxy", "--workers", "1", "--base-port", fmt.Sprint(9000+os.Getpid()%256*2))
+	if content, _ := os.ReadFile(filepath.Join(mergedDirectory, "result.json")); !bytes.Contains(content, []byte(".22 to 127.249.")) {
+		t.Errorf("the result lacks the worker's network path:\n%s", content)
+	}
 }
 
 func TestSeveralMachinesMerge(t *testing.T) {
 	t.Parallel()
-	directory, mergedDirectory := runMachines(t, "@1 gateway\n@2 gateway directory\n@3\n@4 weight=2\n")
+	directory, mergedDirectory := runMachines(t, scenarioPath, "@1 gateway\n@2 gateway directory\n@3\n@4 weight=2\n")
 	startFleet(t, "merge", directory, directory, "--output-dir", mergedDirectory).expectExit(t, 2, "are both from machine 0")
 	if err := os.RemoveAll(filepath.Join(directory, "2")); err != nil {
 		t.Fatal(err)

@@ -29,6 +29,8 @@ type Output struct {
 	// FailureReasons counts the whole run's failed requests by cause.
 	FailureReasons map[string]int64   `json:"failure_reasons,omitempty"`
 	Diagnostics    map[string]float64 `json:"diagnostics,omitempty"`
+	// NetworkRTTs maps the real path from a worker machine to a gateway machine to its round-trip times. Those of lost probes are infinite.
+	NetworkRTTs map[string]Histogram `json:"network_rtts,omitempty"`
 	// HostCPU maps a host to its mean CPU use, from 0 to 1.
 	HostCPU        map[string]float64 `json:"host_cpu,omitempty"`
 	InvalidReasons []string           `json:"invalid_reasons,omitempty"`
@@ -55,10 +57,8 @@ func (o *Output) GetHistogram(query Query) *Histogram {
 // Merge adds the observations of other, without retaining any of its memory.
 func (o *Output) Merge(other *Output) {
 	mergeMaps(&o.Series, other.Series, addVectors)
-	mergeMaps(&o.Histograms, other.Histograms, func(sum, addend Histogram) Histogram {
-		sum.Merge(addend)
-		return sum
-	})
+	mergeMaps(&o.Histograms, other.Histograms, addHistograms)
+	mergeMaps(&o.NetworkRTTs, other.NetworkRTTs, addHistograms)
 	mergeMaps(&o.ProbeBins, other.ProbeBins, addVectors)
 	mergeMaps(&o.RelayLoads, other.RelayLoads, addVectors)
 	mergeMaps(&o.Transfers, other.Transfers, addVectors)
@@ -83,6 +83,11 @@ func mergeMaps[K comparable, V any](target *map[K]V, source map[K]V, combine fun
 }
 
 func addNumbers[T int64 | float64](sum, addend T) T { return sum + addend }
+
+func addHistograms(sum, addend Histogram) Histogram {
+	sum.Merge(addend)
+	return sum
+}
 
 func addVectors(sum, addend []int64) []int64 {
 	sum = append(sum, make([]int64, max(len(addend)-len(sum), 0))...)

@@ -209,6 +209,13 @@ func (r *Recorder) RecordHostCPU(host string, meanFraction float64) {
 	r.output.HostCPU[host] = meanFraction
 }
 
+// RecordNetworkRTT records one probe of the real path between two machines. seconds is infinite if it was lost.
+func (r *Recorder) RecordNetworkRTT(pathName string, seconds float64) {
+	samples := r.output.NetworkRTTs[pathName]
+	samples.Add(seconds)
+	r.output.NetworkRTTs[pathName] = samples
+}
+
 // RecordInvalid marks the run as invalid because the harness failed.
 func (r *Recorder) RecordInvalid(reason string) {
 	r.output.InvalidReasons = appendMessages(r.output.InvalidReasons, reason)

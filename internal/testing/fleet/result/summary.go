@@ -43,7 +43,8 @@ type Summary struct {
 
 	TrafficClasses []TrafficClassSummary `json:"traffic_classes"`
 	RelayClasses   []RelayClassSummary   `json:"relay_classes"`
-	// SlowestProbes describes the slowest 1% of the completed probes, and AllProbes all of them.
+	NetworkPaths   []NetworkPath         `json:"network_paths,omitempty"`
+	// SlowestProbes describes the slowest 1% of the probes, and AllProbes all of them.
 	SlowestProbes ProbeBreakdown `json:"slowest_probes"`
 	AllProbes     ProbeBreakdown `json:"all_probes"`
 }
@@ -124,6 +125,7 @@ func buildSummary(s *scenario.Scenario, output *checker.Output) Summary {
 		RelayBytesPerGoodputByte:  all.getRatio(checker.RelayInputBytes, checker.GoodputBytes),
 		SwallowedByteFraction:     all.getRatio(checker.SwallowedBytes, checker.RelayInputBytes),
 		DirectoryRequestsPerUserS: all.getRate(checker.DirectoryRequests) / Number(s.Population.UserCount),
+		NetworkPaths:              listNetworkPaths(output),
 		SlowestProbes:             buildProbeBreakdown(s, output, 0.01),
 		AllProbes:                 buildProbeBreakdown(s, output, 1),
 	}

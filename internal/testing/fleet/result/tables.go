@@ -72,7 +72,7 @@ func (r *Result) BuildDetailTables() []Table {
 	for _, reason := range slices.Sorted(maps.Keys(summary.FailureReasons)) {
 		failures.addRow(reason, summary.FailureReasons[reason])
 	}
-	return slices.DeleteFunc([]Table{traffic, relays, r.buildProbeTable(), failures}, func(table Table) bool { return len(table.Rows) == 0 })
+	return slices.DeleteFunc([]Table{r.buildNetworkTable(), traffic, relays, r.buildProbeTable(), failures}, func(table Table) bool { return len(table.Rows) == 0 })
 }
 
 func (r *Result) buildProbeTable() Table {

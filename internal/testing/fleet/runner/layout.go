@@ -40,6 +40,9 @@ type layout struct {
 	// shareOwners holds, for each equal share of the relays and users, the index of its host.
 	shareOwners   []int
 	reservedPorts []int
+	// Each host's nodeCounts gateways and directories take their ports from basePort on.
+	nodeCounts []int
+	basePort   int
 }
 
 func divideRoundingUp(dividend, divisor float64) int { return int(math.Ceil(dividend / divisor)) }
@@ -143,15 +146,14 @@ func newLayout(s *scenario.Scenario, hosts []Host, options *RunOptions) (*layout
 		return nil, fmt.Errorf("--base-port %d: ports %d to %d are not all valid", options.BasePort, options.BasePort, lastPort)
 	}
 
-	l := &layout{hosts: hosts, regions: regions, reservedPorts: options.ReservedPorts}
-	nodeCounts := make([]int, len(hosts))
+	l := &layout{hosts: hosts, regions: regions, reservedPorts: options.ReservedPorts, nodeCounts: make([]int, len(hosts)), basePort: options.BasePort}
 	placeNodes := func(count int, hostIndexes []int) []nodePlacement {
 		placements := make([]nodePlacement, count)
 		for index := range placements {
 			hostIndex := hostIndexes[index%len(hostIndexes)]
-			port := uint16(options.BasePort + portsPerNode*nodeCounts[hostIndex])
+			port := uint16(options.BasePort + portsPerNode*l.nodeCounts[hostIndex])
 			placements[index] = nodePlacement{hostIndex, netip.AddrPortFrom(hosts[hostIndex].Address, port)}
-			nodeCounts[hostIndex]++
+			l.nodeCounts[hostIndex]++
 		}
 		return placements
 	}

@@ -35,31 +35,35 @@ type Options struct {
 	Stdout, Stderr io.Writer
 }
 
-// prepareRun validates the options, loads the scenario and creates the output directory.
-func (o *Options) prepareRun() (*scenario.Scenario, policy.Policy, error) {
-	selectedPolicy, err := policy.Parse(o.Policy)
-	if err != nil {
-		return nil, selectedPolicy, fmt.Errorf("--policy: %w", err)
-	}
+// loadScenario validates the counts, and applies the scale and the seed.
+func (o *Options) loadScenario() (*scenario.Scenario, error) {
 	if o.GatewayCount < 0 || o.DirectoryCount < 0 || o.WarmUp < 0 {
-		return nil, selectedPolicy, fmt.Errorf("--gateways (%d), --directories (%d) and --warm-up (%s) must not be negative",
-			o.GatewayCount, o.DirectoryCount, o.WarmUp)
+		return nil, fmt.Errorf("--gateways (%d), --directories (%d) and --warm-up (%s) must not be negative", o.GatewayCount, o.DirectoryCount, o.WarmUp)
 	}
 	s, err := scenario.Load(o.ScenarioPath)
 	if err != nil {
-		return nil, selectedPolicy, err
+		return nil, err
 	}
-	if err := s.ApplyScale(o.Scale); err != nil {
-		return nil, selectedPolicy, err
+	if o.Seed != nil {
+		s.Seed = *o.Seed
+	}
+	return s, s.ApplyScale(o.Scale)
+}
+
+// prepareRun validates the options, loads the scenario and creates the output directory.
+func (o *Options) prepareRun() (*scenario.Scenario, error) {
+	if _, err := policy.Parse(o.Policy); err != nil {
+		return nil, fmt.Errorf("--policy: %w", err)
+	}
+	s, err := o.loadScenario()
+	if err != nil {
+		return nil, err
 	}
 	if o.WarmUp == 0 {
 		// The first handshakes of all senders cost CPU time that real users would not share.
 		o.WarmUp = max(population.DefaultWarmUp, min(time.Duration(s.Population.UserCount)*2*time.Millisecond, time.Minute))
 	}
-	if o.Seed != nil {
-		s.Seed = *o.Seed
-	}
-	return s, selectedPolicy, prepareOutputDirectory(o.OutputDirectory)
+	return s, prepareOutputDirectory(o.OutputDirectory)
 }
 
 // prepareOutputDirectory removes an earlier result, which a failed run would otherwise leave in its place.

@@ -75,15 +75,10 @@ func (l *layout) selectMembers(members []int, gatewayIndex, hostIndex int) []int
 // listRelayPorts groups the usable ports of the machine at hostIndex by the gateway that they hash to.
 // The ephemeral range alone would have fewer ports per gateway than a cell has relays at the launch size.
 func (l *layout) listRelayPorts(manifest *identity.Manifest, hostIndex int) map[wire.GatewayID][]uint16 {
-	reservedPorts := slices.Clone(l.reservedPorts)
-	for _, node := range slices.Concat(l.gateways, l.directories) {
-		for offset := 0; node.hostIndex == hostIndex && offset < portsPerNode; offset++ {
-			reservedPorts = append(reservedPorts, int(node.address.Port())+offset)
-		}
-	}
+	lastNodePort := int(l.getProbeAddress(hostIndex).Port())
 	ports, selectGateway := map[wire.GatewayID][]uint16{}, registry.NewHomeSelector(manifest)
 	for port := firstUnprivilegedPort; port <= math.MaxUint16; port++ {
-		if !slices.Contains(reservedPorts, port) {
+		if !slices.Contains(l.reservedPorts, port) && (port < l.basePort || port > lastNodePort) {
 			gateway := selectGateway(netip.AddrPortFrom(l.hosts[hostIndex].Address, uint16(port)))
 			ports[gateway] = append(ports[gateway], uint16(port))
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"lirra.example/lirra/internal/gateway/registry"
 	"lirra.example/lirra/internal/identity"
@@ -130,5 +131,32 @@ func TestLaunchSizeCellsVaryAsUnderHashingAndHaveEnoughPorts(t *testing.T) {
 	}
 	if math.Abs(variance/meanCount-1) > 0.4 {
 		t.Errorf("variance of the cell size = %.0f, expected about the mean of %.0f", variance, meanCount)
+	}
+}
+
+func TestPlannedHostsGiveADisturbedCellThreeMachines(t *testing.T) {
+	s := loadPeak(t, 1)
+	s.Events = []scenario.Event{{Action: scenario.ActionKillGateways, Target: scenario.All, Share: 0.3}}
+	regions := placeOperatorNodes(s, 6, 0)
+	l, manifest := buildLayout(t, s, planHosts(s, regions, "node"))
+	machineCounts, expected := make([]int, 6), slices.Repeat([]int{1}, 6)
+	for _, index := range population.SelectOperatorNodes(s, 0, regions, nil) {
+		expected[index] = 3
+	}
+	for _, hostIndex := range l.listWorkerHosts() {
+		for gateway := range l.placePopulation(s, manifest, hostIndex).RelayPorts {
+			machineCounts[gateway-1]++
+		}
+	}
+	if len(l.listWorkerHosts()) != 10 || !slices.Equal(machineCounts, expected) {
+		t.Errorf("the cells run on %v of %d machines, expected %v of 10", machineCounts, len(l.listWorkerHosts()), expected)
+	}
+}
+
+func TestOnlyOldUnansweredNetworkProbesAreLost(t *testing.T) {
+	startTime := time.Now()
+	p := networkProber{sendTimes: []time.Time{startTime, startTime, startTime.Add(time.Minute)}, responseTimes: map[uint32]time.Time{1: startTime.Add(2 * time.Second)}}
+	if actual := p.listRoundTrips(startTime.Add(time.Minute)); !slices.Equal(actual, []float64{math.Inf(1), 2}) {
+		t.Errorf("round trips = %v, expected [+Inf 2]", actual)
 	}
 }

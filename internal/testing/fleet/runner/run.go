@@ -80,7 +80,7 @@ type machineRun struct {
 
 // Run executes this machine's part of a scenario on real sockets and returns the exit status.
 func Run(ctx context.Context, options RunOptions) (int, error) {
-	s, _, err := options.prepareRun()
+	s, err := options.prepareRun()
 	if err != nil {
 		return ExitInvalid, err
 	}
@@ -189,6 +189,11 @@ func (r *machineRun) runProcesses(ctx context.Context) error {
 	} else if shortfall := earliestStart.Sub(r.StartTime); shortfall > 0 {
 		return fmt.Errorf("--start-time is %s too early for start-up and a warm-up of %s", shortfall.Round(time.Millisecond), r.WarmUp)
 	}
+	stopProbes, err := r.startNetworkProbes()
+	if err != nil {
+		return err
+	}
+	defer stopProbes()
 	if err := r.startWorkers(ctx); err != nil {
 		return err
 	}

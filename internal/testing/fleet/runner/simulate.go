@@ -3,6 +3,7 @@ package runner
 import (
 	"context"
 
+	"lirra.example/lirra/internal/testing/fleet/policy"
 	"lirra.example/lirra/internal/testing/fleet/virtual"
 )
 
@@ -18,13 +19,13 @@ type SimulateOptions struct {
 
 // Simulate runs a scenario in virtual time and returns the exit status.
 func Simulate(ctx context.Context, options SimulateOptions) (int, error) {
-	s, selectedPolicy, err := options.prepareRun()
+	s, err := options.prepareRun()
 	if err != nil {
 		return ExitInvalid, err
 	}
 	printer := newProgressPrinter(options.Stderr, s.Run.DrainEndS)
 	output, err := virtual.Run(ctx, virtual.Config{
-		Scenario: s, Policy: selectedPolicy, ThreadCount: options.ThreadCount, WarmUp: options.WarmUp, Progress: printer.printProgress,
+		Scenario: s, Policy: policy.Policy(options.Policy), ThreadCount: options.ThreadCount, WarmUp: options.WarmUp, Progress: printer.printProgress,
 		DisablePooledState: !options.UsesPooledState, HeapBytes: int64(options.HeapGiB) << 30,
 		Regions: placeOperatorNodes(s, options.GatewayCount, options.DirectoryCount),
 	})
