@@ -9,14 +9,17 @@ import (
 // openRequest is a sender's open until the gateway confirms it.
 type openRequest struct {
 	wire.Target
+	// counters applies while the flow has no session.
+	counters  *Counters
 	earlyData []byte
 	isSent    bool
 }
 
 // NewFlow returns a sender's flow, which Session.AddFlow or Fail resolves.
 func NewFlow(now machine.Time, target wire.Target, observer FlowObserver, counters *Counters) *Flow {
-	flow := newFlow(counters)
-	flow.target, flow.observer, flow.deadline = &openRequest{Target: target}, observer, now.Add(openTimeout)
+	flow := newFlow()
+	flow.target, flow.observer, flow.deadline = &openRequest{Target: target, counters: counters}, observer, now.Add(openTimeout)
+	flow.setNetwork(target.Network)
 	flow.send.pauseFlags = wire.FlowPaused
 	return flow
 }
@@ -89,7 +92,7 @@ func (s *Session) retireFlowID(now machine.Time, id wire.FlowID) bool {
 func (s *Session) findOrCreateFlow(now machine.Time, id wire.FlowID) *Flow {
 	flow := s.findLiveFlow(id)
 	if flow == nil && s.retireFlowID(now, id) {
-		flow = newFlow(s.Counters)
+		flow = newFlow()
 		s.insertFlow(flow, id)
 	}
 	return flow
@@ -98,6 +101,7 @@ func (s *Session) findOrCreateFlow(now machine.Time, id wire.FlowID) *Flow {
 func (s *Session) handleOpen(now machine.Time, open wire.Open) {
 	if flow := s.findOrCreateFlow(now, open.Flow); flow != nil && s.isGateway() && !flow.hasOpenArrived {
 		flow.hasOpenArrived = true
+		flow.setNetwork(open.Target.Network)
 		s.Acceptor.HandleOpen(now, flow, open.Target)
 	}
 }

@@ -19,7 +19,7 @@ const (
 
 // handleSocketError ends the flow once the peer has the bytes that the socket received before the error.
 func (f *Flow) handleSocketError(now machine.Time) {
-	if f.session == nil {
+	if f.session == nil || f.datagrams != nil {
 		f.Fail(now, wire.ReasonConnectionReset)
 	} else if f.pendingReset == wire.ReasonNone {
 		f.pendingReset, f.deadline = wire.ReasonConnectionReset, now.Add(resetSendTimeout)
@@ -37,7 +37,7 @@ func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
 		return
 	}
 	f.isResetByPeer = true
-	if reason != wire.ReasonConnectionReset || !f.isAccepted || f.pendingReset != wire.ReasonNone {
+	if reason != wire.ReasonConnectionReset || !f.isAccepted || f.datagrams != nil || f.pendingReset != wire.ReasonNone {
 		f.Fail(now, reason)
 		return
 	}

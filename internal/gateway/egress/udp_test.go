@@ -104,9 +104,9 @@ func TestUDPPolicyAppliesToEachDatagram(t *testing.T) {
 	receiveValue(t, flow.conn.closed)
 }
 
-func TestMalformedFrameResetsUDPFlow(t *testing.T) {
+func TestOversizedFrameResetsUDPFlow(t *testing.T) {
 	flow := openUDPFlow(t)
-	flow.writeBytes([]byte{0, 1, 200})
+	flow.writeBytes(bytes.Repeat([]byte{1}, 2*udpframe.MaxEncodedSize))
 	if err := receiveValue(t, flow.ended); errors.Is(err, io.EOF) {
 		t.Error("flow ended with EOF, expected a reset")
 	}

@@ -114,7 +114,7 @@ func (s *Server) serveSOCKS(conn *applicationConn) {
 	if refusal != nil {
 		conn.refuse(refusal)
 	} else if target.Network == wire.NetworkUDP {
-		s.serveAssociation(conn, target.Port)
+		s.serveAssociation(conn, target)
 	} else {
 		s.openTunnel(conn, target, encodeSOCKSOutcome)
 	}

@@ -71,6 +71,10 @@ func (u *userNode) openFlow(plan flowPlan) *flow {
 }
 
 func (n *network) dialOrigin(source *deployment.Gateway, target wire.Target, done func(machine.Time, machine.Socket, wire.Reason)) {
+	if target.Network == wire.NetworkUDP {
+		source.Post(func(now machine.Time) { done(now, n.datagramOrigin.connect(source.Process), wire.ReasonNone) })
+		return
+	}
 	f := n.flows[target.Port-1]
 	n.require(f.gateway == nil, "second connect: %v", f)
 	f.gateway = source

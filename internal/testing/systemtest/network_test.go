@@ -42,11 +42,12 @@ type networkConfig struct {
 
 // network is one simulated network and the observations of its checks.
 type network struct {
-	t          testing.TB
-	world      *simulation.World
-	entropy    *rand.ChaCha8
-	random     *rand.Rand
-	deployment *deployment.Deployment
+	datagramOrigin *datagramEnd
+	t              testing.TB
+	world          *simulation.World
+	entropy        *rand.ChaCha8
+	random         *rand.Rand
+	deployment     *deployment.Deployment
 	// applications runs every application and origin. It is never paused or killed.
 	applications *simulation.Process
 	relays       []*relayNode

@@ -17,6 +17,9 @@ type chunkTable struct {
 	chunkCount int32
 	// isClosed is set once a ReceiveBuffer accepts no more bytes.
 	isClosed bool
+	// lookahead is the byte after the end of a SendBuffer, if the socket has already supplied it.
+	lookahead    [1]byte
+	hasLookahead bool
 }
 
 func (t *chunkTable) getSlot(number wire.Offset) **chunk {

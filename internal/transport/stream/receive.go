@@ -87,14 +87,19 @@ func (b *ReceiveBuffer) Drain(pool *Pool, socket machine.Socket) (int, error) {
 	if b.drainedOffset == b.contiguousEnd || b.table.isClosed {
 		return 0, nil
 	}
+	count, err := b.writeRange(pool, Range{b.drainedOffset, b.contiguousEnd}, socket)
+	b.drainedOffset += wire.Offset(max(count, 0))
+	return count, err
+}
+
+func (b *ReceiveBuffer) writeRange(pool *Pool, r Range, socket machine.Socket) (int, error) {
 	vector := pool.vector
-	for offset := b.drainedOffset; offset < b.contiguousEnd && len(vector) < maxVectorLength; {
-		slice := b.table.getSlice(offset, b.contiguousEnd)
+	for offset := r.Start; offset < r.End && len(vector) < maxVectorLength; {
+		slice := b.table.getSlice(offset, r.End)
 		vector, offset = append(vector, slice), offset+wire.Offset(len(slice))
 	}
 	count, err := socket.Write(vector)
 	pool.recycleVector(vector)
-	b.drainedOffset += wire.Offset(max(count, 0))
 	return count, err
 }
 
@@ -104,12 +109,7 @@ func (b *ReceiveBuffer) WriteThrough(pool *Pool, data []byte, socket machine.Soc
 	vector := append(pool.vector, data)
 	count, err := socket.Write(vector)
 	pool.recycleVector(vector)
-	if count > 0 {
-		b.drainedOffset += wire.Offset(count)
-		b.advanceContiguousEnd(Range{b.contiguousEnd, b.drainedOffset})
-		b.highestEnd = max(b.highestEnd, b.drainedOffset)
-		b.Release(pool, b.drainedOffset)
-	}
+	b.SkipTo(pool, b.drainedOffset+wire.Offset(count))
 	return err
 }
 

@@ -12,9 +12,6 @@ import (
 type SendBuffer struct {
 	table chunkTable
 	end   wire.Offset
-	// lookahead is the byte at end, if the socket has already supplied it.
-	lookahead    [1]byte
-	hasLookahead bool
 }
 
 // GetStart returns the offset of the first byte that has not been released.
@@ -25,35 +22,35 @@ func (b *SendBuffer) GetEnd() wire.Offset { return b.end }
 
 // GetKnownEnd is GetEnd, plus one if HasMore.
 func (b *SendBuffer) GetKnownEnd() wire.Offset {
-	if b.hasLookahead {
+	if b.table.hasLookahead {
 		return b.end + 1
 	}
 	return b.end
 }
 
 // HasMore reports whether a byte is certain to follow GetEnd. That byte occupies no chunk.
-func (b *SendBuffer) HasMore() bool { return b.hasLookahead }
+func (b *SendBuffer) HasMore() bool { return b.table.hasLookahead }
 
 // Fill appends at most limit bytes with one vectored socket.Read of up to 1,023 chunks. It also reads
 // the byte after them, for HasMore. The socket's error is returned only with a count of zero.
 func (b *SendBuffer) Fill(pool *Pool, limit int, socket machine.Socket) (int, error) {
-	if limit == 0 && b.hasLookahead {
+	if limit == 0 && b.table.hasLookahead {
 		return 0, nil
 	}
 	start := b.end
-	if b.hasLookahead {
-		b.Append(pool, b.lookahead[:])
+	if b.table.hasLookahead {
+		b.Append(pool, b.table.lookahead[:])
 	}
 	vector, offset, end := pool.vector, b.end, start+wire.Offset(limit)
 	for offset < end && len(vector) < maxVectorLength-1 {
 		slice := b.table.reserveSlice(pool, offset, end)
 		vector, offset = append(vector, slice), offset+wire.Offset(len(slice))
 	}
-	vector = append(vector, b.lookahead[:])
+	vector = append(vector, b.table.lookahead[:])
 	count, err := socket.Read(vector)
 	pool.recycleVector(vector)
 	b.end += wire.Offset(max(count, 0))
-	b.end, b.hasLookahead = min(b.end, offset), b.end > offset
+	b.end, b.table.hasLookahead = min(b.end, offset), b.end > offset
 	b.table.truncate(pool, b.end, offset)
 	if b.end == start {
 		return 0, err

@@ -1,25 +1,31 @@
-// Package udpframe encodes the datagrams of a wire.NetworkUDP flow as a byte
-// stream. A frame is a 2-byte body length followed by the body: a length byte,
-// the host as text, a 2-byte port and the payload. Integers are big-endian.
+// Package udpframe encodes the datagrams of a wire.NetworkUDP flow as a byte stream that may have gaps.
+// A frame is a body in consistent overhead byte stuffing (COBS) between two delimiters. The body is a length
+// byte, the host as text, a 2-byte port, a 2-byte payload length and the payload. Integers are big-endian.
 package udpframe
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"slices"
 
 	"lirra.example/lirra/internal/wire"
 )
 
 const (
-	lengthSize = 2
-	// addressOverhead is the size of the host's length byte and the port.
-	addressOverhead = 3
-	// MaxPayloadSize is the largest payload that fits a frame with any host.
-	MaxPayloadSize = math.MaxUint16 - addressOverhead - wire.MaxHostLength
+	// Delimiter occurs in the stream only before and after each frame.
+	Delimiter = 0
+	// MaxPayloadSize is the largest payload of a UDP datagram.
+	MaxPayloadSize = math.MaxUint16 - 8
+	// MaxEncodedSize bounds a frame with its delimiters.
+	MaxEncodedSize = maxBodySize + maxBodySize/maxBlockSize + 3
+
+	maxHeaderSize = 1 + wire.MaxHostLength + 4
+	maxBodySize   = maxHeaderSize + MaxPayloadSize
+	// maxBlockSize is the most bytes after one COBS code byte. A shorter block stands for its bytes and a Delimiter.
+	maxBlockSize = 254
 )
 
 // Frame is one datagram. Toward the gateway, Host and Port are its destination
@@ -35,9 +41,22 @@ func (f Frame) Append(buffer []byte) ([]byte, error) {
 	if err := f.validate(); err != nil {
 		return buffer, err
 	}
-	buffer = binary.BigEndian.AppendUint16(buffer, uint16(addressOverhead+len(f.Host)+len(f.Payload)))
-	buffer = binary.BigEndian.AppendUint16(wire.AppendShortBytes(buffer, f.Host), f.Port)
-	return append(buffer, f.Payload...), nil
+	header := binary.BigEndian.AppendUint16(wire.AppendShortBytes(make([]byte, 0, maxHeaderSize), f.Host), f.Port)
+	header = binary.BigEndian.AppendUint16(header, uint16(len(f.Payload)))
+	buffer = append(buffer, Delimiter, 1)
+	codeIndex := len(buffer) - 1
+	for _, part := range [...][]byte{header, f.Payload} {
+		for _, value := range part {
+			if value != Delimiter {
+				buffer = append(buffer, value)
+				buffer[codeIndex]++
+			}
+			if value == Delimiter || buffer[codeIndex] > maxBlockSize {
+				buffer, codeIndex = append(buffer, 1), len(buffer)
+			}
+		}
+	}
+	return append(buffer, Delimiter), nil
 }
 
 func (f Frame) validate() error {
@@ -52,38 +71,60 @@ func (f Frame) validate() error {
 
 // Reader decodes frames from a stream.
 type Reader struct {
-	stream io.Reader
-	length [lengthSize]byte
-	body   []byte
+	stream *bufio.Reader
+	// encoded holds the bytes since the last delimiter, so that a read may resume after a timeout.
+	encoded []byte
 	// host is reused while consecutive frames have the same host, which avoids an allocation.
 	host string
 }
 
 // NewReader returns a Reader over stream.
-func NewReader(stream io.Reader) *Reader { return &Reader{stream: stream} }
+func NewReader(stream io.Reader) *Reader { return &Reader{stream: bufio.NewReader(stream)} }
 
-// ReadFrame returns the next frame, whose Payload is valid until the next call.
-// It returns io.EOF only between frames, and an error that wraps
-// wire.ErrMalformed for an invalid body.
+// ReadFrame returns the next frame, whose Payload is valid until the next call. It skips truncated and
+// invalid frames. Its errors are the stream's, and wire.ErrMalformed for a frame beyond MaxEncodedSize.
 func (r *Reader) ReadFrame() (Frame, error) {
-	if _, err := io.ReadFull(r.stream, r.length[:]); err != nil {
-		return Frame{}, err
+	for {
+		part, err := r.stream.ReadSlice(Delimiter)
+		switch r.encoded = append(r.encoded, part...); {
+		case len(r.encoded) > MaxEncodedSize:
+			return Frame{}, fmt.Errorf("%w: UDP frame exceeds %d bytes", wire.ErrMalformed, MaxEncodedSize)
+		case err == nil:
+			frame, isValid := r.parseBody(decodeBlocks(r.encoded[:len(r.encoded)-1]))
+			if r.encoded = r.encoded[:0]; isValid {
+				return frame, nil
+			}
+		case !errors.Is(err, bufio.ErrBufferFull):
+			return Frame{}, err
+		}
 	}
-	bodySize := int(binary.BigEndian.Uint16(r.length[:]))
-	r.body = slices.Grow(r.body[:0], bodySize)[:bodySize]
-	if _, err := io.ReadFull(r.stream, r.body); errors.Is(err, io.EOF) {
-		return Frame{}, io.ErrUnexpectedEOF
-	} else if err != nil {
-		return Frame{}, err
+}
+
+// decodeBlocks reverses COBS in place. It returns nil if the last block is incomplete.
+func decodeBlocks(encoded []byte) []byte {
+	body := encoded[:0]
+	for len(encoded) > 0 {
+		code := int(encoded[0])
+		if code > len(encoded) {
+			return nil
+		}
+		body, encoded = append(body, encoded[1:code]...), encoded[code:]
+		if code <= maxBlockSize && len(encoded) > 0 {
+			body = append(body, Delimiter)
+		}
 	}
-	fields := wire.NewReader(r.body)
-	if host := fields.ReadShortBytes(); string(host) != r.host {
+	return body
+}
+
+func (r *Reader) parseBody(body []byte) (frame Frame, isValid bool) {
+	fields := wire.NewReader(body)
+	host, port, payloadSize := fields.ReadShortBytes(), fields.ReadUint(2), fields.ReadUint(2)
+	if fields.Err() != nil || fields.Len() != int(payloadSize) {
+		return frame, false
+	}
+	if string(host) != r.host {
 		r.host = string(host)
 	}
-	frame := Frame{Host: r.host, Port: uint16(fields.ReadUint(2))}
-	frame.Payload = fields.ReadBytes(fields.Len())
-	if err := fields.Err(); err != nil {
-		return Frame{}, fmt.Errorf("%w: UDP frame body of %d bytes ends inside its address", err, bodySize)
-	}
-	return frame, frame.validate()
+	frame = Frame{Host: r.host, Port: uint16(port), Payload: fields.ReadBytes(fields.Len())}
+	return frame, frame.validate() == nil
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"testing/iotest"
@@ -44,24 +45,28 @@ func TestAppendRejectsInvalidFrames(t *testing.T) {
 	}
 }
 
-// FuzzReadFrame checks that accepted frames encode to their input, and that only a complete stream ends with EOF.
+// FuzzReadFrame checks that a frame survives any preceding bytes, and that no prefix of it is taken for a frame.
 func FuzzReadFrame(f *testing.F) {
-	for _, seed := range []string{"", "\x00", "\x00\x00", "\x00\x05", "\x00\x03\x00\x00\x35", "\x00\x02\x09a", "\x00\x05\x01a\x00\x35x"} {
-		f.Add([]byte(seed))
+	for _, size := range []int{0, 1, 247, 248, 249, 253, 254, 255, 600} {
+		f.Add([]byte{0, 9, 1}, bytes.Repeat([]byte{1}, size), uint(size))
+		f.Add([]byte{255}, make([]byte, size), uint(size))
 	}
-	f.Fuzz(func(t *testing.T, stream []byte) {
-		var encoded []byte
-		for reader := NewReader(bytes.NewReader(stream)); ; {
-			frame, err := reader.ReadFrame()
-			if err != nil {
-				if errors.Is(err, io.EOF) != (len(encoded) == len(stream)) {
-					t.Fatalf("error %v after %d of %d bytes", err, len(encoded), len(stream))
-				}
-				return
-			}
-			if encoded, err = frame.Append(encoded); err != nil || !bytes.HasPrefix(stream, encoded) {
-				t.Fatalf("frame %+v does not encode to its input, error %v", frame, err)
-			}
+	f.Fuzz(func(t *testing.T, garbage, payload []byte, prefixSize uint) {
+		encoded, err := Frame{"a", 53, payload}.Append(nil)
+		if err != nil || len(garbage) >= MaxEncodedSize {
+			return
+		}
+		truncated := slices.Concat(encoded[:prefixSize%uint(len(encoded)-2)], []byte{Delimiter})
+		if frame, err := NewReader(bytes.NewReader(truncated)).ReadFrame(); !errors.Is(err, io.EOF) {
+			t.Fatalf("a truncated frame gave %+v and %v, expected EOF", frame, err)
+		}
+		var lastEncoded []byte
+		reader := NewReader(bytes.NewReader(slices.Concat(garbage, encoded)))
+		for frame, err := reader.ReadFrame(); err == nil; frame, err = reader.ReadFrame() {
+			lastEncoded, _ = frame.Append(nil)
+		}
+		if !bytes.Equal(lastEncoded, encoded) {
+			t.Fatalf("the last frame is %q, expected %q", lastEncoded, encoded)
 		}
 	})
 }
