@@ -28,6 +28,8 @@ type Config struct {
 	StateDirectory string
 	// Routes is optional.
 	Routes []Route
+	// Region, unless empty, carries the flows that match no route. The default is the nearest region.
+	Region string
 	// Logger may be nil. No record names an origin.
 	Logger *slog.Logger
 }
@@ -45,7 +47,7 @@ type Dialer struct {
 // which ctx limits. ctx has no effect after NewDialer returns.
 func NewDialer(ctx context.Context, config Config) (*Dialer, error) {
 	started, err := client.Start(ctx, client.Config{
-		Invitation: config.Invitation, StateDirectory: config.StateDirectory, Routes: config.Routes, Logger: config.Logger,
+		Invitation: config.Invitation, StateDirectory: config.StateDirectory, Routes: config.Routes, Region: config.Region, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

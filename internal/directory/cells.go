@@ -10,12 +10,17 @@ import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/wire"
 )
 
 const (
 	// summaryLifetime is the time without a push after which a cell is not reported as live.
 	summaryLifetime = 3 * time.Second
+	// assignmentLifetime is the time without a push after which users are assigned to other cells first.
+	assignmentLifetime = 2 * time.Second
+	// maxPushInterval is the longest interval between pushes that a slow link, and not an outage, explains.
+	maxPushInterval = 8 * time.Second
 	// tableLifetime is longer, because a gateway that is only cut off from the
 	// directories keeps serving, and most of its relays stay for minutes.
 	tableLifetime = 3 * time.Minute
@@ -25,7 +30,14 @@ const (
 
 type pushedTable struct {
 	*discovery.EncodedTable
-	pushedAt time.Time
+	pushedAt machine.Time
+	// pushDelay is the time by which a slow link lengthened the interval before this push.
+	pushDelay time.Duration
+}
+
+// getSilence returns the time since the push, without the delay that the next one is expected to have.
+func (t *pushedTable) getSilence(now machine.Time) time.Duration {
+	return now.Sub(t.pushedAt) - t.pushDelay
 }
 
 type cellEntry struct {
@@ -33,22 +45,68 @@ type cellEntry struct {
 	introductions introductionQueue
 }
 
-// cellCache holds the last table of each authenticated gateway.
-type cellCache struct {
+// CellCache holds the last table of each authenticated gateway.
+type CellCache struct {
 	entries sync.Map // wire.GatewayID to *cellEntry
+	getTime func() machine.Time
+	// stateVersion counts the pushes that changed a cell's placement state.
+	stateVersion atomic.Uint64
+	cellList     atomic.Pointer[cellList]
 
 	feedMutex   sync.Mutex
 	feed        *discovery.SummaryFeed
-	publishedAt time.Time
+	publishedAt machine.Time
 }
 
-func (c *cellCache) find(id wire.GatewayID) *cellEntry {
+// cellList is the input of placement for one manifest and stateVersion.
+type cellList struct {
+	cells           []placement.Cell
+	cellsByProtocol map[int][]placement.Cell
+	manifest        *identity.Manifest
+	stateVersion    uint64
+	builtAt         machine.Time
+}
+
+// NewCellCache returns an empty cache, which is safe for concurrent use. getTime must be monotonic, and at least tableLifetime after zero.
+func NewCellCache(getTime func() machine.Time) *CellCache {
+	return &CellCache{getTime: getTime, feed: discovery.NewSummaryFeed()}
+}
+
+func getMonotonicTime() machine.Time {
+	return machine.Time(tableLifetime + time.Since(processStart))
+}
+
+// listCells returns the gateways of manifest that have a table.
+func (c *CellCache) listCells(manifest *identity.Manifest) *cellList {
+	list, now, stateVersion := c.cellList.Load(), c.getTime(), c.stateVersion.Load()
+	if list != nil && list.manifest == manifest && list.stateVersion == stateVersion && now.Sub(list.builtAt) < summaryPublishInterval {
+		return list
+	}
+	list = &cellList{make([]placement.Cell, 0, len(manifest.Gateways)), map[int][]placement.Cell{}, manifest, stateVersion, now}
+	for _, cell := range placement.ListCells(manifest) {
+		entry := c.find(cell.Gateway)
+		if entry == nil {
+			continue
+		}
+		if table := entry.table.Load(); now.Sub(table.pushedAt) < tableLifetime {
+			if cell.State = table.Summary.GetState(); table.getSilence(now) >= assignmentLifetime {
+				cell.State = max(cell.State, placement.StateSilent)
+			}
+			list.cells = append(list.cells, cell)
+			list.cellsByProtocol[table.Summary.ProtocolVersion] = append(list.cellsByProtocol[table.Summary.ProtocolVersion], cell)
+		}
+	}
+	c.cellList.Store(list)
+	return list
+}
+
+func (c *CellCache) find(id wire.GatewayID) *cellEntry {
 	value, _ := c.entries.Load(id)
 	entry, _ := value.(*cellEntry)
 	return entry
 }
 
-func (c *cellCache) findOrCreate(id wire.GatewayID) *cellEntry {
+func (c *CellCache) findOrCreate(id wire.GatewayID) *cellEntry {
 	if entry := c.find(id); entry != nil {
 		return entry
 	}
@@ -59,7 +117,7 @@ func (c *cellCache) findOrCreate(id wire.GatewayID) *cellEntry {
 }
 
 // removeUnlistedCells forgets the gateways that manifest does not list.
-func (c *cellCache) removeUnlistedCells(manifest *identity.Manifest) {
+func (c *CellCache) removeUnlistedCells(manifest *identity.Manifest) {
 	for id := range c.entries.Range {
 		if manifest.FindGateway(id.(wire.GatewayID)) == nil {
 			c.entries.Delete(id)
@@ -68,19 +126,19 @@ func (c *cellCache) removeUnlistedCells(manifest *identity.Manifest) {
 }
 
 // findTable returns nil unless the cell has a fresh table.
-func (c *cellCache) findTable(id wire.GatewayID) *discovery.EncodedTable {
+func (c *CellCache) findTable(id wire.GatewayID) *discovery.EncodedTable {
 	if entry := c.find(id); entry != nil {
-		if table := entry.table.Load(); time.Since(table.pushedAt) < tableLifetime {
+		if table := entry.table.Load(); c.getTime().Sub(table.pushedAt) < tableLifetime {
 			return table.EncodedTable
 		}
 	}
 	return nil
 }
 
-func (c *cellCache) listSummaries() []discovery.CellSummary {
+func (c *CellCache) listSummaries() []discovery.CellSummary {
 	var summaries []discovery.CellSummary
 	for _, value := range c.entries.Range {
-		if table := value.(*cellEntry).table.Load(); time.Since(table.pushedAt) < summaryLifetime {
+		if table := value.(*cellEntry).table.Load(); table.getSilence(c.getTime()) < summaryLifetime {
 			summaries = append(summaries, table.Summary)
 		}
 	}
@@ -88,22 +146,32 @@ func (c *cellCache) listSummaries() []discovery.CellSummary {
 	return summaries
 }
 
-func (c *cellCache) storeTable(table *discovery.EncodedTable) {
-	previous := c.findOrCreate(table.Summary.Gateway).table.Swap(&pushedTable{table, time.Now()})
-	if time.Since(previous.pushedAt) >= summaryLifetime {
+// StoreTable replaces the table of the gateway that its summary names.
+func (c *CellCache) StoreTable(table *discovery.EncodedTable) {
+	entry, stored := c.findOrCreate(table.Summary.Gateway), &pushedTable{EncodedTable: table, pushedAt: c.getTime()}
+	previous := entry.table.Load()
+	if interval := stored.pushedAt.Sub(previous.pushedAt); interval < maxPushInterval {
+		stored.pushDelay = max(interval-discovery.PushInterval, 0)
+	}
+	entry.table.Store(stored)
+	wasSilent := previous.getSilence(stored.pushedAt) >= assignmentLifetime
+	if wasSilent || previous.Summary.GetState() != table.Summary.GetState() {
+		c.stateVersion.Add(1)
+	}
+	if wasSilent {
 		c.feedMutex.Lock()
 		defer c.feedMutex.Unlock()
-		c.publishedAt = time.Time{}
+		c.publishedAt = 0
 	}
 }
 
-// appendSummaries encodes the response to a push of own, from a gateway that has read the feed up to cursor.
-func (c *cellCache) appendSummaries(buffer []byte, cursor uint64, own discovery.CellSummary) []byte {
+// AppendSummaries encodes the response to a push of own, from a gateway that has read the feed up to cursor.
+func (c *CellCache) AppendSummaries(buffer []byte, cursor uint64, own discovery.CellSummary) []byte {
 	c.feedMutex.Lock()
 	defer c.feedMutex.Unlock()
-	if time.Since(c.publishedAt) >= summaryPublishInterval {
-		c.publishedAt = time.Now()
-		c.feed.Publish(machine.Time(time.Since(processStart)), c.listSummaries())
+	if c.getTime().Sub(c.publishedAt) >= summaryPublishInterval {
+		c.publishedAt = c.getTime()
+		c.feed.Publish(c.publishedAt, c.listSummaries())
 	}
 	return c.feed.AppendUpdate(buffer, cursor, own)
 }

@@ -44,19 +44,19 @@ func (s *Server) routeRequest(ctx context.Context, request *apiRequest, buffer [
 	}
 }
 
-func (s *Server) admitUser(request *apiRequest) error {
-	isValid, isWithinLimit := s.users.admit(request.Header.Get("Authorization"), s.config.Store.Get())
+func (s *Server) admitUser(request *apiRequest) (wire.UserID, error) {
+	user, isValid, isWithinLimit := s.users.admit(request.Header.Get("Authorization"), s.config.Store.Get())
 	switch {
 	case !isValid:
-		return errUnauthorized
+		return 0, errUnauthorized
 	case !isWithinLimit:
 		s.metrics.refusals.Add(1)
-		return &discovery.StatusError{Code: http.StatusTooManyRequests, Message: "the user's request rate is too high", RetryAfter: overloadRetryDelay}
+		return 0, &discovery.StatusError{Code: http.StatusTooManyRequests, Message: "the user's request rate is too high", RetryAfter: overloadRetryDelay}
 	case !s.limiter.admitRequest():
 		s.metrics.refusals.Add(1)
-		return &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "the directory is overloaded", RetryAfter: overloadRetryDelay}
+		return 0, &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "the directory is overloaded", RetryAfter: overloadRetryDelay}
 	default:
-		return nil
+		return user, nil
 	}
 }
 
@@ -64,7 +64,8 @@ var errNoTable = &discovery.StatusError{Code: http.StatusNotFound, Message: "the
 
 func (s *Server) lookUpCandidates(request *apiRequest, buffer []byte) ([]byte, error) {
 	s.metrics.lookupCount.Add(1)
-	if err := s.admitUser(request); err != nil {
+	user, err := s.admitUser(request)
+	if err != nil {
 		return nil, err
 	}
 	body, err := request.readBody(discovery.MaxRequestSize)
@@ -75,15 +76,11 @@ func (s *Server) lookUpCandidates(request *apiRequest, buffer []byte) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	table := s.cells.findTable(lookup.Gateway)
-	if table == nil {
-		return nil, errNoTable
-	}
-	return table.AppendSample(buffer, lookup, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))), nil
+	return s.cells.AppendLookupResponse(buffer, s.config.Store.Get(), user, lookup, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 }
 
 func (s *Server) queueIntroductions(request *apiRequest) ([]byte, error) {
-	if err := s.admitUser(request); err != nil {
+	if _, err := s.admitUser(request); err != nil {
 		return nil, err
 	}
 	body, err := request.readBody(discovery.MaxRequestSize)
@@ -95,7 +92,7 @@ func (s *Server) queueIntroductions(request *apiRequest) ([]byte, error) {
 		return nil, err
 	}
 	cell := s.cells.find(batch.Gateway)
-	if cell == nil || time.Since(cell.table.Load().pushedAt) >= summaryLifetime {
+	if cell == nil || cell.table.Load().getSilence(s.cells.getTime()) >= summaryLifetime {
 		return nil, errNoTable
 	}
 	const maxBatchSize, maxSealedSize = 32, 128
@@ -166,10 +163,10 @@ func (s *Server) storeTable(request *apiRequest, buffer []byte) ([]byte, error) 
 		return nil, err
 	}
 	table.Summary.Gateway = gateway
-	s.cells.storeTable(table)
+	s.cells.StoreTable(table)
 	cursor, err := strconv.ParseUint(cmp.Or(request.URL.Query().Get(discovery.CursorParameter), "0"), 10, 64)
 	if err != nil {
 		return nil, fmt.Errorf("parameter %s: %w", discovery.CursorParameter, err)
 	}
-	return s.cells.appendSummaries(buffer, cursor, table.Summary), nil
+	return s.cells.AppendSummaries(buffer, cursor, table.Summary), nil
 }

@@ -9,7 +9,7 @@ import (
 )
 
 func TestIntroductionQueueIsBoundedAndEmptiesAtOnce(t *testing.T) {
-	queue := &new(cellCache).findOrCreate(1).introductions
+	queue := &new(CellCache).findOrCreate(1).introductions
 	for range 2 {
 		for index := range introductionCapacity + 1 {
 			if isAdded := queue.addIntroduction(discovery.Introduction{}); isAdded != (index < introductionCapacity) || len(queue.ready) != 1 {
@@ -24,7 +24,7 @@ func TestIntroductionQueueIsBoundedAndEmptiesAtOnce(t *testing.T) {
 
 func TestEmptyCellAllocatesLittleMemory(t *testing.T) {
 	const cellCount, maxCellSize = 1200, 4 << 10
-	var cells cellCache
+	var cells CellCache
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	for id := range wire.GatewayID(cellCount) {

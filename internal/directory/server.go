@@ -18,7 +18,6 @@ import (
 	"sync"
 	"time"
 
-	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/nat"
@@ -59,7 +58,7 @@ type Server struct {
 	admission handshakeAdmission
 	limiter   requestLimiter
 	manifests *manifestService
-	cells     cellCache
+	cells     *CellCache
 	instances *instanceTable
 	queries   *queryBroker
 	users     userTable
@@ -76,7 +75,7 @@ func Listen(config Config) (*Server, error) {
 		limiter:   requestLimiter{limit: machine.RateLimit{PerSecond: float64(lookupRate), Burst: float64(1 + lookupRate/4)}},
 		admission: handshakeAdmission{isSaturated: isRunQueueLong},
 		sockets:   newSocketTable(cmp.Or(config.MaxConnectionCount, DefaultMaxConnectionCount)),
-		cells:     cellCache{feed: discovery.NewSummaryFeed()},
+		cells:     NewCellCache(getMonotonicTime),
 		manifests: newManifestService(config.Store),
 	}
 	server.instances, server.queries = newInstanceTable(server.sockets), newQueryBroker()

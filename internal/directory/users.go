@@ -32,10 +32,10 @@ type userTable [userShardCount]struct {
 }
 
 // admit reports whether authorization is a valid user's, and whether that user is within the rate limit.
-func (t *userTable) admit(authorization string, manifest *identity.Manifest) (isValid, isWithinLimit bool) {
+func (t *userTable) admit(authorization string, manifest *identity.Manifest) (id wire.UserID, isValid, isWithinLimit bool) {
 	certificate, key, err := discovery.ParseUserAuthorization(authorization)
 	if err != nil || manifest.CheckCertificate(&certificate, time.Now()) != nil {
-		return false, false
+		return 0, false, false
 	}
 	shard := &t[certificate.User%userShardCount]
 	shard.mutex.Lock()
@@ -47,7 +47,7 @@ func (t *userTable) admit(authorization string, manifest *identity.Manifest) (is
 		isValid = manifest.VerifyCertificate(&certificate, key, time.Now()) == nil
 		shard.mutex.Lock()
 		if !isValid {
-			return false, false
+			return 0, false, false
 		}
 		user, isKnown = shard.users[certificate.User]
 	}
@@ -63,5 +63,5 @@ func (t *userTable) admit(authorization string, manifest *identity.Manifest) (is
 	user.certificate = certificate
 	isWithinLimit = user.requests.Take(machine.Time(time.Since(processStart)), userRequestLimit, 1)
 	shard.users[certificate.User] = user
-	return true, isWithinLimit
+	return certificate.User, true, isWithinLimit
 }

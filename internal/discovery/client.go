@@ -66,7 +66,7 @@ func (c *Client) Lookup(request LookupRequest, done func(now machine.Time, respo
 		var response LookupResponse
 		content, err := c.post(LookupPath, request.Append(nil))
 		if err == nil {
-			response.Candidates, err = ParseCandidates(content)
+			response, err = ParseLookupResponse(content)
 		} else if refusal, isRefusal := errors.AsType[*StatusError](err); isRefusal {
 			response.RetryAfter = refusal.RetryAfter
 		}

@@ -53,7 +53,8 @@ func (r LookupRequest) getWeighting() byte {
 
 // Append encodes r after buffer.
 func (r LookupRequest) Append(buffer []byte) []byte {
-	return append(binary.BigEndian.AppendUint32(buffer, uint32(r.Gateway)), byte(r.Reachability), r.getWeighting())
+	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(r.Gateway)), byte(r.Reachability), r.getWeighting())
+	return r.append(buffer)
 }
 
 // ParseLookupRequest reverses LookupRequest.Append.
@@ -65,6 +66,7 @@ func ParseLookupRequest(data []byte) (LookupRequest, error) {
 		reader.Fail()
 	}
 	request.Uniform, request.Advertised = weighting == 1, weighting == 2
+	request.AssignmentRequest = readAssignmentRequest(&reader)
 	return request, reader.Err()
 }
 
@@ -82,7 +84,7 @@ func appendRate(buffer []byte, rate wire.Rate) []byte {
 
 func readRate(reader *wire.Reader) wire.Rate { return wire.Rate(reader.ReadUint(3)) * rateUnit }
 
-// Append encodes c after buffer. A lookup's response is a sequence of candidates.
+// Append encodes c after buffer.
 func (c *Candidate) Append(buffer []byte) []byte {
 	buffer = wire.AppendAddress(append(binary.BigEndian.AppendUint64(buffer, uint64(c.ID)), c.Key[:]...), c.Address)
 	buffer = appendRate(binary.BigEndian.AppendUint32(append(buffer, byte(c.Reachability)), c.Group), c.Capacity)
@@ -103,14 +105,9 @@ const minCandidateSize = 57
 // minEntrySize adds a table entry's weight and advertised rate.
 const minEntrySize = minCandidateSize + 7
 
-// ParseCandidates decodes a lookup's response.
+// ParseCandidates decodes a sequence of candidates.
 func ParseCandidates(data []byte) ([]Candidate, error) {
-	return ParseCandidatesInto(make([]Candidate, 0, len(data)/minCandidateSize), data)
-}
-
-// ParseCandidatesInto is ParseCandidates with a result that reuses storage.
-func ParseCandidatesInto(storage []Candidate, data []byte) ([]Candidate, error) {
-	reader, candidates := wire.NewReader(data), storage[:0]
+	reader, candidates := wire.NewReader(data), make([]Candidate, 0, min(len(data)/minCandidateSize, MaxCandidateCount))
 	for reader.Len() > 0 && len(candidates) < MaxCandidateCount {
 		candidates = append(candidates, readCandidate(&reader))
 	}

@@ -51,7 +51,7 @@ func NewSummaryFeed() *SummaryFeed {
 }
 
 // Publish takes the summaries of all live cells. It publishes every change of liveness
-// or Draining, and other changes within summaryUpdateLimit, by size times age.
+// or placement state, and other changes within summaryUpdateLimit, by size times age.
 func (f *SummaryFeed) Publish(now machine.Time, summaries []CellSummary) {
 	type change struct {
 		summary  *CellSummary
@@ -67,7 +67,7 @@ func (f *SummaryFeed) Publish(now machine.Time, summaries []CellSummary) {
 			f.records, f.recordIndexes[summary.Gateway] = append(f.records, feedRecord{}), index
 		}
 		isListed[index] = true
-		if record := &f.records[index]; !record.isLive || record.summary.Draining != summary.Draining {
+		if record := &f.records[index]; !record.isLive || record.summary.GetState() != summary.GetState() {
 			*record = feedRecord{summary, true, f.version, now}
 		} else if record.summary != summary {
 			changes = append(changes, change{&summaries[summaryIndex], computeSummaryDistance(record.summary, summary) * now.Sub(record.publishTime).Seconds()})
@@ -88,7 +88,7 @@ func (f *SummaryFeed) Publish(now machine.Time, summaries []CellSummary) {
 func computeSummaryDistance(a, b CellSummary) float64 {
 	computeRatio := func(difference, scale int64) float64 { return math.Abs(float64(difference)) / float64(max(scale, 1)) }
 	capacity := int64(max(a.Capacity, b.Capacity))
-	return min(1, max(minSummaryDistance, math.Abs(a.Pressure-b.Pressure),
+	return min(1, max(minSummaryDistance, math.Abs(a.Headroom-b.Headroom),
 		computeRatio(int64(a.RelayCount-b.RelayCount), int64(max(a.RelayCount, b.RelayCount))),
 		computeRatio(int64(a.UserCount-b.UserCount), int64(max(a.UserCount, b.UserCount))),
 		computeRatio(int64(a.Capacity-b.Capacity), capacity), computeRatio(int64(a.Load-b.Load), capacity)))
@@ -118,11 +118,12 @@ func appendSummaryRecord(buffer []byte, s *CellSummary, isLive bool) []byte {
 	buffer = append(buffer, selectFlag(isLive, liveFlag)|selectFlag(s.Draining, drainingFlag)|selectFlag(s.Saturated, saturatedFlag)|selectFlag(s.Impaired, impairedFlag))
 	for _, value := range [...]uint64{
 		uint64(s.Gateway), uint64(s.RelayCount), uint64(s.UserCount), uint64(s.FlowCount), uint64(s.ExcludedRelayCount),
-		uint64(s.Capacity), uint64(s.Load), s.RefusedFlowCount, s.BlackholeCount,
+		uint64(s.Capacity), uint64(s.Load), s.RefusedFlowCount, s.BlackholeCount, uint64(s.SupplyCount), uint64(s.ProtocolVersion),
 	} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
-	return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(s.Pressure)))
+	buffer = binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(s.Pressure)))
+	return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(s.Headroom)))
 }
 
 func readSummaryRecord(reader *wire.Reader) (s CellSummary, isLive bool) {
@@ -130,39 +131,41 @@ func readSummaryRecord(reader *wire.Reader) (s CellSummary, isLive bool) {
 	s.Gateway, s.Draining, s.Saturated, s.Impaired = wire.GatewayID(reader.ReadVarint()), flags&drainingFlag != 0, flags&saturatedFlag != 0, flags&impairedFlag != 0
 	s.RelayCount, s.UserCount, s.FlowCount, s.ExcludedRelayCount = int(reader.ReadVarint()), int(reader.ReadVarint()), int(reader.ReadVarint()), int(reader.ReadVarint())
 	s.Capacity, s.Load, s.RefusedFlowCount, s.BlackholeCount = wire.Rate(reader.ReadVarint()), wire.Rate(reader.ReadVarint()), reader.ReadVarint(), reader.ReadVarint()
+	s.SupplyCount, s.ProtocolVersion = int(reader.ReadVarint()), int(reader.ReadVarint())
 	s.Pressure = float64(math.Float32frombits(uint32(reader.ReadUint(4))))
+	s.Headroom = float64(math.Float32frombits(uint32(reader.ReadUint(4))))
 	return s, flags&liveFlag != 0
 }
 
-// summaryView is a gateway's copy of one replica's feed.
-type summaryView struct {
-	cursor uint64
-	// cells is sorted by gateway ID.
-	cells []CellSummary
+// SummaryView is a gateway's copy of one replica's feed.
+type SummaryView struct {
+	Cursor uint64
+	// Cells is sorted by gateway ID.
+	Cells []CellSummary
 }
 
-// applyUpdate decodes the result of SummaryFeed.AppendUpdate. An error resets the view.
-func (v *summaryView) applyUpdate(data []byte) error {
+// ApplyUpdate decodes the result of SummaryFeed.AppendUpdate. An error resets the view.
+func (v *SummaryView) ApplyUpdate(data []byte) error {
 	reader := wire.NewReader(data)
 	if deltaFlag := reader.ReadUint(1); deltaFlag == 0 {
-		v.cells = v.cells[:0]
+		v.Cells = v.Cells[:0]
 	} else if deltaFlag != 1 {
 		reader.Fail()
 	}
-	for v.cursor = reader.ReadUint(8); reader.Len() > 0; {
+	for v.Cursor = reader.ReadUint(8); reader.Len() > 0; {
 		summary, isLive := readSummaryRecord(&reader)
-		index, found := slices.BinarySearchFunc(v.cells, summary.Gateway, func(cell CellSummary, id wire.GatewayID) int { return cmp.Compare(cell.Gateway, id) })
+		index, found := slices.BinarySearchFunc(v.Cells, summary.Gateway, func(cell CellSummary, id wire.GatewayID) int { return cmp.Compare(cell.Gateway, id) })
 		switch {
 		case isLive && found:
-			v.cells[index] = summary
+			v.Cells[index] = summary
 		case isLive:
-			v.cells = slices.Insert(v.cells, index, summary)
+			v.Cells = slices.Insert(v.Cells, index, summary)
 		case found:
-			v.cells = slices.Delete(v.cells, index, index+1)
+			v.Cells = slices.Delete(v.Cells, index, index+1)
 		}
 	}
 	if err := reader.Err(); err != nil {
-		*v = summaryView{}
+		*v = SummaryView{}
 		return fmt.Errorf("decode the cells' summaries: %w", err)
 	}
 	return nil

@@ -18,7 +18,7 @@ type feedFixture struct {
 	random    *rand.Rand
 	summaries []CellSummary
 	feed      *SummaryFeed
-	view      summaryView
+	view      SummaryView
 }
 
 func newFeedFixture(t *testing.T, cellCount int) *feedFixture {
@@ -42,8 +42,8 @@ func (f *feedFixture) publishPushes() {
 // exchangeSummaries returns the size of the update.
 func (f *feedFixture) exchangeSummaries() int {
 	f.publishPushes()
-	update := f.feed.AppendUpdate(nil, f.view.cursor, f.summaries[0])
-	if err := f.view.applyUpdate(update); err != nil {
+	update := f.feed.AppendUpdate(nil, f.view.Cursor, f.summaries[0])
+	if err := f.view.ApplyUpdate(update); err != nil {
 		f.t.Fatal(err)
 	}
 	return len(update)
@@ -59,7 +59,7 @@ func TestViewOfLaunchSizeFleetIsExactAfterEveryPush(t *testing.T) {
 	}, 5) {
 		changeState()
 		for range 50 {
-			if f.exchangeSummaries(); !slices.Equal(f.view.cells, f.summaries) {
+			if f.exchangeSummaries(); !slices.Equal(f.view.Cells, f.summaries) {
 				t.Fatalf("step %d: the view differs from the summaries", index)
 			}
 		}
@@ -73,7 +73,7 @@ func TestLargeFleetHasBoundedUpdateSizeAndAge(t *testing.T) {
 			if size := f.exchangeSummaries(); pushIndex >= 2 {
 				maxSize = max(maxSize, size)
 			}
-			for _, cell := range f.view.cells {
+			for _, cell := range f.view.Cells {
 				maxAge = max(maxAge, time.Duration(f.summaries[0].FlowCount-cell.FlowCount)*PushInterval)
 			}
 		}
@@ -91,11 +91,11 @@ func TestLargeFleetReceivesImportantChangesFirst(t *testing.T) {
 		f.summaries = f.summaries[:len(f.summaries)-1]
 		f.summaries[index].Draining, f.summaries[index+100].RelayCount = true, 0
 		f.exchangeSummaries()
-		if cells := f.view.cells; len(cells) != len(f.summaries) || cells[0] != f.summaries[0] || !cells[index].Draining || cells[index+100].RelayCount != 0 {
+		if cells := f.view.Cells; len(cells) != len(f.summaries) || cells[0] != f.summaries[0] || !cells[index].Draining || cells[index+100].RelayCount != 0 {
 			t.Fatalf("push %d lacks a removal, the own summary, a drain or a loss of relays", index)
 		}
 		f.summaries = append(f.summaries, removed)
-		if f.exchangeSummaries(); len(f.view.cells) != len(f.summaries) {
+		if f.exchangeSummaries(); len(f.view.Cells) != len(f.summaries) {
 			t.Fatalf("push %d lacks a restarted cell", index)
 		}
 	}
@@ -122,8 +122,8 @@ func FuzzApplyUpdate(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		view := summaryView{cursor: 1, cells: []CellSummary{{Gateway: 2}}}
-		if err := view.applyUpdate(data); err != nil && (view.cursor != 0 || len(view.cells) > 0) {
+		view := SummaryView{Cursor: 1, Cells: []CellSummary{{Gateway: 2}}}
+		if err := view.ApplyUpdate(data); err != nil && (view.Cursor != 0 || len(view.Cells) > 0) {
 			t.Errorf("the view is %+v after the error %v, expected an empty one", view, err)
 		}
 	})

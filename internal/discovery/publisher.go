@@ -87,7 +87,7 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 
 func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string, tables <-chan []byte) {
 	defer replica.Close()
-	var view summaryView
+	var view SummaryView
 	push := repeatedCall{replica: replica}
 	for isFailing := false; ; {
 		var table []byte
@@ -96,13 +96,13 @@ func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string
 			return
 		case table = <-tables:
 		}
-		path := TablePath + "?" + CursorParameter + "=" + strconv.FormatUint(view.cursor, 10) + "&" + InstanceParameter + "=" + p.instanceID
+		path := TablePath + "?" + CursorParameter + "=" + strconv.FormatUint(view.Cursor, 10) + "&" + InstanceParameter + "=" + p.instanceID
 		content, err := push.send(ctx, http.MethodPost, path, table)
 		if err == nil {
-			err = view.applyUpdate(content)
+			err = view.ApplyUpdate(content)
 		}
 		if err == nil {
-			p.HandleCells(slices.Clone(view.cells))
+			p.HandleCells(slices.Clone(view.Cells))
 		} else if !isFailing && ctx.Err() == nil {
 			p.Logger.Warn("cannot push the relay table", "directory", name, "error", err)
 		}

@@ -2,44 +2,66 @@ package gateway
 
 import (
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/wire"
 )
 
-// sheddingHoldDownSeconds is how long a user who left a busy cell stays away.
-// It is about a relay's lifetime, in which arriving relays correct the imbalance.
-const sheddingHoldDownSeconds = 300
+// userPlacement is a session's state for redirects.
+type userPlacement struct {
+	user placement.User
+	// isPrimary means that the sender opens its new flows in this session, as of the MessagePrimary with serial.
+	isPrimary bool
+	serial    uint64
+	// refusedAt is the time of the last refusal, and redirectAt the earliest time of the next redirect.
+	refusedAt, redirectAt machine.Time
+	// redirectCount doubles the interval between redirects after which the sender stayed.
+	redirectCount int
+}
 
-// hasMoved reports whether the session only carries flows from before a redirect.
-func (s *session) hasMoved() bool { return s.redirectedAt > s.openedAt }
+const (
+	maxRedirectDoublings = 7
+	// maxSheddingPressure is the pressure from which refusals do not wait for redirects to relieve the cell.
+	maxSheddingPressure = 1.6
+)
 
-// redirectUser sends the user to its home cell, or out of a busy one. Open flows
-// cannot move, so a busy cell gains most from users who keep opening new ones.
+// getLimitShare returns the highest used fraction of the gateway's limits.
+func (g *Gateway) getLimitShare() float64 {
+	limits := &g.config.Limits
+	return max(float64(g.flowCount.Load())/float64(limits.MaxFlowCount), float64(g.sessionCount.Load())/float64(limits.MaxSessionCount))
+}
+
+func (g *Gateway) updateHeadroom(now machine.Time, status Status) {
+	g.registry.SetUsage(now, status.activeSessionCount, placement.Usage{Pressure: g.overload.getPressure(), LimitShare: g.getLimitShare(), IsImpaired: status.Impaired})
+}
+
+func (s *session) handlePrimary(message wire.Message) {
+	if p := &s.placement; message.Value > p.serial {
+		p.serial, p.isPrimary, p.redirectCount = message.Value, len(message.Payload) > 0, 0
+		p.user = placement.User{ID: s.userID, Preference: placement.ParsePreference(message.Payload)}
+	}
+}
+
+// redirectUser asks the sender to get a new assignment, if the redirector selects it.
 func (s *session) redirectUser(now machine.Time) {
-	if s.hasMoved() {
+	p, activity := &s.placement, placement.ActivityIdle
+	if !p.isPrimary || now < p.redirectAt {
 		return
 	}
-	gateway, holdDownSeconds := s.shard.gateway, uint64(0)
-	target := gateway.registry.PickUserRedirect(now, s.userID)
-	if gateway.shedder.isBusy(target) {
-		target = 0
+	if p.wasRefused(now) {
+		activity = placement.ActivityRefused
+	} else if s.IsBusy() && now.Sub(s.openedAt) < adviceInterval {
+		activity = placement.ActivityBusy
 	}
-	if target == 0 {
-		isBusy := s.IsBusy() && now.Sub(s.openedAt) < adviceInterval
-		target, holdDownSeconds = gateway.shedder.pickSpareCell(now, isBusy, s.Random), sheddingHoldDownSeconds
-	}
-	s.sendRedirect(now, target, holdDownSeconds)
-}
-
-// redirectRefusedUser names a cell for the later opens of a user whom this one refuses.
-func (s *session) redirectRefusedUser(now machine.Time) {
-	if now.Sub(s.redirectedAt) >= adviceInterval {
-		s.sendRedirect(now, s.shard.gateway.shedder.pickOpenCell(now, s.Random), sheddingHoldDownSeconds)
+	if cause, isRedirected := s.shard.gateway.registry.Redirector.CheckUser(now, &p.user, activity, s.Random); isRedirected {
+		p.redirectAt = now.Add(adviceInterval << min(p.redirectCount, maxRedirectDoublings))
+		p.redirectCount++
+		s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect, Value: uint64(cause)})
 	}
 }
 
-func (s *session) sendRedirect(now machine.Time, target wire.GatewayID, holdDownSeconds uint64) {
-	if target != 0 {
-		s.redirectedAt = now
-		s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect, Subject: uint64(target), Value: holdDownSeconds})
-	}
+func (p *userPlacement) wasRefused(now machine.Time) bool {
+	return now.Sub(p.refusedAt) < adviceInterval
 }
+
+// redirectRefusedUser makes the housekeeping of the next seconds call redirectUser.
+func (s *session) redirectRefusedUser(now machine.Time) { s.placement.refusedAt = now }

@@ -1,10 +1,7 @@
 package identity
 
 import (
-	"cmp"
 	"crypto/ed25519"
-	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"math"
 	"net/netip"
@@ -118,16 +115,4 @@ func (m *Manifest) FindGateway(id wire.GatewayID) *GatewayEntry {
 		}
 	}
 	return nil
-}
-
-// RankGateways returns all gateways in the rendezvous order of key.
-func (m *Manifest) RankGateways(key uint64) []wire.GatewayID {
-	ranking, scores := make([]wire.GatewayID, len(m.Gateways)), make(map[wire.GatewayID]uint64, len(m.Gateways))
-	for index, gateway := range m.Gateways {
-		var input [12]byte
-		digest := sha256.Sum256(wire.AppendUint(wire.AppendUint(input[:0], key, 8), uint64(gateway.ID), 4))
-		ranking[index], scores[gateway.ID] = gateway.ID, binary.BigEndian.Uint64(digest[:])
-	}
-	slices.SortFunc(ranking, func(a, b wire.GatewayID) int { return cmp.Compare(scores[b], scores[a]) })
-	return ranking
 }

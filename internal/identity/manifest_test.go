@@ -89,21 +89,6 @@ func TestSignManifestRefusesUnusableEntries(t *testing.T) {
 	}
 }
 
-func TestRankGatewaysIsBalancedAndStableUnderRemoval(t *testing.T) {
-	manifest := identity.Manifest{Gateways: []identity.GatewayEntry{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}}}
-	reduced, firstCounts := identity.Manifest{Gateways: manifest.Gateways[1:]}, make([]int, 4)
-	for key := range uint64(4000) {
-		ranking := manifest.RankGateways(key)
-		firstCounts[ranking[0]-1]++
-		if !slices.Equal(slices.DeleteFunc(ranking, func(id wire.GatewayID) bool { return id == 1 }), reduced.RankGateways(key)) {
-			t.Fatalf("removing gateway 1 reordered the others for key %d", key)
-		}
-	}
-	if slices.Min(firstCounts) < 900 || slices.Max(firstCounts) > 1100 {
-		t.Errorf("first choices are %v, expected about 1000 each", firstCounts)
-	}
-}
-
 func FuzzVerifyManifest(f *testing.F) {
 	signed := []byte(readFixture("manifest.json"))
 	expected := identitytest.RequireValue(identity.VerifyManifest(signed, nil))

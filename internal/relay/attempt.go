@@ -94,7 +94,8 @@ func (r *Relay) handleCookie(now machine.Time, source netip.AddrPort, packet rel
 	sendTime, isValid := r.recordAnswer(now, packet.Token)
 	s := r.search
 	switch {
-	case !isValid || s == nil || s.gateway == nil || s.initiator != nil || !slices.Contains(s.gateway.Addresses, source):
+	case !isValid || s == nil || sendTime.Add(time.Microsecond) >= s.startTime && r.recordSurveyCookie(now, source, packet, now.Sub(sendTime)):
+	case s.gateway == nil || s.initiator != nil || !slices.Contains(s.gateway.Addresses, source):
 	case sendTime.Add(time.Microsecond) < s.startTime:
 		// An earlier attempt may have used this cookie.
 	case packet.Version != wire.RelayProtocolVersion:

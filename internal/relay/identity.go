@@ -21,5 +21,5 @@ func (r *Relay) useTemporaryKey(now machine.Time) {
 	r.config.Logger.Warn("another running relay has the same key; using a temporary key until the next start")
 	r.leaveGateways(now)
 	r.setKey(key)
-	r.hasTemporaryKey, r.search, r.placement = true, nil, placement{}
+	r.hasTemporaryKey, r.search, r.placement = true, nil, cellTicket{}
 }

@@ -12,6 +12,7 @@ import (
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/nat"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/relaywire"
 )
@@ -64,9 +65,10 @@ type Relay struct {
 	// and excludes a search. It ends if link answers, and replaces link at its first sender.
 	standby *gatewayLink
 	// placement is the most recent acceptance.
-	placement placement
-	instance  relaywire.Token
-	lastError string
+	placement  cellTicket
+	preference placement.Preference
+	instance   relaywire.Token
+	lastError  string
 	// hasTemporaryKey means that config.Key has replaced a key that another relay uses.
 	hasTemporaryKey bool
 

@@ -40,12 +40,12 @@ type gatewayConnection struct {
 	refusal wire.Reason
 
 	// localLinkAt is the first sign of a working local link in the current outage, or zero.
-	localLinkAt machine.Time
-	usedAt      machine.Time
-	// isDraining is set while the gateway takes no new users, or after the manifest has dropped it.
-	isDraining   bool
-	isSuspended  bool
-	hasConnected bool
+	localLinkAt  machine.Time
+	usedAt       machine.Time
+	announcement announcement
+	// isDraining is set while the gateway takes no new users, and isUnlisted once the manifest has dropped it or its key.
+	isDraining, isUnlisted      bool
+	isSuspended, hasLostSession bool
 	// isAdvancing suppresses wake requests, because advance computes the next deadline anyway.
 	isAdvancing bool
 }
@@ -61,39 +61,9 @@ func (c *gatewayConnection) getFlowCount() int {
 	return c.session.GetFlowCount()
 }
 
-func (c *gatewayConnection) isPreferable() bool { return !c.isDraining && c.window.IsDelivering() }
-
-func (c *gatewayConnection) hasFailed(now machine.Time) bool {
-	if c.hasConnected || c.refusal != wire.ReasonNone {
-		return c.window.GetRescueDuration(now) > c.getFailoverDelay(now) && (c.session == nil || c.localLinkAt != 0)
-	}
-	return c.window.GetRescueDuration(now) > max(connectDelay, window.ConnectRoundTripCount*c.sender.signalRTT.Get(now))
-}
-
-// needsEarlyFailover reports an outage at a round-trip time that allows neither failoverDelay nor a test of the local link.
-func (c *gatewayConnection) needsEarlyFailover(now machine.Time) bool {
-	if c.session == nil || c.session.GetOutageStart() == 0 || now < c.session.GetOutageStart() {
-		return false
-	}
-	rtt := max(c.session.GetMinRTT(), c.session.GetCongestedRTT(now), c.sender.signalRTT.Get(now))
-	return rtt > slowLinkRTT && rtt <= maxFailoverRTT
-}
-
-// getFailoverDelay backs off only at a round-trip time at which no failover can finish within the promised 10 s.
-func (c *gatewayConnection) getFailoverDelay(now machine.Time) time.Duration {
-	if rtt := c.sender.signalRTT.Get(now); rtt > maxFailoverRTT {
-		return window.ConnectRoundTripCount / 2 * rtt
-	}
-	return failoverDelay
-}
-
 // getExpectedRTT estimates the round trip to the gateway, which has twice the hops of a signal's.
 func (c *gatewayConnection) getExpectedRTT(now machine.Time) time.Duration {
 	return 2 * c.sender.signalRTT.Get(now)
-}
-
-func (c *gatewayConnection) isHandshakeOverdue(now machine.Time, timeout time.Duration) bool {
-	return now.Sub(cmp.Or(c.handshakeSince, now)) > max(timeout, 2*c.getExpectedRTT(now))
 }
 
 func (c *gatewayConnection) markUsed(now machine.Time) {
@@ -102,7 +72,7 @@ func (c *gatewayConnection) markUsed(now machine.Time) {
 		c.advance(now)
 	}
 	if c.isSuspended {
-		c.isSuspended, c.hasConnected = false, false
+		c.isSuspended = false
 		c.window.SetSuspended(now, false)
 	}
 	c.usedAt = now
@@ -126,7 +96,7 @@ func (c *gatewayConnection) advance(now machine.Time) machine.Time {
 		deadline = min(c.session.Advance(now), c.window.TestLink(now))
 		if reason := c.session.GetCloseReason(); reason != wire.ReasonNone {
 			c.sender.config.Logger.Warn("session ended", "gateway", c.gateway.Name, "reason", reason.String())
-			c.session, c.isDraining = nil, false
+			c.session, c.isDraining, c.hasLostSession = nil, false, true
 			c.window.SetSession(now, nil)
 		}
 	}
@@ -207,7 +177,6 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: c,
 	})
 	c.session.SetInitialRTT(c.getExpectedRTT(now))
-	c.hasConnected = true
 	c.window.SetSession(now, c.session)
 	sender.config.Logger.Info("session established", "gateway", c.gateway.Name)
 	return true
@@ -232,15 +201,7 @@ func (c *gatewayConnection) Wake() {
 // HandleMessage implements transport.Owner.
 func (c *gatewayConnection) HandleMessage(now machine.Time, message wire.Message) {
 	if message.Kind == wire.MessageRedirect {
-		manifest, target := c.sender.config.Manifest, wire.GatewayID(message.Subject)
-		if !c.isDraining && (len(manifest.Gateways) == 1 || target != 0 && manifest.FindGateway(target) == nil) {
-			c.window.RefreshManifest(now)
-		}
-		if target == 0 {
-			c.isDraining = true
-		} else {
-			c.sender.startMove(now, c, target, time.Duration(min(message.Value, maxHoldDownSeconds))*time.Second)
-		}
+		c.sender.handleRedirect(c, wire.RedirectCause(message.Value))
 	}
 	c.window.HandleMessage(now, message)
 }

@@ -38,6 +38,8 @@ func (f *Flow) Abort(now machine.Time) {
 	f.Flow.Abort(now)
 }
 
+func (f *Flow) isMovable() bool { return !f.isPinned }
+
 func (f *Flow) startAttempt() {
 	attempt := &openAttempt{handle: f}
 	attempt.flow = transport.NewFlow(f.createdAt, f.target, attempt, &f.sender.counters.Transport)
@@ -59,6 +61,10 @@ func (a *openAttempt) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
 // HandleFlowClosed implements transport.FlowObserver.
 func (a *openAttempt) HandleFlowClosed(now machine.Time, result transport.FlowResult) {
 	sender := a.handle.sender
+	if a.flow != a.handle.Flow {
+		sender.counters.Transport.RefusedFlows-- // A withdrawn attempt is not a refusal.
+		return
+	}
 	if result.Opened && result.Reason != wire.ReasonNone {
 		if len(sender.brokenFlows) == maxBrokenFlowCount {
 			sender.brokenFlows = slices.Delete(sender.brokenFlows, 0, 1)

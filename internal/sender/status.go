@@ -1,7 +1,9 @@
 package sender
 
 import (
+	"fmt"
 	"slices"
+	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/sender/window"
@@ -9,15 +11,23 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-const maxBrokenFlowCount = 32
+const (
+	maxBrokenFlowCount = 32
+	lookupErrorPrefix  = "no relay delivers, and the directory lookup failed: "
+)
 
 // Status is a snapshot of a sender. It names no origin.
 type Status struct {
 	// Connected reports whether a relay is delivering to the gateway that gets new flows.
-	Connected    bool                `json:"connected"`
+	Connected bool `json:"connected"`
+	// Gateway and Region get the flows that match no route.
+	Gateway string `json:"gateway,omitempty"`
+	Region  string `json:"region,omitempty"`
+	// RTT is the lowest round-trip time of the session with Gateway.
+	RTT          time.Duration       `json:"rtt_ns,omitempty"`
 	Reachability string              `json:"reachability"`
 	LastError    string              `json:"last_error,omitempty"`
-	Destinations []DestinationStatus `json:"connections"`
+	Destinations []DestinationStatus `json:"destinations"`
 	BrokenFlows  []BrokenFlow        `json:"broken_flows"`
 	Counters     Counters            `json:"counters"`
 }
@@ -43,6 +53,8 @@ type BrokenFlow struct {
 type Counters struct {
 	Transport transport.Counters `json:"transport"`
 	Window    window.Counters    `json:"window"`
+	// MovedOpens counts the unanswered opens that were repeated at another gateway.
+	MovedOpens uint64 `json:"moved_opens"`
 }
 
 // GetSessionLookupCount returns how often the sender has asked a gateway for candidates or been offered some.
@@ -60,17 +72,23 @@ func (s *Sender) GetStatus(now machine.Time) Status {
 			FlowCount: connection.getFlowCount(), Relays: relays, Evictions: evictions,
 		})
 	}
-	switch home := s.regions[0].active; {
-	case home == nil:
+	switch e, home := s.exits[0], s.exits[0].active; {
+	case home == nil && !e.hasGateways() && e.region != "":
+		status.LastError = fmt.Sprintf("the manifest lists no gateway in region %q", e.region)
+	case home == nil && !e.hasGateways():
 		status.LastError = "the manifest lists no gateway"
-	case home.window.IsDelivering():
-		status.Connected = true
+	case home == nil && e.assignment.lastError != nil:
+		status.LastError = lookupErrorPrefix + e.assignment.lastError.Error()
+	case home == nil:
+		status.LastError = "no directory has assigned a gateway yet"
+	case home.isDelivering():
+		status.Connected, status.Gateway, status.Region, status.RTT = true, home.gateway.Name, home.gateway.Region, home.session.GetMinRTT()
 	case home.isSuspended:
 		status.LastError = "idle: relays are attached again at the next flow"
 	case home.refusal != wire.ReasonNone:
 		status.LastError = "the gateway refused the session: " + home.refusal.String()
 	case home.window.GetLookupError() != nil:
-		status.LastError = "no relay delivers, and the directory lookup failed: " + home.window.GetLookupError().Error()
+		status.LastError = lookupErrorPrefix + home.window.GetLookupError().Error()
 	default:
 		status.LastError = "no relay delivers"
 	}

@@ -26,6 +26,7 @@ const (
 func addClientFlags(flags *pflag.FlagSet, settings *daemon.SenderConfig) {
 	flags.StringVar(&settings.Invitation, "invitation", "", "the secret invitation `STRING`; LIRRA_INVITATION keeps it out of the process list")
 	flags.Var(config.NewList(&settings.Routes, "DOMAIN=REGION", parseRoute), "route", "send a domain and its subdomains to a region's gateways; repeatable")
+	flags.StringVar(&settings.Region, "region", "", "`NAME` of the region whose gateways carry the flows that match no --route (default: the nearest)")
 	flags.Var(newAddressValue(&settings.UDPAddress, "[::]:0"), "udp-listen", "local UDP address for relays")
 }
 

@@ -102,6 +102,9 @@ func (t table) addSender(status *daemon.SenderStatus) {
 	for _, address := range status.ForwardAddresses {
 		t.addRow("Forwarded port", address)
 	}
+	if status.Connected {
+		t.addField("Exit", "%s, region %s, round trip %v", status.Gateway, cmp.Or(status.Region, "none"), status.RTT.Round(time.Millisecond))
+	}
 	t.addRow("Reachability", status.Reachability)
 	t.addTransport(status.Counters.Transport)
 	for _, destination := range status.Destinations {

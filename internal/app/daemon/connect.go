@@ -19,7 +19,7 @@ const sharedSocketName = "connect.sock"
 
 // digestSettings identifies the settings that decide which credential and gateway a flow uses.
 func (c *SenderConfig) digestSettings() string {
-	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", c.Invitation, c.Routes)))
+	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q %q", c.Invitation, c.Routes, c.Region)))
 }
 
 // shareSession lets ConnectStreams in other processes use server's session. The caller has locked the state directory.

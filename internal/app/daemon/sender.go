@@ -5,11 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
-	"path/filepath"
-	"slices"
-	"strings"
 
-	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/client"
@@ -27,6 +23,7 @@ type Forward struct {
 type SenderConfig struct {
 	Invitation string
 	Routes     []sender.Route
+	Region     string
 	Forwards   []Forward
 	Proxy      proxy.Config
 	// UDPAddress is the local address for relays. Zero selects a free port on all interfaces.
@@ -42,27 +39,9 @@ func (c *SenderConfig) startClient(ctx context.Context, node NodeConfig, config 
 		return nil, errors.New("an invitation is required: set --invitation, LIRRA_INVITATION, or invitation in the --config file")
 	}
 	netio.ReserveProcessors(1)
-	config.Invitation, config.Routes, config.ListenAddress = c.Invitation, c.Routes, c.UDPAddress
+	config.Invitation, config.Routes, config.Region, config.ListenAddress = c.Invitation, c.Routes, c.Region, c.UDPAddress
 	config.StateDirectory, config.Logger = node.StateDirectory, node.Logger
-	started, err := client.Start(ctx, config)
-	if err == nil {
-		c.logUnknownRegions(node)
-	}
-	return started, err
-}
-
-// logUnknownRegions only warns, because a newer manifest may add the region.
-func (c *SenderConfig) logUnknownRegions(node NodeConfig) {
-	store, err := identity.OpenManifestStore(filepath.Join(node.StateDirectory, identity.ManifestFileName), nil)
-	if err != nil || store.Get() == nil {
-		return
-	}
-	for _, route := range c.Routes {
-		isInRegion := func(entry identity.GatewayEntry) bool { return strings.EqualFold(entry.Region, route.Region) }
-		if !slices.ContainsFunc(store.Get().Gateways, isInRegion) {
-			node.Logger.Warn("the region of a --route has no gateway, so its flows are refused", "region", route.Region)
-		}
-	}
+	return client.Start(ctx, config)
 }
 
 type senderService struct {

@@ -12,6 +12,7 @@ import (
 	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
@@ -30,24 +31,27 @@ func countMoves(n *registrytest.Network) (total int) {
 // redirect every 5 s. The returned function counts the users at their home.
 func startUsers(n *registrytest.Network, count int) func() int {
 	const stepCount = 10
-	locations := make([]*registrytest.Gateway, count)
-	homeCount, step := 0, 0
+	locations, users := make([]*registrytest.Gateway, count), make([]placement.User, count)
+	homeCount, step, cells, random := 0, 0, placement.ListCells(n.Manifest), rand.New(n.Entropy)
 	var update func(machine.Time)
 	update = func(now machine.Time) {
+		var liveCells []placement.Cell
 		for _, g := range n.Gateways {
-			g.UserCount = 0
+			if g.UserCount = 0; !g.Process.IsKilled() {
+				liveCells = append(liveCells, placement.Cell{Gateway: g.ID, State: g.Summary.GetState()})
+			}
 		}
 		homeCount, step = 0, step+1
 		for index, g := range locations {
-			order := n.Manifest.RankGateways(uint64(index))
-			if g == nil || g.Process.IsKilled() {
-				g = n.Gateways[order[slices.IndexFunc(order, func(id wire.GatewayID) bool { return !n.Gateways[id-1].Process.IsKilled() })]-1]
-			} else if index%stepCount == step%stepCount {
-				if target := g.PickUserRedirect(now, wire.UserID(index)); target != 0 {
-					g = n.Gateways[target-1]
-				}
+			isRedirected := g == nil || g.Process.IsKilled()
+			if !isRedirected && index%stepCount == step%stepCount {
+				_, isRedirected = g.Redirector.CheckUser(now, &users[index], placement.ActivityIdle, random)
 			}
-			if locations[index] = g; g.ID == order[0] {
+			if isRedirected {
+				users[index] = placement.User{ID: wire.UserID(index)}
+				g = n.Gateways[placement.SelectCell(liveCells, uint64(index), placement.Preference{}).Gateway-1]
+			}
+			if locations[index] = g; g.ID == placement.SelectCell(cells, uint64(index), placement.Preference{}).Gateway {
 				homeCount++
 			}
 			g.UserCount++
@@ -191,9 +195,9 @@ func TestRollingRestartKeepsEveryOpenCellSupplied(t *testing.T) {
 		startUsers(n, c.relayCount)
 		n.RunFor(10 * time.Second)
 		for index, g := range n.Gateways {
-			initialCount := n.GetRelayCounts()[index]
 			g.FlowCount = 100
 			n.RunFor(time.Second)
+			initialCount := n.GetRelayCounts()[index]
 			g.StartDrain(n.Now())
 			n.WaitUntil(time.Second, "a relay in every cell", func() bool { return slices.Min(n.GetRelayCounts()) > 0 })
 			n.RunFor(15 * time.Second)
@@ -221,45 +225,5 @@ func TestOnlyGatewayKeepsItsRelaysDuringDrain(t *testing.T) {
 	startRelays(n, 1, link.Config{})
 	if n.RunFor(10 * time.Second); countRelays(n) != 5 {
 		t.Fatalf("%d of 5 relays are listed", countRelays(n))
-	}
-}
-
-func TestUsersReturnToSlowRelaysOnlyWhileTheirLoadIsLow(t *testing.T) {
-	for load, isReturnExpected := range map[wire.Rate]bool{60 * wire.Mbit: true, 140 * wire.Mbit: false} {
-		n := registrytest.NewNetwork(t, 1, 2, false)
-		n.IsDirectoryDown = true
-		n.Gateways[0].SetCells(n.Now(), []discovery.CellSummary{
-			{Gateway: 1, RelayCount: 250, UserCount: 1200, Capacity: 360 * wire.Mbit, Load: 250 * wire.Mbit},
-			{Gateway: 2, RelayCount: 220, UserCount: 800, Capacity: 160 * wire.Mbit, Load: load},
-		})
-		n.RunFor(time.Second)
-		hasReturned := false
-		for user := range wire.UserID(20) {
-			hasReturned = hasReturned || n.Gateways[0].PickUserRedirect(n.Now(), user) == 2
-		}
-		if hasReturned != isReturnExpected {
-			t.Errorf("load %v: hasReturned = %v, expected %v", load, hasReturned, isReturnExpected)
-		}
-	}
-}
-
-func TestUsersReturnInProportionToTheRelaysOfTheirCell(t *testing.T) {
-	countReturns := func(relayCount int) (count int) {
-		n := registrytest.NewNetwork(t, 1, 2, false)
-		n.IsDirectoryDown = true
-		n.Gateways[0].SetCells(n.Now(), []discovery.CellSummary{
-			{Gateway: 1, RelayCount: 1000 - relayCount, UserCount: 4000, Capacity: wire.Rate(1000-relayCount) * wire.Mbit},
-			{Gateway: 2, RelayCount: relayCount, Capacity: wire.Rate(relayCount) * wire.Mbit},
-		})
-		n.RunFor(time.Second)
-		for user := range wire.UserID(4000) {
-			if n.Gateways[0].PickUserRedirect(n.Now(), user) == 2 {
-				count++
-			}
-		}
-		return count
-	}
-	if halfCount, fullCount := countReturns(250), countReturns(500); halfCount == 0 || 10*halfCount > 6*fullCount {
-		t.Fatalf("%d users returned to a cell with half its relays and %d to a full one, expected half as many", halfCount, fullCount)
 	}
 }

@@ -1,12 +1,16 @@
 package registry
 
 import (
+	"cmp"
+	"net/netip"
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/relaywire"
 )
 
 const (
@@ -17,39 +21,41 @@ const (
 	discoveryDuration = 5 * time.Second
 	// reportDelay bounds the time from a placement to its appearance in a summary.
 	reportDelay = 3 * time.Second
-	// userCountPrior is added to each cell's demand, so that a few users move no relay.
-	userCountPrior = 20
-	// maxCapacityRatio bounds a cell's mean relay capacity relative to the fleet's.
-	// Capacity is measured only under load, so an unused cell underreports it.
-	maxCapacityRatio = 1.5
 	// loadAveragingDuration is the time constant of a cell's mean load.
 	loadAveragingDuration = 20 * time.Second
-	// minUtilization is the fleet's load per capacity from which load affects placement.
-	minUtilization = 0.25
 )
 
 // cellView is what this gateway knows about one cell, its own included.
 type cellView struct {
-	id               wire.GatewayID
-	hasIPv4, hasIPv6 bool
-	summary          discovery.CellSummary
-	summaryTime      machine.Time
-	meanLoad         float64
+	// Cell has only Gateway and Region.
+	placement.Cell
+	addresses   []netip.AddrPort
+	regionPool  *cellPool
+	probe       peerProbe
+	summary     discovery.CellSummary
+	summaryTime machine.Time
+	meanLoad    float64
 	// expectedRelayCount includes this gateway's placements up to placementTime.
 	expectedRelayCount int
 	placementTime      machine.Time
 
-	// The cell's fractions of the fleet's demand, load, relays and capacity. They are
-	// zero unless the cell is active.
-	demandShare, loadShare, relayShare, capacityShare float64
-	// starvedTime is the start of the current large deficit, or zero.
-	starvedTime machine.Time
-	// restartTime is the end of the cell's last drain or starvation.
-	restartTime machine.Time
+	// shares are zero unless the cell is active.
+	shares shares
+	// shortageStart is zero unless the cell's supply ratio is below placement.MinSupplyRatio.
+	shortageStart machine.Time
+	refillUntil   machine.Time
+}
+
+func (c *cellView) withWeight(weight float64) placement.Cell {
+	return placement.Cell{Gateway: c.Gateway, Region: c.Region, Weight: weight}
 }
 
 func (c *cellView) isReported(now machine.Time) bool {
 	return c.summaryTime != 0 && now.Sub(c.summaryTime) < summaryLifetime
+}
+
+func (c *cellView) isKnownReachable(now machine.Time) bool {
+	return c.probe.hasAnswered || c.isReported(now) && c.summary.RelayCount > 0
 }
 
 // isActive reports whether the cell is known to be alive and to take new users.
@@ -57,9 +63,9 @@ func (c *cellView) isActive(now machine.Time) bool { return c.isReported(now) &&
 
 func (c *cellView) estimateRelayCount(now machine.Time) int {
 	if c.isReported(now) && now.Sub(c.placementTime) >= reportDelay {
-		return c.summary.RelayCount
+		return c.summary.SupplyCount
 	}
-	return max(c.summary.RelayCount, c.expectedRelayCount)
+	return max(c.summary.SupplyCount, c.expectedRelayCount)
 }
 
 func (c *cellView) recordPlacement(now machine.Time) {
@@ -74,8 +80,11 @@ type fleetView struct {
 	own *cellView
 	// Summaries have arrived without a gap from firstUpdateTime to lastUpdateTime.
 	firstUpdateTime, lastUpdateTime machine.Time
-	// The totals cover the active cells.
-	activeCount, userCount, relayCount int
+	pool                            cellPool
+	regionPools                     map[placement.RegionID]*cellPool
+	// probeIndex is the last cell that probePeers considered.
+	probeIndex  int
+	probeSecret relaywire.Token
 }
 
 func (f *fleetView) findCell(id wire.GatewayID) *cellView { return f.cellsByID[id] }
@@ -89,23 +98,19 @@ func (f *fleetView) isComplete(now machine.Time) bool {
 func (r *Registry) SetManifest(manifest *identity.Manifest) {
 	r.config.Manifest = manifest
 	cells := make([]*cellView, len(manifest.Gateways))
-	for index, entry := range manifest.Gateways {
-		view := r.fleet.findCell(entry.ID)
-		if view == nil {
-			view = &cellView{id: entry.ID}
-		}
-		view.hasIPv4, view.hasIPv6 = false, false
-		for _, address := range entry.Addresses {
-			view.hasIPv4, view.hasIPv6 = view.hasIPv4 || address.Addr().Is4(), view.hasIPv6 || address.Addr().Is6()
-		}
+	r.fleet.regionPools = map[placement.RegionID]*cellPool{}
+	for index, cell := range placement.ListCells(manifest) {
+		r.fleet.regionPools[cell.Region] = cmp.Or(r.fleet.regionPools[cell.Region], &cellPool{})
+		view := cmp.Or(r.fleet.findCell(cell.Gateway), &cellView{})
+		view.Cell, view.addresses, view.regionPool = cell, manifest.Gateways[index].Addresses, r.fleet.regionPools[cell.Region]
 		cells[index] = view
 	}
 	r.fleet.cells, r.fleet.cellsByID = cells, make(map[wire.GatewayID]*cellView, len(cells))
 	for _, view := range cells {
-		r.fleet.cellsByID[view.id] = view
+		r.fleet.cellsByID[view.Gateway] = view
 	}
 	if r.fleet.own = r.fleet.findCell(r.config.Gateway); r.fleet.own == nil {
-		r.fleet.own = &cellView{id: r.config.Gateway}
+		r.fleet.own = &cellView{Cell: placement.Cell{Gateway: r.config.Gateway}, regionPool: &cellPool{}}
 	}
 }
 
@@ -119,46 +124,10 @@ func (r *Registry) SetCells(now machine.Time, cells []discovery.CellSummary) {
 	for _, summary := range cells {
 		if view := f.findCell(summary.Gateway); view != nil {
 			if view.summary.Draining && !summary.Draining {
-				view.restartTime = now
+				view.refillUntil = now.Add(refillDuration)
 			}
 			view.meanLoad += (float64(summary.Load) - view.meanLoad) * min(now.Sub(view.summaryTime).Seconds()/loadAveragingDuration.Seconds(), 1)
 			view.summary, view.summaryTime = summary, now
-		}
-	}
-	f.computeShares(now)
-}
-
-func (f *fleetView) computeShares(now machine.Time) {
-	var active []*cellView
-	var totalCapacity, totalLoad, demandSum, capacitySum float64
-	f.userCount, f.relayCount = 0, 0
-	for _, c := range f.cells {
-		if c.demandShare, c.relayShare, c.capacityShare = 0, 0, 0; c.isActive(now) {
-			active = append(active, c)
-			f.userCount += c.summary.UserCount
-			f.relayCount += c.summary.RelayCount
-			totalLoad += c.meanLoad
-			totalCapacity += float64(c.summary.Capacity)
-		}
-	}
-	if f.activeCount = len(active); f.relayCount == 0 {
-		return
-	}
-	for _, c := range active {
-		// A cell without relays has no users, but rendezvous hashing assigns it the mean.
-		c.demandShare = max(float64(c.summary.UserCount), float64(f.userCount)/float64(len(active))) + userCountPrior
-		c.relayShare = float64(c.summary.RelayCount) / float64(f.relayCount)
-		if c.capacityShare = c.relayShare; f.userCount > 0 && totalCapacity > 0 {
-			c.capacityShare = min(max(float64(c.summary.Capacity)/totalCapacity, c.relayShare/maxCapacityRatio), c.relayShare*maxCapacityRatio)
-		}
-		demandSum += c.demandShare
-		capacitySum += c.capacityShare
-	}
-	for _, c := range active {
-		c.demandShare /= demandSum
-		c.capacityShare /= capacitySum
-		if c.loadShare = c.demandShare; totalLoad > minUtilization*totalCapacity {
-			c.loadShare = c.meanLoad / totalLoad
 		}
 	}
 }

@@ -1,27 +1,21 @@
 package registry
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
-	"math"
-	"math/rand/v2"
 	"net/netip"
 	"slices"
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/wire"
 )
 
 const (
 	ipv4PrefixBits = 24
 	ipv6PrefixBits = 48
-	// A cell's weight for arriving relays is its capacity per unit of demand,
-	// relative to the fleet's, to the power of -balanceExponent. It is 1 within
-	// balanceTolerance, and between 1/maxBalanceWeight and maxBalanceWeight.
-	balanceExponent  = 6
-	balanceTolerance = 0.03
-	maxBalanceWeight = 8
 	// diversionShare is the fraction of a cell's size that may be diverted from
 	// the rendezvous order per second. It exceeds ordinary churn, and keeps stale
 	// summaries from misdirecting a mass arrival.
@@ -58,55 +52,46 @@ func (r *Registry) getGroup(address netip.AddrPort) addressGroup {
 	return getPrefixGroup(address.Addr())
 }
 
-// selectCell is weighted rendezvous hashing. It returns nil if cells is empty.
-func selectCell(cells []*cellView, group addressGroup, getWeight func(*cellView) float64) *cellView {
-	var best *cellView
-	bestScore := math.Inf(1)
-	for _, c := range cells {
-		uniform := (float64(rand.NewPCG(uint64(group), uint64(c.id)).Uint64()>>12) + 0.5) / (1 << 52)
-		if score := -math.Log(uniform) / getWeight(c); best == nil || score < bestScore {
-			best, bestScore = c, score
-		}
+// selectCell returns nil if cells is empty.
+func (r *Registry) selectCell(cells []*cellView, group addressGroup, preference placement.Preference, getWeight func(*cellView) float64) *cellView {
+	weighted := make([]placement.Cell, len(cells))
+	for index, c := range cells {
+		weighted[index] = c.withWeight(getWeight(c))
 	}
-	return best
+	return r.fleet.findCell(placement.SelectCell(weighted, uint64(group), preference).Gateway)
 }
 
 // NewHomeSelector returns a function that maps a relay's address to its gateway
 // under Config.SeparateAddresses, while all cells of manifest are open and balanced.
 func NewHomeSelector(manifest *identity.Manifest) func(address netip.AddrPort) wire.GatewayID {
-	cells := make([]*cellView, len(manifest.Gateways))
-	for index, entry := range manifest.Gateways {
-		cells[index] = &cellView{id: entry.ID}
-	}
+	cells := placement.ListCells(manifest)
 	return func(address netip.AddrPort) wire.GatewayID {
-		return selectCell(cells, hashAddress(address), getEqualWeight).id
+		return placement.SelectCell(cells, uint64(hashAddress(address)), placement.Preference{}).Gateway
 	}
 }
 
 func getEqualWeight(*cellView) float64 { return 1 }
 
-// getBalanceWeight counts users and load equally. Users differ in their traffic,
-// and the long flows of those who moved stay in their old cell. An impaired
-// gateway underestimates its relays, and could not use more.
-func getBalanceWeight(c *cellView) float64 {
-	supplyRatio := 2 * c.capacityShare / (c.demandShare + c.loadShare)
-	if c.summary.Impaired {
-		supplyRatio = max(supplyRatio, 2*c.relayShare/(c.demandShare+c.loadShare), 1)
+// selectSmallestCell returns a cell of a's nearest regions that has the fewest relays, recent placements included.
+func (r *Registry) selectSmallestCell(now machine.Time, cells []*cellView, a *applicant) *cellView {
+	preference := a.Registration.Preference
+	compareCells := func(first, second *cellView) int {
+		return cmp.Or(cmp.Compare(preference.GetRank(first.Region), preference.GetRank(second.Region)), cmp.Compare(first.estimateRelayCount(now), second.estimateRelayCount(now)))
 	}
-	if c.demandShare == 0 || math.Abs(supplyRatio-1) <= balanceTolerance {
-		return 1
-	}
-	return min(max(math.Pow(supplyRatio, -balanceExponent), 1.0/maxBalanceWeight), maxBalanceWeight)
+	smallest := slices.MinFunc(cells, compareCells)
+	return r.selectCell(slices.DeleteFunc(slices.Clone(cells), func(c *cellView) bool { return compareCells(c, smallest) > 0 }), a.group, preference, getEqualWeight)
 }
 
-// selectSmallestCell returns a cell with the fewest relays, recent placements included.
-func selectSmallestCell(now machine.Time, cells []*cellView, group addressGroup) *cellView {
-	minCount := math.MaxInt
-	for _, c := range cells {
-		minCount = min(minCount, c.estimateRelayCount(now))
+// addImportingRegions returns preference with the regions that need distant relays among the nearest.
+func (f *fleetView) addImportingRegions(preference placement.Preference) placement.Preference {
+	preference.Ranks = slices.Clone(preference.Ranks)
+	for index, entry := range preference.Ranks {
+		if pool := f.regionPools[entry.Region]; pool != nil && pool.needsDistantRelays() {
+			preference.Ranks[index].Rank = 0
+			break // The others are farther.
+		}
 	}
-	smallest := slices.DeleteFunc(slices.Clone(cells), func(c *cellView) bool { return c.estimateRelayCount(now) > minCount })
-	return selectCell(smallest, group, getEqualWeight)
+	return preference
 }
 
 // listOpenCells returns the cells that are presumed to accept a relay at ip.
@@ -115,12 +100,12 @@ func (r *Registry) listOpenCells(now machine.Time, ip netip.Addr) []*cellView {
 		switch {
 		case c == r.fleet.own:
 			return r.balancer.isDraining || len(r.relays) >= maxRelayCount
-		case ip.Is4() && !c.hasIPv4 || ip.Is6() && !c.hasIPv6:
+		case !slices.ContainsFunc(c.addresses, func(address netip.AddrPort) bool { return address.Addr().Is4() == ip.Is4() }):
 			return true
 		case c.isReported(now):
 			return c.summary.Draining || c.summary.RelayCount >= maxRelayCount
 		default:
-			return r.fleet.isComplete(now)
+			return r.fleet.isComplete(now) || c.probe.hasTimedOut(now)
 		}
 	})
 }
@@ -130,11 +115,11 @@ func (r *Registry) listOpenCells(now machine.Time, ip netip.Addr) []*cellView {
 func (r *Registry) placeApplicant(now machine.Time, a *applicant) (gateway wire.GatewayID, isFinal bool) {
 	own := r.fleet.own
 	if current := r.byID[a.id]; current != nil && current.group == a.group {
-		return own.id, true
+		return own.Gateway, true
 	}
-	// A relay's claim that a gateway is unavailable is accepted unless a summary contradicts it.
-	isClaimed := func(c *cellView) bool { return c != own && slices.Contains(a.Registration.Unavailable, c.id) }
-	cells := slices.DeleteFunc(r.listOpenCells(now, a.address.Addr()), func(c *cellView) bool { return isClaimed(c) && !c.isReported(now) })
+	// A relay's claim that a gateway is unavailable is accepted unless others reach that gateway.
+	isClaimed := func(c *cellView) bool { return c != own && slices.Contains(a.Registration.Unavailable, c.Gateway) }
+	cells := slices.DeleteFunc(r.listOpenCells(now, a.address.Addr()), func(c *cellView) bool { return isClaimed(c) && !c.isKnownReachable(now) })
 	target, isFinal := own, true
 	if len(cells) > 0 && (!a.hasTicket || !slices.Contains(cells, own)) {
 		target, isFinal = r.selectTarget(now, cells, a)
@@ -149,7 +134,7 @@ func (r *Registry) placeApplicant(now machine.Time, a *applicant) (gateway wire.
 	if target == own && (len(r.relays) >= maxRelayCount || r.countByGroup[a.group] >= maxGroupRelayCount) {
 		return 0, true
 	}
-	return target.id, isFinal
+	return target.Gateway, isFinal
 }
 
 func (r *Registry) selectTarget(now machine.Time, cells []*cellView, a *applicant) (target *cellView, isFinal bool) {
@@ -160,12 +145,13 @@ func (r *Registry) selectTarget(now machine.Time, cells []*cellView, a *applican
 	if r.config.SeparateAddresses && relayCount < smallCellRelayCount*len(cells) {
 		// Hashing would leave some small cells empty. One gateway places all
 		// relays of a prefix, so its counts are exact before any summary arrives.
-		if coordinator := selectCell(cells, getPrefixGroup(a.address.Addr()), getEqualWeight); coordinator != r.fleet.own {
+		if coordinator := r.selectCell(cells, getPrefixGroup(a.address.Addr()), placement.Preference{}, getEqualWeight); coordinator != r.fleet.own {
 			return coordinator, false
 		}
-		return selectSmallestCell(now, cells, a.group), true
+		return r.selectSmallestCell(now, cells, a), true
 	}
-	home, balanced := selectCell(cells, a.group, getEqualWeight), selectCell(cells, a.group, getBalanceWeight)
+	home := r.selectCell(cells, a.group, a.Registration.Preference, getEqualWeight)
+	balanced := r.selectCell(cells, a.group, r.fleet.addImportingRegions(a.Registration.Preference), (*cellView).getBalanceWeight)
 	limit := machine.RateLimit{PerSecond: max(1, diversionShare*float64(relayCount/len(cells))), Burst: diversionBurst}
 	if balanced != home && r.balancer.diversions.Take(now, limit, 1) {
 		return balanced, true

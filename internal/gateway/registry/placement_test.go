@@ -3,10 +3,10 @@ package registry
 import "testing"
 
 func TestImpairedCellAttractsNoRelays(t *testing.T) {
-	view := &cellView{demandShare: 0.25, loadShare: 0.2, relayShare: 0.25, capacityShare: 0.18}
-	healthyWeight := getBalanceWeight(view)
+	view := &cellView{shares: shares{demand: 0.25, load: 0.2, relays: 0.25, capacity: 0.18}, regionPool: &cellPool{}}
+	healthyWeight := view.getBalanceWeight()
 	view.summary.Impaired = true
-	if impairedWeight := getBalanceWeight(view); healthyWeight <= 1 || impairedWeight >= 1 {
+	if impairedWeight := view.getBalanceWeight(); healthyWeight <= 1 || impairedWeight >= 1 {
 		t.Errorf("healthyWeight = %v and impairedWeight = %v, expected above and below 1", healthyWeight, impairedWeight)
 	}
 }

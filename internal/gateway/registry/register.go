@@ -137,7 +137,7 @@ func (r *Registry) decideRegistration(now machine.Time, a *applicant) relaywire.
 	}
 	if target != r.config.Gateway {
 		r.counters.RedirectedCount++
-		return placement{target, ticket}.buildRedirect()
+		return cellTicket{target, ticket}.buildRedirect()
 	}
 	r.counters.AcceptedCount++
 	relay := r.findOrCreateRelay(now, a)

@@ -13,6 +13,7 @@ import (
 	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/relaywire"
 )
@@ -67,7 +68,7 @@ type Relay struct {
 	heartbeats, requests, introductions      machine.TokenBucket
 
 	// redirect is repeated to the relay for moveTimeout after moveTime.
-	redirect placement
+	redirect cellTicket
 	moveTime machine.Time
 }
 
@@ -86,6 +87,9 @@ type Counters struct {
 // Registry is a machine.Machine. Unless a method is documented as
 // goroutine-safe, it must be called on the host's event loop.
 type Registry struct {
+	// Redirector follows the fleet and SetUsage.
+	Redirector placement.Redirector
+
 	host    machine.Host
 	config  Config
 	entropy machine.Entropy
@@ -111,7 +115,8 @@ type Registry struct {
 	tickTime, verdictResumeTime machine.Time
 	fleet                       fleetView
 	balancer                    balancer
-	userRouter                  userRouter
+	headroomEstimator           placement.HeadroomEstimator
+	headroom                    float64
 	counters                    Counters
 }
 
@@ -139,6 +144,7 @@ func NewRegistry(host machine.Host, config Config) *Registry {
 		unregisteredLimiter: newSourceLimiter(unregisteredPerSecond, addressUnregisteredPerSecond, addressUnregisteredPerSecond),
 	}
 	r.SetManifest(config.Manifest)
+	r.fleet.probeSecret, r.fleet.probeIndex, r.balancer.refillCredit = relaywire.Token(r.random.Uint64()), r.random.IntN(maxRelayCount), r.random.Float64()
 	return r
 }
 
@@ -167,6 +173,7 @@ func (r *Registry) HandleDatagram(now machine.Time, source netip.AddrPort, datag
 	} else if packet, err := relaywire.ParsePacket(datagram); err == nil {
 		isAccepted = packet.Type == relaywire.TypeHello && r.handleHello(now, source, packet) ||
 			packet.Type == relaywire.TypeObservationRequest && r.handleObservationRequest(now, source, packet) ||
+			packet.Type == relaywire.TypeCookie && r.handlePeerCookie(source, packet) ||
 			packet.Type == relaywire.TypeRegister && r.handleRegister(now, source, packet)
 	}
 	if !isAccepted {
@@ -179,6 +186,7 @@ func (r *Registry) Advance(now machine.Time) machine.Time {
 	if now >= r.tickTime {
 		r.removeSilentRelays(now)
 		r.removeBannedRelays(now)
+		r.probePeers(now)
 		r.balanceCells(now)
 		r.tickTime = now.Add(tickInterval)
 	}

@@ -3,19 +3,21 @@ package registry
 import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
 )
 
-// BuildTable lists the classified relays that are not moving to another cell.
+// BuildTable lists the classified relays that a drain is not moving.
 // It fills the Summary's Gateway, RelayCount, ExcludedRelayCount, Capacity, Load
 // and Draining. The unproven relays of one prefix share one starting weight.
 func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 	summary := discovery.CellSummary{Gateway: r.config.Gateway, Draining: r.balancer.isDraining}
+	summary.Headroom, summary.SupplyCount, summary.ProtocolVersion = r.headroom, r.countSupply(now), wire.ProtocolVersion
 	entries := make([]discovery.TableEntry, 0, len(r.relays))
 	var unprovenIndexes []int
 	unprovenCountByGroup := map[uint32]int{}
 	for _, relay := range r.relays {
 		first, _ := relay.listEndpoints()
-		if !first.Address.IsValid() || relay.isMoving(now) {
+		if !first.Address.IsValid() || r.balancer.isDraining && relay.isMoving(now) {
 			continue
 		}
 		snapshot, group := relay.State.GetSnapshot(now), uint32(relay.group)

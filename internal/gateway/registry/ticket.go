@@ -20,13 +20,13 @@ const (
 	ticketLifetime = 24 * time.Hour
 )
 
-// placement is a gateway and the ticket for it.
-type placement struct {
+// cellTicket is a gateway and the ticket for it.
+type cellTicket struct {
 	gateway wire.GatewayID
 	ticket  []byte
 }
 
-func (p placement) buildRedirect() relaywire.Message {
+func (p cellTicket) buildRedirect() relaywire.Message {
 	return relaywire.Message{Kind: relaywire.KindRedirect, Gateway: p.gateway, Ticket: p.ticket}
 }
 

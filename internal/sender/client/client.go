@@ -29,6 +29,7 @@ type Config struct {
 	// ListenAddress is the local UDP address, by default [::]:0.
 	ListenAddress netip.AddrPort
 	Routes        []sender.Route
+	Region        string
 	// RetriesManifest lets Start succeed if the first download of the manifest fails. Flows are refused until a later one succeeds.
 	RetriesManifest bool
 	// Logger may be nil.
@@ -80,7 +81,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	}
 	lifetime, stop := context.WithCancel(context.Background())
 	senderConfig := sender.Config{
-		Credential: invitation.Credential, Manifest: cmp.Or(store.Get(), &identity.Manifest{}), Routes: config.Routes, Logger: logqueue.WrapLogger(config.Logger),
+		Credential: invitation.Credential, Manifest: cmp.Or(store.Get(), &identity.Manifest{}), Routes: config.Routes, Region: config.Region, Logger: logqueue.WrapLogger(config.Logger),
 		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, nil),
 	}
 	wrapper := fallback.NewSenderWrapper(endpoint, loop, senderConfig.Logger)

@@ -134,7 +134,7 @@ func (g lookupGenerator) sendLookups(ctx context.Context, load lookupLoad, users
 		arrival = arrival.Add(time.Duration(rand.ExpFloat64() / load.rate * float64(time.Second)))
 		time.Sleep(time.Until(arrival))
 		queue <- lookup{arrival, users[index%len(users)], discovery.LookupRequest{
-			Gateway: manifest.Gateways[rand.IntN(len(manifest.Gateways))].ID, Reachability: wire.Reachability(rand.IntN(4)),
+			Reachability: wire.Reachability(rand.IntN(4)),
 		}}
 	}
 	close(queue)

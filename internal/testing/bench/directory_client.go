@@ -108,7 +108,8 @@ func (c *lookupClient) sendLookup(next lookup) error {
 		}
 		return fmt.Errorf("unexpected status %s", response.Status)
 	}
-	candidates, err := discovery.ParseCandidatesInto(make([]discovery.Candidate, discovery.MaxCandidateCount), c.buffer.Bytes())
+	parsed, err := discovery.ParseLookupResponse(c.buffer.Bytes())
+	candidates := parsed.Candidates
 	isCorrupt := func(candidate discovery.Candidate) bool {
 		return binary.BigEndian.Uint64(candidate.Key[:]) != uint64(candidate.ID)
 	}

@@ -6,9 +6,9 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
+	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/nat"
@@ -16,31 +16,12 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-const (
-	// A cell is live for summaryLifetime after a push. Its table is served for tableLifetime.
-	summaryLifetime = 3 * time.Second
-	tableLifetime   = 3 * time.Minute
-	emptyRetryDelay = time.Second
-
-	// These estimate the bytes of an HTTPS request on a new connection, and of one item in it.
-	requestBytes, candidateBytes, introductionBytes = 2500, 56, 100
-)
+// These estimate the bytes of an HTTPS request on a new connection, and of one introduction in it.
+const requestBytes, introductionBytes = 2500, 100
 
 var errNoReplica = errors.New("no directory replica is running")
 
-type cellRecord struct {
-	gateway    *Gateway
-	summary    discovery.CellSummary
-	getSampler func() *discovery.Sampler
-	pushTime   machine.Time
-}
-
-func newCellRecord(source *Gateway, table discovery.CellTable) cellRecord {
-	getSampler := sync.OnceValue(func() *discovery.Sampler { return discovery.NewSampler(table) })
-	return cellRecord{gateway: source, summary: table.Summary, getSampler: getSampler}
-}
-
-// Directory models one replica with the production sampler, without HTTPS.
+// Directory runs the production cell cache and assignment of one replica, without HTTPS.
 type Directory struct {
 	Node
 	// LookupCount and IntroductionCount count the requests to all of the replica's processes.
@@ -50,18 +31,14 @@ type Directory struct {
 
 	key      ed25519.PrivateKey
 	endpoint *simulation.Endpoint
-	cells    []cellRecord
+	cells    *directory.CellCache
 }
 
 // Start runs a new process with empty state, after killing the previous one.
 func (d *Directory) Start() {
 	d.replaceProcess()
-	d.endpoint, d.cells = d.listen(servicePort), nil
+	d.endpoint, d.cells = d.listen(servicePort), directory.NewCellCache(d.supervisor.Now)
 	d.endpoint.Start(nat.NewResponder(d.endpoint, d.key))
-}
-
-func (d *Directory) findCell(id wire.GatewayID) int {
-	return slices.IndexFunc(d.cells, func(cell cellRecord) bool { return cell.gateway.ID == id })
 }
 
 func (d *Directory) callGateway(target *Gateway, callback func(now machine.Time)) {
@@ -72,33 +49,23 @@ func (d *Directory) callGateway(target *Gateway, callback func(now machine.Time)
 	})
 }
 
-func (d *Directory) storeCell(now machine.Time, record cellRecord) {
-	if d.Process.IsKilled() {
-		return
+// storeTable answers the push of source's process, which has read this replica's feed up to cursor.
+func (d *Directory) storeTable(source *Gateway, table *discovery.EncodedTable, cursor uint64, handleUpdate func(now machine.Time, update []byte)) {
+	if !d.Process.IsKilled() {
+		d.cells.StoreTable(table)
+		update := d.cells.AppendSummaries(nil, cursor, table.Summary)
+		d.callGateway(source, func(now machine.Time) { handleUpdate(now, update) })
 	}
-	record.pushTime = now
-	if index := d.findCell(record.gateway.ID); index >= 0 {
-		d.cells[index] = record
-	} else {
-		d.cells = append(d.cells, record)
-	}
-	var summaries []discovery.CellSummary
-	for _, cell := range d.cells {
-		if now.Sub(cell.pushTime) < summaryLifetime {
-			summaries = append(summaries, cell.summary)
-		}
-	}
-	d.callGateway(record.gateway, func(now machine.Time) { record.gateway.Machine.SetCells(now, summaries) })
 }
 
-func (d *Directory) answerLookup(now machine.Time, request discovery.LookupRequest) (response discovery.LookupResponse) {
-	d.LookupCount++
-	if index := d.findCell(request.Gateway); index >= 0 && now.Sub(d.cells[index].pushTime) < tableLifetime {
-		response.Candidates = d.cells[index].getSampler().Sample(request, rand.New(d.entropy))
-	} else {
-		response.RetryAfter = emptyRetryDelay
+func (d *Directory) answerLookup(client *DirectoryClient, request discovery.LookupRequest) ([]byte, error) {
+	if d.Process.IsKilled() {
+		return nil, errNoReplica
 	}
-	return response
+	if d.LookupCount++; d.IsOverloaded {
+		return nil, os.ErrDeadlineExceeded
+	}
+	return d.cells.AppendLookupResponse(nil, client.Deployment.Manifest, client.User, request, rand.New(d.entropy))
 }
 
 // DirectoryClient implements discovery.Directory for the sender on Host in Process.
@@ -106,6 +73,7 @@ type DirectoryClient struct {
 	Deployment *Deployment
 	Process    *simulation.Process
 	Host       machine.Host
+	User       wire.UserID
 	// Latency is the delay of each request and of each response.
 	Latency time.Duration
 	// OnBytes, unless nil, receives an estimate of each request's traffic.
@@ -133,17 +101,13 @@ func (c *DirectoryClient) countBytes(itemBytes int) {
 
 // Lookup implements discovery.Directory.
 func (c *DirectoryClient) Lookup(request discovery.LookupRequest, done func(machine.Time, discovery.LookupResponse, error)) {
-	c.callReplica(c.Process.GetWorld(), 0, func(now machine.Time, replica *Directory) {
-		response, err := discovery.LookupResponse{}, errNoReplica
-		if !replica.Process.IsKilled() {
-			response, err = replica.answerLookup(now, request), nil
-		}
-		if replica.IsOverloaded {
-			response, err = discovery.LookupResponse{}, os.ErrDeadlineExceeded
-		}
+	c.callReplica(c.Process.GetWorld(), 0, func(_ machine.Time, replica *Directory) {
+		content, err := replica.answerLookup(c, request)
 		replica.supervisor.GetWorld().Call(c.Process, c.Latency, func(machine.Time) {
+			var response discovery.LookupResponse
 			if err == nil {
-				c.countBytes(candidateBytes * len(response.Candidates))
+				c.countBytes(len(content))
+				response, err = discovery.ParseLookupResponse(content)
 			}
 			c.Host.Post(func(now machine.Time) { done(now, response, err) })
 		})
@@ -155,9 +119,9 @@ func (c *DirectoryClient) Introduce(id wire.GatewayID, introductions []discovery
 	introductions = slices.Clone(introductions)
 	c.countBytes(introductionBytes * len(introductions))
 	c.callReplica(c.Process.GetWorld(), 0, func(_ machine.Time, replica *Directory) {
-		if index := replica.findCell(id); index >= 0 && !replica.Process.IsKilled() {
+		if index := slices.IndexFunc(c.Deployment.Gateways, func(g *Gateway) bool { return g.ID == id }); index >= 0 && !replica.Process.IsKilled() {
 			replica.IntroductionCount++
-			target := replica.cells[index].gateway
+			target := c.Deployment.Gateways[index]
 			replica.callGateway(target, func(now machine.Time) {
 				for _, introduction := range introductions {
 					target.Machine.Introduce(now, introduction)

@@ -1,9 +1,11 @@
 package deployment
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
+	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
@@ -25,6 +27,8 @@ type Gateway struct {
 	deployment *Deployment
 	key        identity.NodeKey
 	endpoint   *simulation.Endpoint
+	// views holds the current process's copy of each directory's feed.
+	views []discovery.SummaryView
 }
 
 // shardHost is the event loop of a shard that sends from shard 0's address.
@@ -41,6 +45,7 @@ func (h shardHost) Send(destination netip.AddrPort, datagram []byte) {
 // Start runs a new process with empty state, after killing the previous one.
 func (g *Gateway) Start() {
 	g.replaceProcess()
+	g.views = make([]discovery.SummaryView, len(g.deployment.Directories))
 	config, probeEndpoint := &g.deployment.config, g.listen(probePort)
 	g.endpoint = g.listen(servicePort)
 	endpoints, shards := []*simulation.Endpoint{g.endpoint}, []gateway.ShardEnvironment{{Host: g.endpoint, Dialer: g}}
@@ -73,8 +78,20 @@ func (g *Gateway) pushTable(now machine.Time) {
 	if g.IsPartitioned {
 		return
 	}
-	record := newCellRecord(g, g.Machine.BuildTable(now))
-	for _, replica := range g.deployment.Directories {
-		g.callNode(&replica.Node, func(now machine.Time) { replica.storeCell(now, record) })
+	encoded, err := g.Machine.BuildTable(now).Encode()
+	table, parseError := discovery.ParseEncodedTable(encoded)
+	if err = errors.Join(err, parseError); err != nil {
+		panic(err)
+	}
+	for index, replica := range g.deployment.Directories {
+		view, source := &g.views[index], g.Machine
+		cursor := view.Cursor
+		g.callNode(&replica.Node, func(machine.Time) {
+			replica.storeTable(g, table, cursor, func(now machine.Time, update []byte) {
+				if view.ApplyUpdate(update) == nil && source == g.Machine {
+					source.SetCells(now, view.Cells)
+				}
+			})
+		})
 	}
 }

@@ -72,8 +72,8 @@ func TestFailoverCostsOneSpreadDirectoryRequestPerUser(t *testing.T) {
 func TestFailoverSkipsASecondDeadGateway(t *testing.T) {
 	cluster{gatewayCount: 3, relayCount: 48}.runTest(t, func(n *network, user *userNode) {
 		user.openIdleFlow()
-		for _, id := range n.deployment.Manifest.RankGateways(uint64(user.credential.Certificate.User))[:2] {
-			n.deployment.Gateways[id-1].Process.Kill()
+		for _, g := range user.listHomeGateways(2) {
+			g.Process.Kill()
 		}
 		user.waitForService(6 * time.Second)
 	})

@@ -44,7 +44,9 @@ type flow struct {
 	client, origin application
 	senderProcess  *simulation.Process
 	handle         *sender.Flow
-	gateway        *deployment.Gateway
+	// gateway serves the flow. dialingGateways adds those from which its open was withdrawn.
+	gateway         *deployment.Gateway
+	dialingGateways []*deployment.Gateway
 
 	startTime, endTime machine.Time
 	openDuration       time.Duration
@@ -76,15 +78,14 @@ func (n *network) dialOrigin(source *deployment.Gateway, target wire.Target, don
 		return
 	}
 	f := n.flows[target.Port-1]
-	n.require(f.gateway == nil, "second connect: %v", f)
-	f.gateway = source
+	f.recordConnect(source)
 	source.Process.Schedule(f.plan.connectDelay, func(now machine.Time) {
 		if f.plan.refusal != wire.ReasonNone {
 			done(now, nil, f.plan.refusal)
 			return
 		}
 		local, remote := simulation.NewSocketPair(source.Process, n.applications, f.plan.originSocket)
-		f.origin.startScript(remote)
+		f.acceptAtOrigin(source, remote)
 		done(now, local, wire.ReasonNone)
 	})
 }

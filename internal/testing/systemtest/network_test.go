@@ -38,6 +38,8 @@ type networkConfig struct {
 	seed                     uint64
 	gatewayCount, shardCount int
 	limits                   gateway.Limits
+	// regionCount defaults to one region per gateway.
+	regionCount int
 }
 
 // network is one simulated network and the observations of its checks.
@@ -68,7 +70,7 @@ func newNetwork(t testing.TB, config networkConfig) *network {
 	n.random, n.applications, n.world.Filter = rand.New(n.entropy), n.world.NewProcess(0), n.filterDatagram
 	var err error
 	n.deployment, err = deployment.Start(deployment.Config{
-		Gateways: n.placeNodes(roleGateway, cmp.Or(config.gatewayCount, 1)), Directories: n.placeNodes(roleDirectory, 1),
+		Gateways: n.placeNodes(roleGateway, cmp.Or(config.gatewayCount, 1), config.regionCount), Directories: n.placeNodes(roleDirectory, 1, 1),
 		ShardCount: config.shardCount, Limits: config.limits, DisablePooledState: config.seed%2 == 1,
 		Dial: n.dialOrigin, Seed: deployment.DrawSeed(n.entropy),
 	})
@@ -91,10 +93,10 @@ func runSeeds(t *testing.T, defaultCount uint64, test func(t *testing.T, seed ui
 	}
 }
 
-func (n *network) placeNodes(kind role, count int) (placements []deployment.Placement) {
+func (n *network) placeNodes(kind role, count, regionCount int) (placements []deployment.Placement) {
 	for index := range count {
 		placements = append(placements, deployment.Placement{
-			World: n.world, Address: n.allocateAddress(kind), ClockOffset: n.drawClockOffset(), Region: fmt.Sprint("region-", index),
+			World: n.world, Address: n.allocateAddress(kind), ClockOffset: n.drawClockOffset(), Region: fmt.Sprint("region-", index%cmp.Or(regionCount, count)),
 		})
 	}
 	return placements

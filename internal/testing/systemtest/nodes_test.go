@@ -104,7 +104,7 @@ func (u *userNode) restartSender() {
 	u.startProcess()
 	u.label.Generation++
 	n := u.network
-	u.directory = &deployment.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, Latency: 3 * u.link.Delay}
+	u.directory = &deployment.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, User: u.credential.Certificate.User, Latency: 3 * u.link.Delay}
 	u.sender = sender.New(hostile.LabelUser(u.host, u.label), sender.Config{
 		Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Seed: deployment.DrawSeed(n.entropy),
 		Directory: u.directory, Logger: slog.New(slog.NewTextHandler(&u.log, nil)),

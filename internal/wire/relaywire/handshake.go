@@ -7,6 +7,7 @@ import (
 	"github.com/flynn/noise"
 
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -33,13 +34,16 @@ type Registration struct {
 	Unavailable []wire.GatewayID
 	// Version is that of the relay's program. Only its first maxVersionSize bytes are sent.
 	Version string
+	// Preference is the relay's order of regions. It is never strict.
+	Preference placement.Preference
 }
 
 // The optional fields of a Registration. A released tag is never reused.
 const (
-	registrationRate    wire.OptionTag = 1
-	registrationTicket  wire.OptionTag = 2
-	registrationVersion wire.OptionTag = 48
+	registrationRate       wire.OptionTag = 1
+	registrationTicket     wire.OptionTag = 2
+	registrationVersion    wire.OptionTag = 48
+	registrationPreference wire.OptionTag = 32
 )
 
 func (r Registration) append(buffer []byte) []byte {
@@ -51,6 +55,7 @@ func (r Registration) append(buffer []byte) []byte {
 	buffer = wire.AppendUintOption(buffer, registrationRate, uint64(max(r.Rate, 0)))
 	buffer = wire.AppendBytesOption(buffer, registrationTicket, r.Ticket)
 	buffer = wire.AppendBytesOption(buffer, registrationVersion, []byte(r.Version[:min(len(r.Version), maxVersionSize)]))
+	buffer = wire.AppendBytesOption(buffer, registrationPreference, r.Preference.Append(nil))
 	return buffer
 }
 
@@ -68,6 +73,8 @@ func parseRegistration(payload []byte) (Registration, error) {
 		switch tag {
 		case registrationRate:
 			r.Rate = readRate(&value)
+		case registrationPreference:
+			r.Preference.Ranks = placement.ReadPreference(&value).Ranks
 		case registrationTicket:
 			r.Ticket = value.ReadRest()
 		case registrationVersion:

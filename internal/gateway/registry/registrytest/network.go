@@ -17,6 +17,7 @@ import (
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/nat"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/testing/simulation"
@@ -62,7 +63,7 @@ func NewNetwork(test testing.TB, seed byte, gatewayCount int, separateAddresses 
 		key, err := identity.GenerateNodeKey(n.Entropy)
 		n.checkError(err)
 		g := &Gateway{ID: wire.GatewayID(index + 1), key: key, network: n}
-		g.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(g.ID)}), ProbePort-1)
+		g.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, byte(g.ID >> 8), 2, byte(g.ID)}), ProbePort-1)
 		n.Gateways = append(n.Gateways, g)
 		n.Manifest.Gateways = append(n.Manifest.Gateways, identity.GatewayEntry{
 			ID: g.ID, Name: fmt.Sprint("gateway-", g.ID), Addresses: []netip.AddrPort{g.Address},
@@ -97,11 +98,13 @@ func (n *Network) checkError(err error) {
 func (n *Network) exchangeSummaries(now machine.Time) {
 	var published []discovery.CellSummary
 	for _, g := range n.Gateways {
-		if !g.Process.IsKilled() && !n.IsDirectoryDown {
-			summary := g.BuildTable(now).Summary
-			summary.UserCount, summary.FlowCount = g.UserCount, g.FlowCount
-			summary.Load = g.Load
-			published = append(published, summary)
+		if g.Process.IsKilled() {
+			continue
+		}
+		if g.SetUsage(now, g.UserCount, placement.Usage{IsImpaired: g.IsImpaired}); !n.IsDirectoryDown {
+			g.Summary = g.BuildTable(now).Summary
+			g.Summary.UserCount, g.Summary.FlowCount, g.Summary.Load, g.Summary.Impaired = g.UserCount, g.FlowCount, g.Load, g.IsImpaired
+			published = append(published, g.Summary)
 			g.SetCells(now, n.summaries)
 		}
 	}
@@ -180,7 +183,9 @@ type Gateway struct {
 	Process *simulation.Process
 	// Data receives the forwarded datagrams of registered relays.
 	Data *Peer
-	// UserCount, FlowCount and Load go into the gateway's summaries.
+	// Summary is the last one published. UserCount, FlowCount, Load and IsImpaired go into it.
+	Summary              discovery.CellSummary
+	IsImpaired           bool
 	UserCount, FlowCount int
 	Load                 wire.Rate
 

@@ -32,8 +32,8 @@ type Server struct {
 	// untagged holds the open connections whose tag has not been read.
 	untagged map[*connection]bool
 	// hasConnected is indexed by serial number minus one, and outlives the exchanges.
-	hasConnected    []bool
-	connectionCount int
+	hasConnected                    []bool
+	connectionCount, movedOpenCount int
 	// emptyEOFCount connections ended cleanly before their first byte, and emptyFlowCount flows ended without sending one.
 	emptyEOFCount, emptyFlowCount int
 	proxyClocks                   map[netip.Addr]*proxyClock
@@ -93,13 +93,16 @@ func (s *Server) claimExchange(now machine.Time, tag uint32) *Exchange {
 	return nil
 }
 
+// AddMovedOpens excuses one connection without bytes for each unanswered open that a sender repeated at another gateway.
+func (s *Server) AddMovedOpens(count int) { s.movedOpenCount += count }
+
 // Finish evaluates deferred flows, and counts the connections in excess of the opened flows. They are second
 // connects that carried no bytes and so named no flow.
 func (s *Server) Finish(now machine.Time) {
 	if s.usesProxy() {
 		s.finishReports(now)
 	}
-	for range s.connectionCount - len(s.hasConnected) {
+	for range s.connectionCount - len(s.hasConnected) - s.movedOpenCount {
 		detail := fmt.Sprintf("%d connections for %d flows", s.connectionCount, len(s.hasConnected))
 		s.recorder.RecordUnattributedViolation(now, checker.IntegrityErrors, detail)
 	}

@@ -2,6 +2,7 @@ package population
 
 import (
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 	"lirra.example/lirra/internal/wire"
 )
@@ -56,7 +57,7 @@ func deriveUserID(s *scenario.Scenario, userIndex int) wire.UserID {
 
 // GetUserGateway returns the first gateway in the rendezvous order of the user at userIndex.
 func GetUserGateway(s *scenario.Scenario, manifest *identity.Manifest, userIndex int) wire.GatewayID {
-	return manifest.RankGateways(uint64(deriveUserID(s, userIndex)))[0]
+	return placement.SelectCell(placement.ListCells(manifest), uint64(deriveUserID(s, userIndex)), placement.Preference{}).Gateway
 }
 
 // GetRelayGateway returns the home gateway of the relay slot at relayIndex in a run

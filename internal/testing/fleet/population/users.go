@@ -134,7 +134,9 @@ func (u *userSlot) stopSender(now machine.Time) {
 		return
 	}
 	u.sampleLink(now, now)
-	u.population.recordCounters("sender", u.sender.GetStatus(now).Counters)
+	counters := u.sender.GetStatus(now).Counters
+	u.population.recordCounters("sender", counters)
+	u.population.config.Origin.AddMovedOpens(int(counters.MovedOpens))
 	u.population.recordCounters("user_link", u.host.GetCounters(now))
 	u.host.Close()
 	u.sender.Close(now)

@@ -144,7 +144,7 @@ func (f *fleet) startWorker(index int, identities population.GroupIdentities) *w
 			// The production client selects a replica at random.
 			replica := f.deployment.Directories[meter.User.Index%len(f.deployment.Directories)]
 			latency := population.DirectoryRoundTrips * meter.GetRegionRTT(replica.Address) / 2
-			return &deployment.DirectoryClient{Deployment: f.deployment, Process: process, Host: host, Latency: latency, OnBytes: meter.AddBytes}
+			return &deployment.DirectoryClient{Deployment: f.deployment, Process: process, Host: host, User: meter.Credential.Certificate.User, Latency: latency, OnBytes: meter.AddBytes}
 		},
 	})
 	return w

@@ -1,0 +1,104 @@
+package directory
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/placement"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// userCellCount is the number of cells among which a user gets a primary and a standby.
+	userCellCount = 3
+	// standbyCandidateCount leaves a few live relays after several mean relay lifetimes.
+	standbyCandidateCount = 20
+	// landmarkCount is the number of relays through which a sender measures one region.
+	landmarkCount = 4
+)
+
+var errUnassignedCell = &discovery.StatusError{Code: http.StatusMisdirectedRequest, Message: "the gateway is not among the user's cells"}
+
+// AppendLookupResponse appends the answer to user's request: candidates of the requested gateway,
+// or of the user's primary if the request names none, and a standby.
+func (c *CellCache) AppendLookupResponse(buffer []byte, manifest *identity.Manifest, user wire.UserID, request discovery.LookupRequest, random *rand.Rand) ([]byte, error) {
+	list := c.listCells(manifest)
+	cells := list.cellsByProtocol[int(request.ProtocolVersion)]
+	if cells == nil {
+		cells = list.cells // The gateway's refusal then tells the user to upgrade.
+	}
+	userCells := listUserCells(cells, user, request.AssignmentRequest)
+	primary := request.Gateway
+	if primary == 0 && len(userCells) > 0 {
+		primary = userCells[0].Gateway
+	}
+	table := c.findTable(primary)
+	if table == nil {
+		return nil, errNoTable
+	}
+	if !containsGateway(userCells, primary) && !mayListCell(cells, user, primary) {
+		return nil, errUnassignedCell
+	}
+	buffer = discovery.AppendBatch(buffer, primary, func(buffer []byte) []byte { return table.AppendSample(buffer, request, random) })
+
+	var standby wire.GatewayID
+	if index := slices.IndexFunc(userCells, func(cell placement.Cell) bool { return cell.Gateway != primary }); index >= 0 {
+		standby = userCells[index].Gateway
+	}
+	buffer = c.appendBatch(buffer, standby, func(table *discovery.EncodedTable, buffer []byte) []byte {
+		return table.AppendPublicSample(buffer, request, standbyCandidateCount, random)
+	})
+	if request.NeedsLandmarks {
+		for _, region := range placement.ListRegions(cells) {
+			nearest := placement.SelectCell(cells, uint64(user), placement.RequireRegion(region))
+			buffer = c.appendBatch(buffer, nearest.Gateway, func(table *discovery.EncodedTable, buffer []byte) []byte {
+				return table.AppendLandmarks(buffer, request, landmarkCount, random)
+			})
+		}
+	}
+	return buffer, nil
+}
+
+// appendBatch appends an empty section unless gateway has a table.
+func (c *CellCache) appendBatch(buffer []byte, gateway wire.GatewayID, appendCandidates func(*discovery.EncodedTable, []byte) []byte) []byte {
+	table := c.findTable(gateway)
+	if table == nil {
+		gateway = 0
+	}
+	return discovery.AppendBatch(buffer, gateway, func(buffer []byte) []byte { return appendCandidates(table, buffer) })
+}
+
+// listUserCells returns the user's cells, best first. An avoided cell follows the other live ones.
+func listUserCells(cells []placement.Cell, user wire.UserID, request discovery.AssignmentRequest) []placement.Cell {
+	selected := placement.SelectCells(cells, uint64(user), request.Preference, userCellCount)
+	slices.SortStableFunc(selected, func(a, b placement.Cell) int {
+		return cmp.Or(cmp.Compare(max(a.State, placement.StateEmpty), max(b.State, placement.StateEmpty)),
+			cmp.Compare(slices.Index(request.Avoided, a.Gateway), slices.Index(request.Avoided, b.Gateway)))
+	})
+	return selected
+}
+
+func containsGateway(cells []placement.Cell, gateway wire.GatewayID) bool {
+	return slices.ContainsFunc(cells, func(cell placement.Cell) bool { return cell.Gateway == gateway })
+}
+
+// mayListCell reports whether gateway is one of the user's cells in its region, or would be if all live
+// cells had headroom. A user who has flows in an overloaded or draining cell still needs its relays.
+func mayListCell(cells []placement.Cell, user wire.UserID, gateway wire.GatewayID) bool {
+	var region placement.Preference
+	var liveCells []placement.Cell
+	for _, cell := range cells {
+		if cell.Gateway == gateway {
+			region = placement.RequireRegion(cell.Region)
+		}
+		if cell.Gateway == gateway || cell.State <= placement.StateOverloaded {
+			liveCells = append(liveCells, placement.Cell{Gateway: cell.Gateway, Region: cell.Region})
+		}
+	}
+	return containsGateway(placement.SelectCells(liveCells, uint64(user), region, userCellCount), gateway) ||
+		containsGateway(placement.SelectCells(cells, uint64(user), region, userCellCount), gateway)
+}

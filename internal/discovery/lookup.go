@@ -1,0 +1,114 @@
+package discovery
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"lirra.example/lirra/internal/placement"
+	"lirra.example/lirra/internal/wire"
+)
+
+// MaxAvoidedCount bounds AssignmentRequest.Avoided.
+const MaxAvoidedCount = 8
+
+// AssignmentRequest is the part of a lookup from which a directory selects the user's cells.
+type AssignmentRequest struct {
+	Preference placement.Preference
+	// ProtocolVersion is that of the sender's sessions.
+	ProtocolVersion uint8
+	// Avoided lists the gateways that failed or are overloaded, oldest first. It only reorders the user's cells.
+	Avoided []wire.GatewayID
+	// NeedsLandmarks asks for LookupResponse.Landmarks.
+	NeedsLandmarks bool
+}
+
+func (r AssignmentRequest) append(buffer []byte) []byte {
+	buffer = append(r.Preference.Append(buffer), r.ProtocolVersion, selectFlag(r.NeedsLandmarks, 1), byte(len(r.Avoided)))
+	for _, gateway := range r.Avoided {
+		buffer = binary.BigEndian.AppendUint32(buffer, uint32(gateway))
+	}
+	return buffer
+}
+
+func readAssignmentRequest(reader *wire.Reader) AssignmentRequest {
+	request := AssignmentRequest{Preference: placement.ReadPreference(reader), ProtocolVersion: uint8(reader.ReadUint(1)), NeedsLandmarks: reader.ReadUint(1)&1 != 0}
+	avoidedCount := reader.ReadUint(1)
+	if avoidedCount > MaxAvoidedCount {
+		reader.Fail()
+	}
+	for range min(avoidedCount, MaxAvoidedCount) {
+		request.Avoided = append(request.Avoided, wire.GatewayID(reader.ReadUint(4)))
+	}
+	return request
+}
+
+// Batch holds candidates of one cell.
+type Batch struct {
+	Gateway    wire.GatewayID
+	Candidates []Candidate
+}
+
+// AppendBatch encodes one section of a lookup's response, whose candidates appendCandidates encodes.
+// The first section is the primary, the second the standby, and any others are landmarks.
+func AppendBatch(buffer []byte, gateway wire.GatewayID, appendCandidates func(buffer []byte) []byte) []byte {
+	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(gateway)), 0, 0)
+	start := len(buffer)
+	if gateway != 0 {
+		buffer = appendCandidates(buffer)
+	}
+	binary.BigEndian.PutUint16(buffer[start-2:], uint16(len(buffer)-start))
+	return buffer
+}
+
+// ParseLookupResponse decodes the sections of AppendBatch.
+func ParseLookupResponse(data []byte) (LookupResponse, error) {
+	var batches []Batch
+	for reader := wire.NewReader(data); len(batches) < 2 || reader.Len() > 0 && len(batches) < 2+placement.MaxRegionCount; {
+		gateway := wire.GatewayID(reader.ReadUint(4))
+		candidates, err := ParseCandidates(reader.ReadBytes(int(reader.ReadUint(2))))
+		if err = cmp.Or(reader.Err(), err); err != nil {
+			return LookupResponse{}, fmt.Errorf("decode section %d of the lookup response: %w", len(batches), err)
+		}
+		batches = append(batches, Batch{gateway, candidates})
+	}
+	return LookupResponse{Gateway: batches[0].Gateway, Candidates: batches[0].Candidates, Standby: batches[1], Landmarks: batches[2:]}, nil
+}
+
+// AppendPublicSample appends up to count candidates, drawn by weight, that a sender can attach without an introduction.
+func (t *EncodedTable) AppendPublicSample(buffer []byte, request LookupRequest, count int, random *rand.Rand) []byte {
+	request.Reachability = wire.ReachabilitySymmetric
+	isDrawn := append(make([]bool, 0, 2048), make([]bool, len(t.bounds))...)
+	for _, index := range t.indexes.drawIndexes(make([]int32, 0, SampleSize), count, request, isDrawn, random) {
+		buffer = append(buffer, t.data[t.bounds[index].start:t.bounds[index].end]...)
+	}
+	return buffer
+}
+
+// AppendLandmarks appends the count candidates of a public sample that are nearest to their gateway.
+func (t *EncodedTable) AppendLandmarks(buffer []byte, request LookupRequest, count int, random *rand.Rand) []byte {
+	candidates, _ := ParseCandidates(t.AppendPublicSample(nil, request, SampleSize, random)) // ParseEncodedTable has validated them.
+	slices.SortStableFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.RTT, b.RTT) })
+	for index := range candidates[:min(len(candidates), count)] {
+		buffer = candidates[index].Append(buffer)
+	}
+	return buffer
+}
+
+// GetState returns the placement state of a cell that has recently pushed s.
+func (s *CellSummary) GetState() placement.State {
+	switch {
+	case s.Draining:
+		return placement.StateDraining
+	case s.RelayCount == 0:
+		return placement.StateEmpty
+	case s.Headroom < 0:
+		return placement.StateOverloaded
+	case s.Headroom > 0:
+		return placement.StateOpen
+	default:
+		return placement.StateFull
+	}
+}

@@ -1,0 +1,99 @@
+package registry
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
+)
+
+const (
+	// Other cells refill one for refillDuration after its drain has ended, or its
+	// supply ratio has been below placement.MinSupplyRatio for shortageDuration.
+	shortageDuration = 3 * time.Second
+	refillDuration   = time.Minute
+	// refillTimeConstant is the time in which all donors together would send a deficit.
+	// It is several times the age of a summary, so that the moves in progress cause no overshoot.
+	refillTimeConstant = 4 * time.Second
+	// refillTolerance is the fraction of its share that a refilled cell may lack.
+	refillTolerance = 0.03
+	// maxRefillRatio times its share of relays go to a cell whose relays are slower than the others'.
+	maxRefillRatio = 1.15
+)
+
+// updateRefill starts a refill. In a fleet without users only an empty cell needs one.
+func (c *cellView) updateRefill(now machine.Time, hasUsers bool) {
+	switch {
+	case c.shares.getSupplyRatio() >= placement.MinSupplyRatio || !hasUsers && c.summary.SupplyCount > 0:
+		c.shortageStart = 0
+	case c.shortageStart == 0:
+		c.shortageStart = now
+	case now.Sub(c.shortageStart) >= shortageDuration:
+		c.refillUntil = now.Add(refillDuration)
+	}
+}
+
+// getDonorPool returns c's region, or the fleet if all cells of that region are being refilled.
+func (f *fleetView) getDonorPool(c *cellView) *cellPool {
+	if c.regionPool.donorCount > 0 {
+		return c.regionPool
+	}
+	return &f.pool
+}
+
+// computeFairCount returns c's share of the relays of pool, once the mean number of users has returned to it.
+func (c *cellView) computeFairCount(pool *cellPool) float64 {
+	if c.shares.demand == 0 {
+		return 0
+	}
+	demand := max(c.shares.demand, pool.shares.demand/float64(pool.cellCount))
+	return float64(pool.relayCount) * demand / (pool.shares.demand + demand - c.shares.demand)
+}
+
+// computeRefillCount returns this gateway's part of the relays that c lacks. Each donor gives the same fraction of its own.
+func (f *fleetView) computeRefillCount(now machine.Time, c *cellView) float64 {
+	pool, own := f.getDonorPool(c), f.own
+	if now >= c.refillUntil || c == own || c.summary.Impaired || pool != &f.pool && pool != own.regionPool || own.summary.SupplyCount < 2 {
+		return 0
+	}
+	fairCount, count := c.computeFairCount(pool), float64(c.summary.SupplyCount)
+	if pool.isLoaded() && c.shares.capacity > 0 {
+		fairCount *= min(max(c.shares.relays/c.shares.capacity*pool.shares.capacity/pool.shares.relays, 1), maxRefillRatio)
+	}
+	ownCount := float64(own.summary.SupplyCount)
+	isOwnPoorer := (ownCount-1)*fairCount*pool.shares.demand < count*float64(pool.relayCount)*own.shares.demand
+	if count >= (1-refillTolerance)*fairCount || fairCount-count < 0.5 && count > 0 || isOwnPoorer {
+		return 0
+	}
+	return (fairCount - count) * ownCount / max(float64(pool.donorRelayCount), float64(pool.relayCount)/2, ownCount)
+}
+
+// refillCells moves registered relays to the cells that are being refilled.
+func (r *Registry) refillCells(now machine.Time) {
+	var targets []placement.Cell
+	var totalCount float64
+	for _, c := range r.fleet.cells {
+		if count := r.fleet.computeRefillCount(now, c); count > 0 {
+			targets, totalCount = append(targets, c.withWeight(count)), totalCount+count
+		}
+	}
+	perSecond := min(totalCount/refillTimeConstant.Seconds(), max(minMovesPerSecond, moveShare*float64(len(r.relays))))
+	// The credit starts at a random fraction, so that the donors of less than one relay each add up to the deficit.
+	if r.balancer.refillCredit += perSecond * tickInterval.Seconds(); r.balancer.refillCredit < 1 || len(targets) == 0 {
+		return
+	}
+	moveCount := int(r.balancer.refillCredit)
+	r.balancer.refillCredit -= float64(moveCount)
+	for _, candidate := range r.listMoveCandidates(now).candidates {
+		preference := candidate.relay.registration.Preference
+		target := r.fleet.findCell(placement.SelectCell(targets, uint64(candidate.relay.group), preference).Gateway)
+		// Only a shortage justifies a longer round trip.
+		if preference.GetRank(target.Region) > preference.GetRank(r.fleet.own.Region) && target.shortageStart == 0 {
+			continue
+		}
+		r.moveRelay(now, candidate.relay, target)
+		if moveCount--; moveCount == 0 {
+			return
+		}
+	}
+}

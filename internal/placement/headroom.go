@@ -1,0 +1,51 @@
+package placement
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+const (
+	// fullPressure is the pressure at which the headroom is zero. Requests slow down from there on, long before refusals start at 1.
+	fullPressure = 0.3
+	// impairedFullPressure applies instead to an impaired gateway, which arriving relays cannot relieve.
+	impairedFullPressure = 0.1
+	// The headroom falls from 1 to 0 between these fractions of a limit on flows or sessions.
+	ampleLimitShare, fullLimitShare = 0.7, 0.9
+	// MinSupplyRatio is the supply below which a cell has no headroom, and other cells send it registered relays.
+	MinSupplyRatio = 0.5
+	// headroomRecoveryTime is the time in which the headroom may rise from 0 to 1. It keeps
+	// users from returning as soon as their departure has ended the overload.
+	headroomRecoveryTime = 2 * time.Minute
+)
+
+// Usage describes the resources of a cell.
+type Usage struct {
+	// Pressure is the number of backlogged sessions, divided by that at which flows are refused.
+	Pressure float64
+	// LimitShare is the highest used fraction of a configured limit.
+	LimitShare float64
+	// SupplyRatio is the cell's share of the relays, divided by its share of the demand.
+	SupplyRatio float64
+	// IsImpaired means that the gateway's own machine or link limits the cell.
+	IsImpaired bool
+}
+
+// HeadroomEstimator reduces a gateway's Usage to the one value that it publishes. The headroom is 1 in an idle
+// cell and 0 in one that should get no further user. A negative value is the severity of an overload.
+type HeadroomEstimator struct {
+	// recoveredAt is the earliest time at which the headroom can be 1.
+	recoveredAt machine.Time
+}
+
+// Update returns the headroom at now.
+func (e *HeadroomEstimator) Update(now machine.Time, usage Usage) float64 {
+	headroom := min(1-usage.Pressure/fullPressure, (fullLimitShare-usage.LimitShare)/(fullLimitShare-ampleLimitShare))
+	if usage.IsImpaired {
+		headroom = min(headroom, 0, 1-usage.Pressure/impairedFullPressure)
+	}
+	recoveringHeadroom := 1 - e.recoveredAt.Sub(now).Seconds()/headroomRecoveryTime.Seconds()
+	e.recoveredAt = max(e.recoveredAt, now.Add(time.Duration((1-max(headroom, 0))*float64(headroomRecoveryTime))))
+	return min(headroom, recoveringHeadroom, max((usage.SupplyRatio-MinSupplyRatio)/(1-MinSupplyRatio), 0))
+}

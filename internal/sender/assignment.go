@@ -1,0 +1,175 @@
+package sender
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// The lookups of one search are a third of its duration apart, within these bounds.
+	minAssignmentInterval, maxAssignmentInterval = 750 * time.Millisecond, 16 * time.Second
+	// standbyLifetime is the mean age at which a sender that opens flows replaces its standby's candidates.
+	standbyLifetime = 12 * time.Minute
+)
+
+// assignment is an exit's exchange with the directories.
+type assignment struct {
+	// standby causes no traffic until a failover. It arrived at standbyAt, and is replaced after refreshAt.
+	standby              discovery.Batch
+	standbyAt, refreshAt machine.Time
+	avoided              []wire.GatewayID
+	// isPending is set during a request, and requestAt is the earliest time of the next one.
+	isPending bool
+	requestAt machine.Time
+	lastError error
+	// connectAt is when the search turned to a gateway, which gets half of the connect timeout before the next request.
+	connectAt machine.Time
+}
+
+func (a *assignment) avoid(gateway wire.GatewayID) {
+	a.avoided = append(slices.DeleteFunc(a.avoided, func(other wire.GatewayID) bool { return other == gateway }), gateway)
+	a.avoided = a.avoided[max(len(a.avoided)-discovery.MaxAvoidedCount, 0):]
+}
+
+// addJitter returns duration plus up to a half of it.
+func (s *Sender) addJitter(duration time.Duration) time.Duration {
+	return duration + time.Duration(s.windowConfig.Random.Int64N(int64(duration/2)+1))
+}
+
+// lookUp sends every lookup of the exit, whether it asks for an assignment or for the candidates of one window.
+func (e *exit) lookUp(request discovery.LookupRequest, done func(machine.Time, discovery.LookupResponse, error)) {
+	s := e.sender
+	request.Preference, request.Avoided, request.NeedsLandmarks = *e.getPreference(), slices.Clone(e.assignment.avoided), e.region == "" && s.needsLandmarks()
+	s.config.Directory.Lookup(request, func(now machine.Time, response discovery.LookupResponse, err error) {
+		e.assignment.lastError = err
+		s.startMeasurement(now, response.Landmarks)
+		if a := &e.assignment; err == nil && (request.Gateway == 0 || e.searchStart == 0) {
+			a.standby, a.standbyAt, a.refreshAt = response.Standby, now, now.Add(s.addJitter(standbyLifetime*4/5))
+		}
+		if e.searchStart == 0 {
+			e.assignment.avoided = nil
+		}
+		done(now, response, err)
+	})
+}
+
+func (e *exit) requestAssignment() {
+	s := e.sender
+	s.counters.Window.Lookups++
+	e.assignment.isPending = true
+	e.lookUp(s.windowConfig.BuildLookup(0), e.handleAssignment)
+}
+
+func (e *exit) handleAssignment(now machine.Time, response discovery.LookupResponse, err error) {
+	s, a := e.sender, &e.assignment
+	a.isPending = false
+	if e.searchStart == 0 {
+		return
+	}
+	a.requestAt = now.Add(s.addJitter(max(min(now.Sub(e.searchStart)/3, maxAssignmentInterval), minAssignmentInterval, response.RetryAfter)))
+	if err != nil {
+		e.isRedirected = false
+		return
+	}
+	assigned := s.connect(now, response.Gateway)
+	if assigned == nil {
+		a.avoid(response.Gateway) // SetManifest repeats the request.
+		return
+	}
+	// A window that is connecting has its own lookups, and each batch would renew its budget of attaches.
+	if assigned != e.active && assigned != e.next || assigned.isDelivering() {
+		assigned.window.SetCandidates(now, response)
+		a.connectAt = now
+	}
+	if e.active == nil || e.active == assigned {
+		e.active, e.isRedirected = assigned, false
+	} else if !e.next.isReady() {
+		e.next = assigned
+	}
+}
+
+// retryAssignments ends the backoff of every search.
+func (s *Sender) retryAssignments() {
+	for _, e := range s.exits {
+		e.assignment.requestAt = 0
+	}
+}
+
+func (e *exit) connectStandby(now machine.Time) {
+	a := &e.assignment
+	if a.standby.Gateway == e.active.gateway.ID || len(a.standby.Candidates) == 0 {
+		return
+	}
+	if e.next = e.sender.connect(now, a.standby.Gateway); e.next != nil {
+		e.next.window.AttachProvisionally(now, a.standby.Candidates, now.Sub(a.standbyAt))
+		a.connectAt = cmp.Or(e.searchStart, now)
+	}
+}
+
+func (e *exit) refreshStandby(now machine.Time) {
+	if a := &e.assignment; now >= a.refreshAt && a.standbyAt != 0 && len(e.sender.config.Manifest.Gateways) > 1 {
+		a.refreshAt = now.Add(standbyLifetime)
+		e.active.window.StartLookup(now)
+	}
+}
+
+// windowDirectory is the directory of all windows. The lookups of an active gateway also renew its exit's standby.
+type windowDirectory struct {
+	discovery.Directory
+	sender *Sender
+}
+
+// Lookup implements discovery.Directory.
+func (d windowDirectory) Lookup(request discovery.LookupRequest, done func(machine.Time, discovery.LookupResponse, error)) {
+	for _, e := range d.sender.exits {
+		if e.active != nil && e.active.gateway.ID == request.Gateway {
+			e.lookUp(request, done)
+			return
+		}
+	}
+	d.Directory.Lookup(request, done)
+}
+
+// handleRedirect applies a MessageRedirect of source.
+func (s *Sender) handleRedirect(source *gatewayConnection, cause wire.RedirectCause) {
+	source.isDraining = source.isDraining || cause == wire.RedirectDrain
+	for _, e := range s.exits {
+		if e.active == source && e.searchStart == 0 {
+			if e.isRedirected = true; cause == wire.RedirectOverload {
+				e.assignment.avoid(source.gateway.ID)
+			}
+		}
+	}
+	s.host.Wake()
+}
+
+// announcement is the last MessagePrimary of a connection.
+type announcement struct {
+	session    *transport.SenderSession
+	preference *placement.Preference
+	serial     uint64
+}
+
+// announcePreference tells the gateway when it has become the primary for preference, or for nothing if that is nil.
+func (c *gatewayConnection) announcePreference(now machine.Time, preference *placement.Preference) {
+	last := &c.announcement
+	if last.session != c.session {
+		*last = announcement{session: c.session}
+	}
+	if c.session == nil || last.preference == preference {
+		return
+	}
+	last.preference, last.serial = preference, last.serial+1
+	message := wire.Message{Kind: wire.MessagePrimary, Value: last.serial}
+	if preference != nil {
+		message.Payload = preference.Append(nil)
+	}
+	c.session.SendMessage(now, message)
+}

@@ -1,0 +1,230 @@
+package sender
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
+	"lirra.example/lirra/internal/sender/window"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// minConnectTimeout is the least time that a gateway gets for its first delivering relay.
+	minConnectTimeout = 3 * time.Second
+	// maxFailoverRTT is the round-trip time above which the six round trips of a failover exceed the promised 10 s.
+	// A queue then explains an outage as well as a dead gateway does, and a second session would lengthen it.
+	maxFailoverRTT = 10 * time.Second / 6
+	// idleFailoverSpread bounds the random delay of a failover for which no open waits. It
+	// spreads a cell's users over the time before their broken flows are opened again.
+	idleFailoverSpread = 5 * time.Second
+	// searchCheckInterval is the period of selectGateway while the active gateway does not deliver, or is being replaced.
+	searchCheckInterval = 250 * time.Millisecond
+)
+
+// exit holds the gateway for the new flows of one route region. It never ranks gateways: a search for
+// another one tries the standby from the last lookup, and whatever a directory assigns (docs/placement.md).
+type exit struct {
+	sender *Sender
+	// region is empty if any region may serve. Otherwise requiredRegion admits only that one.
+	region         string
+	requiredRegion placement.Preference
+	// active gets the new flows, and next is being connected to replace it.
+	active, next *gatewayConnection
+	// searchStart is zero unless the exit seeks a gateway.
+	searchStart machine.Time
+	// isRedirected is set from the request of a working active gateway until the end of the search.
+	isRedirected bool
+	assignment   assignment
+	opens        openQueue
+}
+
+func (s *Sender) findOrCreateExit(region string) *exit {
+	index := slices.IndexFunc(s.exits, func(e *exit) bool { return e.region == region })
+	if index < 0 {
+		created := &exit{sender: s, region: region, requiredRegion: placement.RequireRegion(placement.GetRegionID(region))}
+		index, s.exits = len(s.exits), append(s.exits, created)
+	}
+	return s.exits[index]
+}
+
+// logUnknownRegions only warns, because a newer manifest may add the region.
+func (s *Sender) logUnknownRegions() {
+	gateways := s.config.Manifest.Gateways
+	for _, route := range append([]Route{{Region: s.exits[0].region}}, s.config.Routes...) {
+		isInRegion := func(entry identity.GatewayEntry) bool { return strings.EqualFold(entry.Region, route.Region) }
+		if route.Region != "" && len(gateways) > 0 && !slices.ContainsFunc(gateways, isInRegion) {
+			s.config.Logger.Warn("the region of --region or a --route has no gateway, so its flows are refused", "region", route.Region)
+		}
+	}
+}
+
+// getPreference returns a value that never changes, so that pointers can be compared.
+func (e *exit) getPreference() *placement.Preference {
+	if e.region != "" {
+		return &e.requiredRegion
+	}
+	return e.sender.proximity.preference
+}
+
+func (s *Sender) getConnectTimeout(now machine.Time) time.Duration {
+	return max(minConnectTimeout, window.ConnectRoundTripCount*s.signalRTT.Get(now))
+}
+
+// isDelivering reports whether c, which may be nil, can transmit an open now.
+func (c *gatewayConnection) isDelivering() bool {
+	return c != nil && !c.isUnlisted && c.window.IsDelivering()
+}
+
+// isLeaving reports whether the gateway should get no new flows, even if it delivers.
+func (c *gatewayConnection) isLeaving() bool {
+	return c.isDraining || c.isUnlisted || c.refusal != wire.ReasonNone
+}
+
+func (c *gatewayConnection) isReady() bool { return c.isDelivering() && !c.isLeaving() }
+
+func (c *gatewayConnection) isInOutage() bool {
+	return c.session != nil && c.session.GetOutageStart() != 0
+}
+
+// hasFailed reports whether the gateway is leaving, has been in an outage for outageDelay, or has not connected in time.
+func (c *gatewayConnection) hasFailed(now machine.Time, outageDelay time.Duration) bool {
+	if c.isLeaving() {
+		return true
+	}
+	if c.isInOutage() {
+		if c.sender.signalRTT.Get(now) > maxFailoverRTT {
+			outageDelay += c.sender.getConnectTimeout(now) / 2
+		}
+		return now.Sub(c.session.GetOutageStart()) >= outageDelay
+	}
+	if c.hasLostSession && c.session == nil {
+		return c.window.GetRescueDuration(now) > minConnectTimeout
+	}
+	return c.window.GetRescueDuration(now) > c.sender.getConnectTimeout(now)
+}
+
+func (e *exit) advance(now machine.Time) machine.Time {
+	if e.sender.isClosed {
+		return e.opens.dispatch(now, nil, wire.ReasonShutdown, 0)
+	}
+	e.selectGateway(now)
+	target := e.active
+	if e.region == "" && e.sender.proximity.isFirstMeasurement() {
+		target = nil
+	}
+	deadline := e.opens.dispatch(now, target, e.getRefusal(), e.sender.getConnectTimeout(now))
+	if e.searchStart != 0 || e.active != nil && !e.active.isSuspended && !e.active.isDelivering() {
+		deadline = min(deadline, now.Add(searchCheckInterval))
+	}
+	return deadline
+}
+
+func (e *exit) selectGateway(now machine.Time) {
+	gateways := e.sender.config.Manifest.Gateways
+	if e.active == nil && len(gateways) == 1 && e.region == "" {
+		e.active = e.sender.connect(now, gateways[0].ID)
+	}
+	if e.active == nil {
+		if e.hasGateways() {
+			e.searchGateway(now)
+		}
+		return
+	}
+	if len(e.opens.pending) > 0 {
+		e.active.markUsed(now)
+		e.refreshStandby(now)
+	}
+	// A gateway that only paused keeps the users who had nothing to open.
+	isUrgent := e.active.isLeaving() || e.active.session == nil || !e.active.isDelivering() && e.opens.isWaiting()
+	hasFailed := e.active.hasFailed(now, 0) && (isUrgent || e.active.hasFailed(now, e.sender.idleFailoverDelay))
+	switch {
+	case e.active.isSuspended || len(gateways) == 1 && !e.isRedirected && !e.active.isDraining && !e.active.isUnlisted:
+		e.endSearch()
+	case e.next.isReady() && (e.isRedirected || isUrgent):
+		e.promoteNext(now)
+	case hasFailed:
+		if e.next == nil {
+			e.assignment.avoid(e.active.gateway.ID)
+			e.connectStandby(now)
+		}
+		e.searchGateway(now)
+	case e.isRedirected && (e.next == nil || !e.next.hasFailed(now, 0)),
+		e.searchStart != 0 && !e.active.isDelivering(),
+		!e.active.isInOutage() && e.active.window.GetRescueDuration(now) >= e.sender.getConnectTimeout(now)/2:
+		e.searchGateway(now)
+	default:
+		e.endSearch()
+	}
+}
+
+func (e *exit) hasGateways() bool {
+	return placement.SelectCell(placement.ListCells(e.sender.config.Manifest), 0, *e.getPreference()).Gateway != 0
+}
+
+// searchGateway asks a directory for an assignment when one is due, unless the user's own link may be down.
+func (e *exit) searchGateway(now machine.Time) {
+	e.searchStart = cmp.Or(e.searchStart, now)
+	var silence time.Duration
+	if e.active != nil {
+		silence = e.active.window.GetRescueDuration(now)
+	}
+	if e.next != nil && silence > 0 {
+		e.next.window.ExpectRelays(now.Add(-silence))
+	}
+	isLinkSilent := silence > 0 && silence < minPendingTimeout && now.Sub(e.sender.lastSignalAt) > silence
+	a := &e.assignment
+	isDue := now >= max(a.requestAt, a.connectAt.Add(e.sender.getConnectTimeout(now)/2))
+	if e.next.isReady() {
+		// The standby's window needs a whole batch, and the exit another standby.
+		isDue = now >= a.requestAt && a.standby.Gateway == e.next.gateway.ID
+	}
+	if !isDue || a.isPending || isLinkSilent {
+		return
+	}
+	if e.next != nil && e.next.hasFailed(now, 0) {
+		a.avoid(e.next.gateway.ID)
+	}
+	e.requestAssignment()
+}
+
+func (e *exit) endSearch() {
+	if e.searchStart != 0 {
+		e.next, e.searchStart, e.assignment.avoided = nil, 0, nil
+	}
+	e.isRedirected = false
+}
+
+func (e *exit) promoteNext(now machine.Time) {
+	if !e.active.isDelivering() {
+		e.opens.withdrawUnanswered(now)
+	}
+	e.active, e.next, e.searchStart, e.isRedirected = e.next, nil, 0, false
+	if e.assignment.standby.Gateway == e.active.gateway.ID {
+		e.assignment.standby = discovery.Batch{}
+		e.active.window.StartLookup(now)
+	}
+}
+
+// getRefusal returns the reason for which the exit refuses flows at once, or ReasonNone.
+func (e *exit) getRefusal() wire.Reason {
+	switch refusal, _ := errors.AsType[*discovery.StatusError](e.assignment.lastError); {
+	case refusal != nil && refusal.Code == http.StatusForbidden && (e.active == nil || e.active.session == nil):
+		return wire.ReasonUnauthorized
+	case e.active == nil && e.searchStart == 0:
+		return wire.ReasonGatewayUnreachable
+	case e.active == nil || e.active.session != nil:
+		return wire.ReasonNone
+	case e.active.refusal != wire.ReasonUnauthorized && (e.assignment.isPending || e.next != nil && e.next.refusal == wire.ReasonNone):
+		return wire.ReasonNone
+	default:
+		return e.active.refusal
+	}
+}

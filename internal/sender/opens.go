@@ -1,0 +1,64 @@
+package sender
+
+import (
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+// minPendingTimeout is the least time for which an open waits for a gateway. A slow link may double it.
+const minPendingTimeout = 9 * time.Second
+
+// openQueue holds the opens of one exit that may still change gateways.
+type openQueue struct {
+	// pending have no session yet. transmitted have one, and include some that are no longer movable.
+	pending, transmitted []*Flow
+}
+
+// dispatch fails the pending opens with refusal, or passes them to connection once it delivers. It returns the next timeout.
+func (q *openQueue) dispatch(now machine.Time, connection *gatewayConnection, refusal wire.Reason, connectTimeout time.Duration) machine.Time {
+	for len(q.transmitted) > 0 && !q.transmitted[0].isMovable() {
+		q.transmitted[0] = nil
+		q.transmitted = q.transmitted[1:]
+	}
+	// An observer may open further flows, which wait for the next call.
+	for range len(q.pending) {
+		flow, reason := q.pending[0], refusal
+		if reason == wire.ReasonNone && !connection.isDelivering() {
+			deadline := flow.createdAt.Add(min(max(minPendingTimeout, connectTimeout), 2*minPendingTimeout))
+			if now < deadline && len(q.pending) <= transport.MaxFlowCount {
+				return deadline
+			}
+			reason = wire.ReasonGatewayUnreachable
+		}
+		q.pending[0] = nil
+		q.pending = q.pending[1:]
+		if reason == wire.ReasonNone {
+			q.transmitted = append(q.transmitted, flow)
+			connection.session.AddFlow(now, flow.Flow)
+		} else {
+			flow.Fail(now, reason)
+		}
+	}
+	return machine.Never
+}
+
+// isWaiting reports whether an open would gain from another gateway.
+func (q *openQueue) isWaiting() bool {
+	return len(q.pending) > 0 || slices.ContainsFunc(q.transmitted, (*Flow).isMovable)
+}
+
+// withdrawUnanswered resets the movable opens at their gateway, and makes them pending again.
+func (q *openQueue) withdrawUnanswered(now machine.Time) {
+	withdrawn := slices.DeleteFunc(q.transmitted, func(flow *Flow) bool { return !flow.isMovable() })
+	for _, flow := range withdrawn {
+		previous := flow.Flow
+		flow.sender.counters.MovedOpens++
+		flow.startAttempt()
+		previous.Abort(now)
+	}
+	q.pending, q.transmitted = append(withdrawn, q.pending...), nil
+}

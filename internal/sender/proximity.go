@@ -1,0 +1,152 @@
+package sender
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// Each landmark gets up to landmarkRoundCount requests. The interval between them starts at landmarkInterval and doubles.
+	landmarkRoundCount = 3
+	landmarkInterval   = 500 * time.Millisecond
+	// measurementMargin is the time after the first answer in which the other regions can still answer.
+	measurementMargin      = 300 * time.Millisecond
+	minMeasurementInterval = time.Minute
+)
+
+// landmark is a public relay. It answers an Attach without a cookie, and keeps no state for it.
+type landmark struct {
+	discovery.Candidate
+	gateway     wire.GatewayID
+	region      placement.RegionID
+	hasAnswered bool
+}
+
+type landmarkRequest struct {
+	*landmark
+	sentAt machine.Time
+}
+
+// proximity ranks the regions by the round trip to their gateways. A sender never contacts a gateway,
+// so it adds its own round trip to a landmark to the one that the gateway has measured.
+type proximity struct {
+	// preference is replaced, and never changed.
+	preference *placement.Preference
+	// rtts holds the minimum of all samples that were taken at address.
+	rtts    map[placement.RegionID]time.Duration
+	address netip.Addr
+	// finishedAt is the end of the last measurement, or zero.
+	finishedAt machine.Time
+	// isRecent is set until the first lookup that ends minMeasurementInterval after finishedAt.
+	isRecent bool
+
+	// The other fields describe the running measurement.
+	landmarks         []landmark
+	requests          map[wire.AttachToken]landmarkRequest
+	roundCount        int
+	roundAt, finishAt machine.Time
+}
+
+func (p *proximity) isMeasuring() bool { return len(p.landmarks) > 0 }
+
+func (p *proximity) isFirstMeasurement() bool { return p.isMeasuring() && p.finishedAt == 0 }
+
+// hasMoved reports whether the sender's public IP address differs from that of the samples.
+func (s *Sender) hasMoved() bool {
+	return s.proximity.address.IsValid() && s.proximity.address != s.nat.GetAddress().Addr()
+}
+
+func (s *Sender) countRegions() int {
+	return len(placement.ListRegions(placement.ListCells(s.config.Manifest)))
+}
+
+func (s *Sender) needsLandmarks() bool {
+	p, regionCount := &s.proximity, s.countRegions()
+	return regionCount > 1 && !p.isMeasuring() && (len(p.rtts) < regionCount && !p.isRecent || s.hasMoved())
+}
+
+func (s *Sender) startMeasurement(now machine.Time, batches []discovery.Batch) {
+	p := &s.proximity
+	if p.isRecent = p.isRecent && now.Sub(p.finishedAt) < minMeasurementInterval; p.isMeasuring() {
+		return
+	}
+	for _, batch := range batches {
+		if entry := s.config.Manifest.FindGateway(batch.Gateway); entry != nil {
+			for _, candidate := range batch.Candidates {
+				p.landmarks = append(p.landmarks, landmark{Candidate: candidate, gateway: entry.ID, region: placement.GetRegionID(entry.Region)})
+			}
+		}
+	}
+	if !p.isMeasuring() {
+		return
+	}
+	if p.rtts == nil || s.hasMoved() {
+		p.rtts = map[placement.RegionID]time.Duration{}
+	}
+	p.requests, p.roundCount, p.roundAt, p.finishAt = map[wire.AttachToken]landmarkRequest{}, 0, now, machine.Never
+}
+
+// advanceMeasurement returns the time of its next step.
+func (s *Sender) advanceMeasurement(now machine.Time) machine.Time {
+	p := &s.proximity
+	switch {
+	case !p.isMeasuring():
+		return machine.Never
+	case now >= p.finishAt || now >= p.roundAt && p.roundCount == landmarkRoundCount:
+		s.finishMeasurement(now)
+		return machine.Never
+	case now >= p.roundAt:
+		p.roundAt = now.Add(landmarkInterval << p.roundCount)
+		p.roundCount++
+		// A random order keeps a burst of loss, or a slow uplink, from penalizing one region.
+		for _, index := range s.windowConfig.Random.Perm(len(p.landmarks)) {
+			target := &p.landmarks[index]
+			if target.hasAnswered {
+				continue
+			}
+			request := wire.Signal{Type: wire.TypeAttach, Token: wire.AttachToken(s.windowConfig.Random.Uint64()), Gateway: target.gateway}
+			p.requests[request.Token] = landmarkRequest{target, now}
+			s.host.Send(target.Address, request.Append(s.host.GetSendBuffer()))
+		}
+	}
+	return min(p.roundAt, p.finishAt)
+}
+
+// finishMeasurement repeats a first assignment, which had no preference. After a later one the gateway redirects the user.
+func (s *Sender) finishMeasurement(now machine.Time) {
+	p, e := &s.proximity, s.exits[0]
+	isFirst := p.isFirstMeasurement()
+	*p = proximity{preference: new(placement.RankRegions(p.rtts)), rtts: p.rtts, address: s.nat.GetAddress().Addr(), finishedAt: now, isRecent: true}
+	if ranks := p.preference.Ranks; isFirst && len(ranks) > 0 && (ranks[len(ranks)-1].Rank > 0 || len(ranks) < s.countRegions()) {
+		if e.active != nil && p.preference.GetRank(placement.GetRegionID(e.active.gateway.Region)) == 0 {
+			e.active.window.StartLookup(now)
+		} else {
+			e.active, e.assignment.requestAt = nil, 0
+		}
+	}
+}
+
+// handleLandmarkSignal reports whether signal answers a request of the running measurement.
+func (s *Sender) handleLandmarkSignal(now machine.Time, signal wire.Signal) bool {
+	p := &s.proximity
+	request, found := p.requests[signal.Token]
+	if !found {
+		return false
+	}
+	rtt := now.Sub(request.sentAt) + request.RTT
+	if previous, found := p.rtts[request.region]; !found || rtt < previous {
+		p.rtts[request.region] = rtt
+	}
+	s.signalRTT.AddSample(now, request.sentAt)
+	request.hasAnswered, p.finishAt = true, min(p.finishAt, now.Add(measurementMargin))
+	if !slices.ContainsFunc(p.landmarks, func(other landmark) bool { return !other.hasAnswered }) {
+		p.finishAt = now
+	}
+	return true
+}

@@ -1,0 +1,46 @@
+package systemtest
+
+import (
+	"slices"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/deployment"
+	"lirra.example/lirra/internal/testing/simulation"
+)
+
+// recordConnect allows one connect per gateway. An unanswered open that has moved belongs to the sender's current gateway.
+func (f *flow) recordConnect(source *deployment.Gateway) {
+	n := f.network
+	n.require(!slices.Contains(f.dialingGateways, source), "second connect: %v", f)
+	f.dialingGateways = append(f.dialingGateways, source)
+	if f.gateway != nil && (f.client.socket != nil || f.user.getStatus().Gateway != n.deployment.Manifest.FindGateway(source.ID).Name) {
+		return
+	}
+	if f.gateway = source; f.origin.socket != nil {
+		withdrawnOrigin{f, f.origin.socket}.watchSocket()
+		f.origin = application{script: f.plan.origin, flow: f, peer: &f.client, contentOffset: f.origin.contentOffset}
+	}
+}
+
+func (f *flow) acceptAtOrigin(source *deployment.Gateway, socket *simulation.Socket) {
+	if source == f.gateway {
+		f.origin.startScript(socket)
+	} else {
+		withdrawnOrigin{f, socket}.watchSocket()
+	}
+}
+
+// withdrawnOrigin checks that no byte arrives on the connection of a withdrawn open.
+type withdrawnOrigin struct {
+	flow   *flow
+	socket *simulation.Socket
+}
+
+func (o withdrawnOrigin) watchSocket() {
+	o.socket.SetHandler(o)
+	o.HandleSocketEvents(0, 0)
+}
+
+func (o withdrawnOrigin) HandleSocketEvents(machine.Time, machine.SocketEvents) {
+	o.flow.network.require(o.socket.GetReceivedBytes() == 0, "bytes reached the origin on two connections: %v", o.flow)
+}
