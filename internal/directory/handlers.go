@@ -121,9 +121,9 @@ func (s *Server) identifyGateway(request *apiRequest) wire.GatewayID {
 }
 
 func (s *Server) takeIntroductions(ctx context.Context, request *apiRequest) ([]byte, error) {
-	gateway := s.identifyGateway(request)
-	if gateway == 0 {
-		return nil, errUnauthorized
+	gateway, err := s.identifyPoller(request)
+	if err != nil {
+		return nil, err
 	}
 	ctx, stopWatching := request.connection.watchDisconnection(ctx)
 	defer stopWatching()

@@ -49,6 +49,25 @@ func (t *instanceTable) claimGateway(gateway wire.GatewayID, claimant gatewayIns
 	return nil
 }
 
+// checkPoll keeps a refused process from taking the other's introductions and queries.
+func (t *instanceTable) checkPoll(gateway wire.GatewayID, instanceID string) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.owners[gateway].id != instanceID && time.Since(t.duplicateTimes[gateway]) < summaryLifetime {
+		return errDuplicateGateway
+	}
+	return nil
+}
+
+// identifyPoller returns the gateway on whose behalf request polls.
+func (s *Server) identifyPoller(request *apiRequest) (wire.GatewayID, error) {
+	gateway := s.identifyGateway(request)
+	if gateway == 0 {
+		return 0, errUnauthorized
+	}
+	return gateway, s.instances.checkPoll(gateway, request.URL.Query().Get(discovery.InstanceParameter))
+}
+
 // listDuplicates returns the gateways for which claimGateway has just failed.
 func (t *instanceTable) listDuplicates() []wire.GatewayID {
 	t.mutex.Lock()

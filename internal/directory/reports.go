@@ -111,9 +111,9 @@ func (s *Server) answerReportRequest(ctx context.Context, request *apiRequest) (
 
 // pollQueries holds the request until a query awaits the gateway, for at most discovery.IntroductionPollDuration.
 func (s *Server) pollQueries(ctx context.Context, request *apiRequest) ([]byte, error) {
-	gateway := s.identifyGateway(request)
-	if gateway == 0 {
-		return nil, errUnauthorized
+	gateway, err := s.identifyPoller(request)
+	if err != nil {
+		return nil, err
 	}
 	var answers map[discovery.QueryID]discovery.Report
 	if err := request.readJSON(discovery.MaxTableSize, &answers); err != nil {

@@ -155,4 +155,6 @@ func TestSecondProcessWithAGatewaysKeyIsRefusedUnlessItHasTheRelays(t *testing.T
 			t.Error("the status does not name the duplicate")
 		}
 	}
+	status, _ := processes[0](http.MethodGet, discovery.IntroductionsPath+"?"+discovery.InstanceParameter+"=0", nil)
+	expectStatus(t, "the refused process's poll", status, http.StatusConflict)
 }

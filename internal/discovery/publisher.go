@@ -43,13 +43,14 @@ type Publisher struct {
 	// BuildReport, unless nil, answers the operator's queries.
 	BuildReport func(query ReportQuery) Report
 
-	instanceID string
+	// instanceQuery is the URL query that identifies this process.
+	instanceQuery string
 }
 
 // Run pushes tables and polls for introductions until ctx ends.
 func (p Publisher) Run(ctx context.Context) {
 	p.Logger = cmp.Or(p.Logger, slog.New(slog.DiscardHandler))
-	p.instanceID = rand.Text()
+	p.instanceQuery = "?" + InstanceParameter + "=" + rand.Text()
 	for ctx.Err() == nil {
 		p.runWithManifest(ctx, p.Store.Get())
 	}
@@ -96,7 +97,7 @@ func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string
 			return
 		case table = <-tables:
 		}
-		path := TablePath + "?" + CursorParameter + "=" + strconv.FormatUint(view.Cursor, 10) + "&" + InstanceParameter + "=" + p.instanceID
+		path := TablePath + p.instanceQuery + "&" + CursorParameter + "=" + strconv.FormatUint(view.Cursor, 10)
 		content, err := push.send(ctx, http.MethodPost, path, table)
 		if err == nil {
 			err = view.ApplyUpdate(content)
@@ -117,7 +118,7 @@ func (p Publisher) pollIntroductions(ctx context.Context, replica *Replica) {
 	poll := repeatedCall{replica: replica, holdDuration: IntroductionPollDuration}
 	for {
 		var introductions []Introduction
-		content, err := poll.send(ctx, http.MethodGet, IntroductionsPath, nil)
+		content, err := poll.send(ctx, http.MethodGet, IntroductionsPath+p.instanceQuery, nil)
 		if err == nil && json.Unmarshal(content, &introductions) == nil {
 			p.HandleIntroductions(introductions)
 		} else if !sleep(ctx, PushInterval) {

@@ -26,7 +26,7 @@ func (p Publisher) answerQueries(ctx context.Context, replica *Replica) {
 	poll := repeatedCall{replica: replica, holdDuration: IntroductionPollDuration}
 	for answers := map[QueryID]Report{}; p.BuildReport != nil && ctx.Err() == nil; {
 		var queries map[QueryID]ReportQuery
-		if exchangeJSON(ctx, poll.send, QueriesPath, answers, &queries) != nil {
+		if exchangeJSON(ctx, poll.send, QueriesPath+p.instanceQuery, answers, &queries) != nil {
 			sleep(ctx, PushInterval)
 		}
 		clear(answers)

@@ -72,7 +72,7 @@ func Run(ctx context.Context, node NodeConfig, role RoleConfig) error {
 	addressPath := filepath.Join(node.StateDirectory, processFileName)
 	processFileError := writeProcessFile(addressPath, server.GetAddress())
 	if processFileError != nil {
-		node.Logger.Warn("`lirra status` can find this node only with --admin", "error", processFileError)
+		node.Logger.Warn("`lirra status` may find this node only with --admin", "error", processFileError)
 	}
 	defer os.Remove(addressPath)
 	started, err := role.startService(ctx, node)

@@ -99,6 +99,7 @@ func (s *gatewayService) start(address netip.AddrPort) (err error) {
 func (s *gatewayService) close() error {
 	s.loops[0].Call(s.gateway.Close)
 	s.stop()
+	defer s.summary.Store(&discovery.CellSummary{})
 	return s.tasks.Wait()
 }
 

@@ -61,7 +61,15 @@ func writeProcessFile(path string, adminAddress netip.AddrPort) error {
 	if err != nil {
 		return err
 	}
-	return identity.ReplaceFile(path, append(content, '\n'))
+	content = append(content, '\n')
+	if err = identity.ReplaceFile(path, content); err == nil {
+		return nil
+	}
+	// A crashed process's file is wrong, and may free the space for this one.
+	if os.Remove(path) == nil {
+		_ = identity.ReplaceFile(path, content) // The first error names the disk.
+	}
+	return fmt.Errorf("the disk was not writable at the start: %w", err)
 }
 
 // ReadProcessInfo returns the ProcessInfo that a node wrote to stateDirectory.
