@@ -25,6 +25,7 @@ import (
 
 	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/fallback"
 	"lirra.example/lirra/internal/relay"
@@ -75,13 +76,16 @@ func Start(config Config) (*Relay, error) {
 	config.ListenAddress = endpoint.GetLocalAddress()
 	ctx, stop := context.WithCancel(context.Background())
 	r := &Relay{config: config, state: state, loop: loop, stop: stop, done: make(chan struct{}), isPaused: config.StartPaused, joinTime: netio.Now()}
-	wrapper := fallback.NewRelayWrapper(endpoint)
+	ports := nat.NewPortSet(endpoint, endpoint)
+	ports.ReturnsToFirstPort = true
+	wrapper := fallback.NewRelayWrapper(ports)
 	if _, err := loop.ListenTCP(config.ListenAddress, wrapper.AcceptConnection); err != nil {
 		config.Logger.Warn("users whose network blocks UDP cannot use this relay", "error", err)
 	}
 	r.core = relay.New(wrapper, r.buildCoreConfig(ctx))
 	wrapper.SetMachine(r.startDataCap(ctx))
-	endpoint.Start(wrapper)
+	ports.SetMachine(wrapper)
+	endpoint.Start(ports)
 	r.applyPause(r.joinTime)
 	r.tasks.Go(func() { r.pollManifest(ctx) })
 	go r.runLoop(ctx)

@@ -95,7 +95,7 @@ func (s *Server) queueIntroductions(request *apiRequest) ([]byte, error) {
 	if cell == nil || cell.table.Load().getSilence(s.cells.getTime()) >= summaryLifetime {
 		return nil, errNoTable
 	}
-	const maxBatchSize, maxSealedSize = 32, 128
+	const maxBatchSize, maxSealedSize = 32, 255
 	for _, introduction := range batch.Introductions[:min(len(batch.Introductions), maxBatchSize)] {
 		if len(introduction.Sealed) > maxSealedSize {
 			return nil, wire.ErrMalformed

@@ -53,14 +53,15 @@ func (r LookupRequest) getWeighting() byte {
 
 // Append encodes r after buffer.
 func (r LookupRequest) Append(buffer []byte) []byte {
-	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(r.Gateway)), byte(r.Reachability), r.getWeighting())
+	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(r.Gateway)), packClasses(r.Reachability, r.IPv6Reachability, r.NeedsHTTPSPort, r.CanTraverse), r.getWeighting())
 	return r.append(buffer)
 }
 
 // ParseLookupRequest reverses LookupRequest.Append.
 func ParseLookupRequest(data []byte) (LookupRequest, error) {
 	reader := wire.NewReader(data)
-	request := LookupRequest{Gateway: wire.GatewayID(reader.ReadUint(4)), Reachability: readReachability(&reader)}
+	request := LookupRequest{Gateway: wire.GatewayID(reader.ReadUint(4))}
+	request.Reachability, request.IPv6Reachability, request.NeedsHTTPSPort, request.CanTraverse = readClasses(&reader)
 	weighting := reader.ReadUint(1)
 	if weighting > 2 {
 		reader.Fail()
@@ -70,12 +71,23 @@ func ParseLookupRequest(data []byte) (LookupRequest, error) {
 	return request, reader.Err()
 }
 
-func readReachability(reader *wire.Reader) wire.Reachability {
-	value := reader.ReadUint(1)
-	if value >= uint64(reachabilityCount) {
+// packClasses puts two NAT classes of three bits each and two flags into one byte.
+func packClasses(first, second wire.Reachability, flags ...bool) byte {
+	packed := byte(first) | byte(second)<<3
+	for index, isSet := range flags {
+		if isSet {
+			packed |= 1 << (6 + index)
+		}
+	}
+	return packed
+}
+
+func readClasses(reader *wire.Reader) (first, second wire.Reachability, firstFlag, secondFlag bool) {
+	packed := reader.ReadUint(1)
+	if first, second = wire.Reachability(packed&7), wire.Reachability(packed>>3&7); max(first, second) > wire.ReachabilityNone {
 		reader.Fail()
 	}
-	return wire.Reachability(value)
+	return first, second, packed&(1<<6) != 0, packed&(1<<7) != 0
 }
 
 func appendRate(buffer []byte, rate wire.Rate) []byte {
@@ -87,14 +99,23 @@ func readRate(reader *wire.Reader) wire.Rate { return wire.Rate(reader.ReadUint(
 // Append encodes c after buffer.
 func (c *Candidate) Append(buffer []byte) []byte {
 	buffer = wire.AppendAddress(append(binary.BigEndian.AppendUint64(buffer, uint64(c.ID)), c.Key[:]...), c.Address)
-	buffer = appendRate(binary.BigEndian.AppendUint32(append(buffer, byte(c.Reachability)), c.Group), c.Capacity)
+	buffer = append(buffer, packClasses(c.Reachability, c.Alternate.Reachability, c.IsReserved, c.Alternate.Address.IsValid()))
+	if c.Alternate.Address.IsValid() {
+		buffer = wire.AppendAddress(buffer, c.Alternate.Address)
+	}
+	buffer = appendRate(binary.BigEndian.AppendUint32(buffer, c.Group), c.Capacity)
 	return binary.BigEndian.AppendUint16(buffer, uint16(min(max(c.RTT.Milliseconds(), 0), math.MaxUint16)))
 }
 
 func readCandidate(reader *wire.Reader) Candidate {
 	c := Candidate{ID: wire.RelayID(reader.ReadUint(8))}
 	reader.ReadInto(c.Key[:])
-	c.Address, c.Reachability, c.Group = reader.ReadAddress(), readReachability(reader), uint32(reader.ReadUint(4))
+	c.Address = reader.ReadAddress()
+	var hasAlternate bool
+	if c.Reachability, c.Alternate.Reachability, c.IsReserved, hasAlternate = readClasses(reader); hasAlternate {
+		c.Alternate.Address = reader.ReadAddress()
+	}
+	c.Group = uint32(reader.ReadUint(4))
 	c.Capacity, c.RTT = readRate(reader), time.Duration(reader.ReadUint(2))*time.Millisecond
 	return c
 }

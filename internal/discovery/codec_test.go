@@ -74,7 +74,7 @@ func FuzzParseLookup(f *testing.F) {
 	f.Add(buildTable(1).Entries[0].Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		request, err := discovery.ParseLookupRequest(data)
-		if err == nil && (request.Reachability > wire.ReachabilitySymmetric || !bytes.HasPrefix(data, request.Append(nil))) {
+		if err == nil && (request.Reachability > wire.ReachabilityNone || !bytes.HasPrefix(data, request.Append(nil))) {
 			t.Errorf("accepted %x as %+v", data, request)
 		}
 		candidates, _ := discovery.ParseCandidates(data)

@@ -79,9 +79,8 @@ func ParseLookupResponse(data []byte) (LookupResponse, error) {
 
 // AppendPublicSample appends up to count candidates, drawn by weight, that a sender can attach without an introduction.
 func (t *EncodedTable) AppendPublicSample(buffer []byte, request LookupRequest, count int, random *rand.Rand) []byte {
-	request.Reachability = wire.ReachabilitySymmetric
 	isDrawn := append(make([]bool, 0, 2048), make([]bool, len(t.bounds))...)
-	for _, index := range t.indexes.drawIndexes(make([]int32, 0, SampleSize), count, request, isDrawn, random) {
+	for _, index := range t.indexes.drawIndexes(make([]int32, 0, SampleSize), count, request, subsetPublic, isDrawn, random) {
 		buffer = append(buffer, t.data[t.bounds[index].start:t.bounds[index].end]...)
 	}
 	return buffer

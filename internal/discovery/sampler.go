@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"math/rand/v2"
 	"slices"
-	"sync"
+	"sync/atomic"
 
 	"lirra.example/lirra/internal/wire"
 )
@@ -16,25 +16,27 @@ const (
 	// unknown NAT class may turn out to reach no others.
 	minPublicCount        = 8
 	minUnknownPublicCount = 40
+	// A request may ask for this many further relays of the other subsets.
+	httpsPortCount   = 8
+	traversableCount = 16
 	// MaxCandidateCount is the size of the largest sample.
-	MaxCandidateCount = SampleSize + minUnknownPublicCount
+	MaxCandidateCount = SampleSize + minUnknownPublicCount + httpsPortCount + traversableCount
 
-	reachabilityCount = int(wire.ReachabilitySymmetric) + 1
+	reachabilityCount = int(wire.ReachabilityNone) + 1
 )
 
 // distribution holds the cumulative weights of a table for one kind of request.
 type distribution struct {
-	once       sync.Once
 	cumulative []float64
 	// guide[k] is the first index whose cumulative weight reaches k/len(cumulative) of the total.
 	guide []int32
 }
 
-func (d *distribution) buildTables(entries []entryWeights, request LookupRequest) {
+func (d *distribution) buildTables(entries []entryWeights, request LookupRequest, selected subset) {
 	d.cumulative, d.guide = make([]float64, len(entries)), make([]int32, len(entries)+2)
 	var total float64
 	for index := range entries {
-		total += getWeight(&entries[index], request)
+		total += getWeight(&entries[index], request, selected)
 		d.cumulative[index] = total
 	}
 	if total == 0 {
@@ -78,12 +80,16 @@ func (d *distribution) drawBatch(indexes []int32, random *rand.Rand) {
 
 // entryWeights is the part of a TableEntry that sampling reads.
 type entryWeights struct {
-	measured, advertised float32
-	reachability         wire.Reachability
+	measured, advertised     float32
+	classes                  classPair
+	isReserved, hasHTTPSPort bool
 }
 
 func (e *TableEntry) getWeights() entryWeights {
-	weights := entryWeights{advertised: float32(max(cmp.Or(e.AdvertisedRate, e.Capacity), 0)), reachability: e.Reachability}
+	weights := entryWeights{
+		advertised: float32(max(cmp.Or(e.AdvertisedRate, e.Capacity), 0)), isReserved: e.IsReserved, hasHTTPSPort: e.HasHTTPSPort(),
+		classes: classPair{e.FindEndpoint(wire.IPv4).Reachability, e.FindEndpoint(wire.IPv6).Reachability},
+	}
 	if e.hasValidWeight() {
 		weights.measured = e.Weight
 	}
@@ -92,8 +98,9 @@ func (e *TableEntry) getWeights() entryWeights {
 
 // indexSampler draws the indexes of table entries.
 type indexSampler struct {
-	entries       []entryWeights
-	distributions [3][reachabilityCount]distribution
+	entries []entryWeights
+	// distributions is indexed by weighting, subset and the sender's two classes. Few are ever built.
+	distributions [3][subsetCount][reachabilityCount][reachabilityCount]atomic.Pointer[distribution]
 }
 
 // Sampler draws candidates from one table. It is safe for concurrent use.
@@ -125,27 +132,38 @@ func (s *Sampler) Sample(request LookupRequest, random *rand.Rand) []Candidate {
 func (s *indexSampler) sampleIndexes(indexes []int32, request LookupRequest, random *rand.Rand) []int32 {
 	// The constant capacity keeps the flags of an ordinary cell on the stack.
 	isDrawn := append(make([]bool, 0, 2048), make([]bool, len(s.entries))...)
-	indexes = s.drawIndexes(indexes, SampleSize, request, isDrawn, random)
+	indexes = s.drawIndexes(indexes, SampleSize, request, subsetReachable, isDrawn, random)
 	missingCount := minPublicCount
 	if request.Reachability == wire.ReachabilityUnknown {
 		missingCount = minUnknownPublicCount
 	}
 	for _, index := range indexes {
-		if s.entries[index].reachability == wire.ReachabilityPublic {
+		if s.entries[index].getFactor(request.getClasses(), subsetPublic) > 0 {
 			missingCount--
 		}
 	}
-	request.Reachability = wire.ReachabilitySymmetric
-	return s.drawIndexes(indexes, missingCount, request, isDrawn, random)
+	indexes = s.drawIndexes(indexes, missingCount, request, subsetPublic, isDrawn, random)
+	if request.NeedsHTTPSPort {
+		indexes = s.drawIndexes(indexes, httpsPortCount, request, subsetHTTPSPort, isDrawn, random)
+	}
+	if request.CanTraverse {
+		indexes = s.drawIndexes(indexes, traversableCount, request, subsetTraversable, isDrawn, random)
+	}
+	return indexes
 }
 
 // drawIndexes appends up to count indexes that are not yet drawn.
-func (s *indexSampler) drawIndexes(indexes []int32, count int, request LookupRequest, isDrawn []bool, random *rand.Rand) []int32 {
+func (s *indexSampler) drawIndexes(indexes []int32, count int, request LookupRequest, selected subset, isDrawn []bool, random *rand.Rand) []int32 {
 	if count <= 0 || len(s.entries) == 0 {
 		return indexes
 	}
-	weights := &s.distributions[request.getWeighting()][request.Reachability]
-	weights.once.Do(func() { weights.buildTables(s.entries, request) })
+	slot := &s.distributions[request.getWeighting()][selected][request.Reachability][request.IPv6Reachability]
+	weights := slot.Load()
+	if weights == nil {
+		weights = &distribution{}
+		weights.buildTables(s.entries, request, selected)
+		slot.Store(weights)
+	}
 	if weights.cumulative[len(s.entries)-1] == 0 {
 		return indexes
 	}
@@ -172,7 +190,7 @@ func (s *indexSampler) drawIndexes(indexes []int32, count int, request LookupReq
 	}
 	var remaining []keyedIndex
 	for index := range s.entries {
-		if weight := getWeight(&s.entries[index], request); weight > 0 && !isDrawn[index] {
+		if weight := getWeight(&s.entries[index], request, selected); weight > 0 && !isDrawn[index] {
 			remaining = append(remaining, keyedIndex{random.ExpFloat64() / weight, index})
 		}
 	}
@@ -184,17 +202,8 @@ func (s *indexSampler) drawIndexes(indexes []int32, count int, request LookupReq
 	return indexes
 }
 
-// reachabilityFactors scales a relay's weight by the NAT classes of sender (row)
-// and relay (column). Each relay goes first to the senders who have no alternative to it.
-var reachabilityFactors = [reachabilityCount][reachabilityCount]float64{
-	wire.ReachabilityUnknown:   {1, 1, 1, 0.5},
-	wire.ReachabilityPublic:    {1, 0.7, 1, 4},
-	wire.ReachabilityCone:      {1, 1, 1, 0},
-	wire.ReachabilitySymmetric: {0, 1, 0, 0},
-}
-
-func getWeight(entry *entryWeights, request LookupRequest) float64 {
-	factor := reachabilityFactors[request.Reachability][entry.reachability]
+func getWeight(entry *entryWeights, request LookupRequest, selected subset) float64 {
+	factor := entry.getFactor(request.getClasses(), selected)
 	switch {
 	case request.Uniform:
 		return factor

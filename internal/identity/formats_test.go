@@ -140,7 +140,7 @@ func FuzzParseStrings(f *testing.F) {
 func FuzzOpenIntroduction(f *testing.F) {
 	network := identitytest.NewNetwork(1)
 	relay, address := network.Gateways[0].Exchange, netip.MustParseAddrPort("[2001:db8::9]:5000")
-	sealed := identitytest.RequireValue(identity.NewIntroductionKey([32]byte{9}).Seal(relay.Public, address, 77, network.Random))
+	sealed := identitytest.RequireValue(identity.NewIntroductionKey([32]byte{9}).Seal(relay.Public, identity.Introduction{Sender: address, Token: 77}, network.Random))
 	if len(sealed) > 100 || bytes.Contains(sealed, address.Addr().AsSlice()) {
 		f.Fatalf("the introduction of %d bytes is too long or reveals the address", len(sealed))
 	}
@@ -148,11 +148,11 @@ func FuzzOpenIntroduction(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		opened, token, err := identity.NewIntroductionKey(relay.Private).Open(data)
-		if err == nil && (opened != address || token != 77) || err != nil && bytes.Equal(data, sealed) {
-			t.Errorf("Open returned %v, %d, %v", opened, token, err)
+		opened, err := identity.NewIntroductionKey(relay.Private).Open(data)
+		if err == nil && (opened.Sender != address || opened.Token != 77) || err != nil && bytes.Equal(data, sealed) {
+			t.Errorf("Open returned %+v, %v", opened, err)
 		}
-		if _, _, err := identity.NewIntroductionKey(network.Gateways[1].Exchange.Private).Open(data); err == nil {
+		if _, err := identity.NewIntroductionKey(network.Gateways[1].Exchange.Private).Open(data); err == nil {
 			t.Error("another relay opened the introduction")
 		}
 	})

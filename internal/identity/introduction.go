@@ -40,8 +40,47 @@ func (k IntroductionKey) deriveCipher(peer []byte) (cipher.AEAD, error) {
 	return chacha20poly1305.New(key)
 }
 
-// Seal encrypts a sender's address and token so that only relay can read them.
-func (k IntroductionKey) Seal(relay wire.PublicKey, sender netip.AddrPort, token wire.AttachToken, random io.Reader) ([]byte, error) {
+// Introduction asks a relay to open its NAT toward a sender.
+type Introduction struct {
+	Sender netip.AddrPort
+	Token  wire.AttachToken
+	// Attestation, unless empty, is a directory's signature of Sender, and asks for a traversal.
+	Attestation []byte
+	// ProbesNearPorts limits that traversal to the ports around Sender's.
+	ProbesNearPorts bool
+}
+
+// The optional fields of an Introduction.
+const (
+	introductionAttestation wire.OptionTag = 1
+	introductionNearPorts   wire.OptionTag = 2
+)
+
+func (i Introduction) encode() []byte {
+	encoded := wire.AppendBytesOption(wire.AppendUint(wire.AppendAddress(nil, i.Sender), uint64(i.Token), 8), introductionAttestation, i.Attestation)
+	if i.ProbesNearPorts {
+		return wire.AppendUintOption(encoded, introductionNearPorts, 1)
+	}
+	return encoded
+}
+
+func parseIntroduction(plaintext []byte) (Introduction, error) {
+	reader := wire.NewReader(plaintext)
+	i := Introduction{Sender: reader.ReadAddress(), Token: wire.AttachToken(reader.ReadUint(8))}
+	for tag, value := reader.ReadOption(); tag != 0; tag, value = reader.ReadOption() {
+		switch tag {
+		case introductionAttestation:
+			i.Attestation = value.ReadRest()
+		case introductionNearPorts:
+			i.ProbesNearPorts = true
+		default:
+		}
+	}
+	return i, reader.Err()
+}
+
+// Seal encrypts introduction so that only relay can read it.
+func (k IntroductionKey) Seal(relay wire.PublicKey, introduction Introduction, random io.Reader) ([]byte, error) {
 	aead, err := k.deriveCipher(relay[:])
 	var nonce [chacha20poly1305.NonceSize]byte
 	if err == nil {
@@ -50,16 +89,15 @@ func (k IntroductionKey) Seal(relay wire.PublicKey, sender netip.AddrPort, token
 	if err != nil {
 		return nil, fmt.Errorf("seal introduction: %w", err)
 	}
-	plaintext := wire.AppendUint(wire.AppendAddress(nil, sender), uint64(token), 8)
-	return aead.Seal(append(k.private.PublicKey().Bytes(), nonce[:]...), nonce[:], plaintext, nil), nil
+	return aead.Seal(append(k.private.PublicKey().Bytes(), nonce[:]...), nonce[:], introduction.encode(), nil), nil
 }
 
 // Open reverses Seal.
-func (k IntroductionKey) Open(sealed []byte) (netip.AddrPort, wire.AttachToken, error) {
+func (k IntroductionKey) Open(sealed []byte) (Introduction, error) {
 	reader := wire.NewReader(sealed)
 	peer, nonce := reader.ReadBytes(len(wire.PublicKey{})), reader.ReadBytes(chacha20poly1305.NonceSize)
 	if reader.Err() != nil {
-		return netip.AddrPort{}, 0, reader.Err()
+		return Introduction{}, reader.Err()
 	}
 	var plaintext []byte
 	aead, err := k.deriveCipher(peer)
@@ -67,8 +105,7 @@ func (k IntroductionKey) Open(sealed []byte) (netip.AddrPort, wire.AttachToken, 
 		plaintext, err = aead.Open(nil, nonce, reader.ReadBytes(reader.Len()), nil)
 	}
 	if err != nil {
-		return netip.AddrPort{}, 0, fmt.Errorf("open introduction: %w", err)
+		return Introduction{}, fmt.Errorf("open introduction: %w", err)
 	}
-	reader = wire.NewReader(plaintext)
-	return reader.ReadAddress(), wire.AttachToken(reader.ReadUint(8)), reader.Err()
+	return parseIntroduction(plaintext)
 }

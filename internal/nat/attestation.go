@@ -3,10 +3,17 @@ package nat
 import (
 	"crypto/ed25519"
 	"net/netip"
+	"time"
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
+)
+
+// In a traversal, a relay sends up to TraversalProbeCount probes to an attested address within TraversalDuration.
+const (
+	TraversalProbeCount = 2048
+	TraversalDuration   = 10 * time.Second
 )
 
 // attestationRequestSize is the padded size of a request, which exceeds that of an Attestation.

@@ -21,8 +21,8 @@ func (t TimestampTokens) Build(now machine.Time) uint64 {
 	return uint64(t) + uint64(now/machine.Time(time.Microsecond))
 }
 
-// GetAge returns the time since the request with token was sent.
+// GetAge returns the time since the request with token was sent. All answers to one request give the same send time.
 func (t TimestampTokens) GetAge(now machine.Time, token uint64) (age time.Duration, isValid bool) {
 	microseconds := t.Build(now) - token
-	return time.Duration(microseconds) * time.Microsecond, microseconds <= uint64(maxAnswerDelay/time.Microsecond)
+	return time.Duration(microseconds)*time.Microsecond + time.Duration(now)%time.Microsecond, microseconds <= uint64(maxAnswerDelay/time.Microsecond)
 }

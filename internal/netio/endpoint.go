@@ -41,6 +41,7 @@ type Endpoint struct {
 	drainTime machine.Time
 	// shards lists the endpoints that share the local address, if there are several.
 	shards       []*Endpoint
+	config       ListenConfig
 	localAddress netip.AddrPort
 	inbox        inbox
 }
@@ -77,6 +78,7 @@ func ListenShardedUDP(loops []*Loop, address netip.AddrPort, config ListenConfig
 	endpoints := make([]*Endpoint, len(loops))
 	for index, loop := range loops {
 		endpoints[index] = loop.NewEndpoint()
+		endpoints[index].config = config
 		if len(loops) > 1 {
 			endpoints[index].shards = endpoints
 		}

@@ -127,7 +127,7 @@ func TestSpoofedAttachFloodIsBounded(t *testing.T) {
 func TestIntroductionOpensNATOnlyToPublicAddresses(t *testing.T) {
 	f := newFixture(t, relay.Config{}, link.Config{NAT: link.NATConfig{Kind: wire.ReachabilityCone, Filtering: true}})
 	introduceSender := func(s *testSender) wire.Signal {
-		sealed, err := identity.NewIntroductionKey([32]byte{1}).Seal(f.relay.Key.Public, s.GetLocalAddress(), s.token, f.Entropy)
+		sealed, err := identity.NewIntroductionKey([32]byte{1}).Seal(f.relay.Key.Public, identity.Introduction{Sender: s.GetLocalAddress(), Token: s.token}, f.Entropy)
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -47,7 +47,7 @@ type roundTrip struct {
 // recordAnswer returns the send time of the request with token, if that was recent.
 func (r *Relay) recordAnswer(now machine.Time, token relaywire.Token) (sendTime machine.Time, isValid bool) {
 	age, isValid := r.gatewayTokens.GetAge(now, uint64(token))
-	if sendTime = now.Add(-age); isValid && sendTime.Sub(r.rtt.sendTime) > time.Microsecond {
+	if sendTime = now.Add(-age); isValid && sendTime > r.rtt.sendTime {
 		r.rtt = roundTrip{sendTime, min(age, maxRTT)}
 	}
 	return sendTime, isValid

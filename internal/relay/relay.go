@@ -79,6 +79,7 @@ type Relay struct {
 
 	attachments attachmentTable
 	admission   admission
+	traversals  traversalTable
 	shaper      shaper
 	activity    activityMeter
 
@@ -147,7 +148,7 @@ func (r *Relay) Advance(now machine.Time) machine.Time {
 	if now >= r.attachments.sweepTime {
 		r.attachments.removeExpired(now)
 	}
-	return min(deadline, r.attachments.sweepTime)
+	return min(deadline, r.attachments.sweepTime, r.advanceTraversals(now))
 }
 
 // Leave tells the gateway and all senders that the relay exits. The caller

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"time"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -26,14 +27,17 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 	switch request.Type {
 	case wire.TypeAddressResponse:
 		return r.handleAddressResponse(now, request)
+	case wire.TypeClock:
+		return r.handleClock(now, request)
 	case wire.TypeDetach:
+		r.endTraversal(request.Token)
 		if existing != nil {
 			r.attachments.remove(existing)
 		}
 		return true
 	case wire.TypeAttach:
 		isVerified = isVerified || r.isCookieValid(now, source, request)
-	case wire.TypeReceiptRequest:
+	case wire.TypeReceiptRequest, wire.TypeAddressRequest:
 	default:
 		return false
 	}
@@ -47,6 +51,8 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 	switch {
 	case r.isPaused || existing != nil && existing.isClosing():
 		r.sendSignal(now, source, buildDetached(request.Token, wire.DetachLeaving))
+	case request.Type == wire.TypeAddressRequest:
+		r.sendSignal(now, source, wire.Signal{Type: wire.TypeAddressResponse, Token: request.Token, ObservedAddress: source})
 	case existing == nil && request.Type == wire.TypeAttach:
 		r.admitSender(now, source, request, isVerified)
 	case existing == nil:
@@ -137,28 +143,34 @@ func (r *Relay) handleIntroduction(now machine.Time, sealed []byte) {
 	}
 	r.admission.pendingIntroductionCount++
 	var (
-		sender netip.AddrPort
-		token  wire.AttachToken
-		err    error
+		opened   identity.Introduction
+		verified *traversal
+		err      error
 	)
-	key, retained := r.introductionKey, bytes.Clone(sealed)
-	r.host.Offload(func() { sender, token, err = key.Open(retained) }, func(now machine.Time) {
+	key, id, manifest, retained := r.introductionKey, r.id, r.config.Manifest, bytes.Clone(sealed)
+	r.host.Offload(func() {
+		opened, err = key.Open(retained)
+		verified = verifyTraversal(opened, manifest, id)
+	}, func(now machine.Time) {
 		r.admission.pendingIntroductionCount--
-		if err != nil || r.link == nil || !isAllowedSender(sender, r.link.address.Addr()) {
+		switch existing := r.attachments.byToken[opened.Token]; {
+		case err != nil || r.link == nil || !isAllowedSender(opened.Sender, r.link.gateway.Addresses):
 			r.counters.RejectedPackets++
-		} else if existing := r.attachments.byToken[token]; existing == nil || existing.toSender.destination != sender {
+		case verified != nil:
+			r.startTraversal(verified)
+		case existing == nil || existing.toSender.destination != opened.Sender:
 			r.admission.unansweredIntroductionCount++
-			r.sendChallenge(now, sender, token)
+			r.sendChallenge(now, opened.Sender, opened.Token)
 		}
 	})
 }
 
 // isAllowedSender keeps introductions from reaching the volunteer's own host and
 // LAN. Local addresses are allowed only in a network whose gateway has one too.
-func isAllowedSender(sender netip.AddrPort, gateway netip.Addr) bool {
-	isLocal := func(ip netip.Addr) bool { return ip.IsLoopback() || ip.IsPrivate() }
-	if isLocal(sender.Addr()) {
-		return sender.Port() != 0 && isLocal(gateway)
+func isAllowedSender(sender netip.AddrPort, gatewayAddresses []netip.AddrPort) bool {
+	isLocal := func(address netip.AddrPort) bool { return address.Addr().IsLoopback() || address.Addr().IsPrivate() }
+	if isLocal(sender) {
+		return sender.Port() != 0 && isLocal(wire.GetIPVersion(sender).FindAddress(gatewayAddresses))
 	}
 	return sender.Port() != 0 && sender.Addr().IsGlobalUnicast()
 }

@@ -26,6 +26,8 @@ type Counters struct {
 	RefusedAttachCount uint64
 	// RegistrationCount counts the accepted registrations.
 	RegistrationCount uint64
+	// TraversalProbeCount counts the probes to senders behind symmetric NATs.
+	TraversalProbeCount uint64
 }
 
 // Status is a snapshot of a Relay.

@@ -64,6 +64,8 @@ func (r *Relay) recordSurveyCookie(now machine.Time, source netip.AddrPort, cook
 	if survey.gateway == nil {
 		// The next round repeats a lost Hello.
 		survey.gateway, survey.source, survey.cookie, survey.finishTime = &gateways[index], source, cookie, now.Add(retransmitInterval)
+	} else if survey.gateway == &gateways[index] && wire.GetIPVersion(source) == wire.IPv6 {
+		survey.source, survey.cookie = source, cookie
 	}
 	if len(survey.rtts) >= survey.regionCount {
 		survey.finishTime = now

@@ -112,7 +112,7 @@ func (s *Sender) advanceMeasurement(now machine.Time) machine.Time {
 			}
 			request := wire.Signal{Type: wire.TypeAttach, Token: wire.AttachToken(s.windowConfig.Random.Uint64()), Gateway: target.gateway}
 			p.requests[request.Token] = landmarkRequest{target, now}
-			s.host.Send(target.Address, request.Append(s.host.GetSendBuffer()))
+			s.host.Send(s.nat.SelectPublicAddress(target.Candidate), request.Append(s.host.GetSendBuffer()))
 		}
 	}
 	return min(p.roundAt, p.finishAt)

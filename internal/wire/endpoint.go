@@ -42,3 +42,18 @@ func GetHostPrefix(ip netip.Addr) netip.Prefix {
 	ip = ip.Unmap()
 	return netip.PrefixFrom(ip, min(ip.BitLen(), 64)).Masked()
 }
+
+// ReachabilityNone is the class of a node in a family that it lacks.
+const ReachabilityNone = ReachabilitySymmetric + 1
+
+// CanReach reports whether nodes of classes r and peer may be able to exchange datagrams without a traversal.
+func (r Reachability) CanReach(peer Reachability) bool {
+	switch {
+	case r == ReachabilityNone || peer == ReachabilityNone:
+		return false
+	case r == ReachabilitySymmetric:
+		return peer == ReachabilityPublic
+	default:
+		return r != ReachabilityCone || peer != ReachabilitySymmetric
+	}
+}

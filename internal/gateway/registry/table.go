@@ -15,8 +15,9 @@ func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 	entries := make([]discovery.TableEntry, 0, len(r.relays))
 	var unprovenIndexes []int
 	unprovenCountByGroup := map[uint32]int{}
+	var classes [wire.ReachabilityNone]classTotals
 	for _, relay := range r.relays {
-		first, _ := relay.listEndpoints()
+		first, alternate := relay.listEndpoints()
 		if !first.Address.IsValid() || r.balancer.isDraining && relay.isMoving(now) {
 			continue
 		}
@@ -26,6 +27,7 @@ func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 			summary.ExcludedRelayCount++
 		} else if !snapshot.Silent {
 			summary.Capacity += snapshot.Capacity
+			classes[first.Reachability].addRelay(snapshot.Load, snapshot.Capacity)
 		}
 		if !snapshot.Proven {
 			unprovenIndexes = append(unprovenIndexes, len(entries))
@@ -33,7 +35,7 @@ func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 		}
 		entries = append(entries, discovery.TableEntry{
 			Candidate: discovery.Candidate{
-				ID: relay.ID, Key: relay.key, Address: first.Address, Reachability: first.Reachability,
+				ID: relay.ID, Key: relay.key, Address: first.Address, Reachability: first.Reachability, Alternate: alternate,
 				Group: group, Capacity: snapshot.Capacity, RTT: relay.rtt,
 			},
 			Weight:         snapshot.Weight,
@@ -43,6 +45,7 @@ func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 	for _, index := range unprovenIndexes {
 		entries[index].Weight /= float32(unprovenCountByGroup[entries[index].Group])
 	}
+	reservePublicRelays(entries, classes[wire.ReachabilityPublic], classes[wire.ReachabilityCone])
 	summary.RelayCount = len(entries)
 	return discovery.CellTable{Summary: summary, Entries: entries}
 }

@@ -16,6 +16,7 @@ import (
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/fallback"
 	"lirra.example/lirra/internal/sender"
@@ -84,12 +85,14 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		Credential: invitation.Credential, Manifest: cmp.Or(store.Get(), &identity.Manifest{}), Routes: config.Routes, Region: config.Region, Logger: logqueue.WrapLogger(config.Logger),
 		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, nil),
 	}
-	wrapper := fallback.NewSenderWrapper(endpoint, loop, senderConfig.Logger)
+	senderConfig.Ports = nat.NewPortSet(endpoint, endpoint)
+	wrapper := fallback.NewSenderWrapper(senderConfig.Ports, loop, senderConfig.Logger)
 	client := &Client{Opener: &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: senderConfig.Logger}, stop: stop, done: make(chan struct{})}
 	client.store, client.expiryTime = store, invitation.Credential.Certificate.ExpiryTime.Time()
 	client.manifestError = manifestError
 	wrapper.SetMachine(client.sender)
-	endpoint.Start(wrapper)
+	senderConfig.Ports.SetMachine(wrapper)
+	endpoint.Start(senderConfig.Ports)
 	store.Subscribe(func(manifest *identity.Manifest) {
 		endpoint.Post(func(machine.Time) { client.sender.SetManifest(manifest) })
 	})

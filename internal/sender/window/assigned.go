@@ -15,7 +15,8 @@ const agePerExtraAttach = 30 * time.Second
 
 // BuildLookup returns a request for the candidates of gateway.
 func (c *Config) BuildLookup(gateway wire.GatewayID) discovery.LookupRequest {
-	request := discovery.LookupRequest{Gateway: gateway, Reachability: c.NAT.GetReachability()}
+	request := discovery.LookupRequest{Gateway: gateway, CanTraverse: c.Ports != nil && c.NAT.families[wire.IPv4].isSymmetric}
+	c.NAT.describeInLookup(&request)
 	request.ProtocolVersion = wire.ProtocolVersion
 	return c.Policy.PrepareLookup(request)
 }

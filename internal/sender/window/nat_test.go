@@ -23,8 +23,22 @@ func TestNATFollowsThePluralityOfReports(t *testing.T) {
 			nat.Observe(netip.AddrPortFrom(address, uint16(1000+index)), netip.AddrPortFrom(address, port))
 		}
 		isSymmetric := nat.GetReachability() == wire.ReachabilitySymmetric
-		if isSymmetric != (testCase.expectedPort == 0) || !isSymmetric && nat.address.Port() != testCase.expectedPort {
-			t.Errorf("%s: class %v at port %d, expected port %d", testCase.name, nat.GetReachability(), nat.address.Port(), testCase.expectedPort)
+		if isSymmetric != (testCase.expectedPort == 0) || !isSymmetric && nat.families[wire.IPv4].address.Port() != testCase.expectedPort {
+			t.Errorf("%s: class %v at port %d, expected port %d", testCase.name, nat.GetReachability(), nat.families[wire.IPv4].address.Port(), testCase.expectedPort)
 		}
+	}
+}
+
+func TestSymmetricRelaysAreTriedAfterNetworkChange(t *testing.T) {
+	var nat NAT
+	endpoint := wire.Endpoint{Address: netip.MustParseAddrPort("192.0.2.1:9"), Reachability: wire.ReachabilitySymmetric}
+	for range maxSymmetricFailures {
+		nat.getFamily(endpoint.Address).recordSymmetricAttach(1, false)
+	}
+	if nat.canReachEndpoint(endpoint) {
+		t.Fatal("a symmetric relay is reachable after maxSymmetricFailures")
+	}
+	if nat.Invalidate(); !nat.canReachEndpoint(endpoint) {
+		t.Fatal("a symmetric relay is unreachable after Invalidate")
 	}
 }

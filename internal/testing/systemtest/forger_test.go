@@ -42,6 +42,7 @@ func (n *network) addForger(config link.Config) *forger {
 		LookupBackoff: &window.LookupBackoff{}, SignalRTT: &window.SignalRTT{},
 		Host: f.host, Directory: &deployment.DirectoryClient{Deployment: n.deployment, Process: f.process, Host: f.host},
 		Policy: window.Adaptive{}, NAT: &window.NAT{}, Relays: &window.RelayTable{}, Random: n.random, Entropy: n.entropy, Counters: &window.Counters{},
+		GetManifest:     func() *identity.Manifest { return n.deployment.Manifest },
 		IntroductionKey: identity.NewIntroductionKey(deployment.DrawSeed(n.entropy)),
 	}, n.deployment.Gateways[0].ID)
 	f.initiator = f.newInitiator()

@@ -32,9 +32,15 @@ const (
 	roleBystander
 )
 
-func getRole(address netip.AddrPort) role { return role(address.Addr().As4()[0]) }
+func getRole(address netip.AddrPort) role {
+	if address.Addr().Is6() {
+		return role(address.Addr().As16()[3]) // See link.GetIPv6Address.
+	}
+	return role(address.Addr().As4()[0])
+}
 
 type networkConfig struct {
+	isDualStack              bool
 	seed                     uint64
 	gatewayCount, shardCount int
 	limits                   gateway.Limits
@@ -72,7 +78,7 @@ func newNetwork(t testing.TB, config networkConfig) *network {
 	n.deployment, err = deployment.Start(deployment.Config{
 		Gateways: n.placeNodes(roleGateway, cmp.Or(config.gatewayCount, 1), config.regionCount), Directories: n.placeNodes(roleDirectory, 1, 1),
 		ShardCount: config.shardCount, Limits: config.limits, DisablePooledState: config.seed%2 == 1,
-		Dial: n.dialOrigin, Seed: deployment.DrawSeed(n.entropy),
+		IsDualStack: config.isDualStack, Dial: n.dialOrigin, Seed: deployment.DrawSeed(n.entropy),
 	})
 	n.requireNoError(err)
 	n.checkPeriodically(n.world.Now())

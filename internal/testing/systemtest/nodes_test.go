@@ -10,6 +10,7 @@ import (
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/deployment"
@@ -105,11 +106,13 @@ func (u *userNode) restartSender() {
 	u.label.Generation++
 	n := u.network
 	u.directory = &deployment.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, User: u.credential.Certificate.User, Latency: 3 * u.link.Delay}
-	u.sender = sender.New(hostile.LabelUser(u.host, u.label), sender.Config{
-		Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Seed: deployment.DrawSeed(n.entropy),
+	ports := nat.NewPortSet(u.host, u.host)
+	u.sender = sender.New(hostile.LabelUser(ports, u.label), sender.Config{
+		Ports: ports, Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Seed: deployment.DrawSeed(n.entropy),
 		Directory: u.directory, Logger: slog.New(slog.NewTextHandler(&u.log, nil)),
 	})
-	u.host.Start(u.sender)
+	ports.SetMachine(u.sender)
+	u.host.Start(ports)
 }
 
 func (u *userNode) String() string { return fmt.Sprint("user ", u.label.Index) }

@@ -10,6 +10,7 @@ import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
@@ -60,17 +61,26 @@ type directoryAccess struct {
 	*link.Host
 	user   *userSlot
 	client discovery.Directory
+	ports  *nat.PortSet
 }
 
 func newDirectoryAccess(user *userSlot) *directoryAccess {
-	return &directoryAccess{user.host, user, user.population.config.NewDirectory(user.host, &user.meter)}
+	return &directoryAccess{user.host, user, user.population.config.NewDirectory(user.host, &user.meter), nat.NewPortSet(user.host, user.host)}
 }
 
 // Send implements machine.Host. A sender's only datagrams to the operator are address requests to directories.
 func (a *directoryAccess) Send(destination netip.AddrPort, datagram []byte) {
 	if a.user.blockCount == 0 || !a.user.population.topology.operatorNodes.Get(destination).exists {
-		a.Host.Send(destination, datagram)
+		a.ports.Send(destination, datagram)
 	}
+}
+
+// getTraversalPorts returns nil on real sockets, where the probes of a traversal would reach other programs' ports.
+func (a *directoryAccess) getTraversalPorts() *nat.PortSet {
+	if !a.user.population.config.IsSimulated {
+		return nil
+	}
+	return a.ports
 }
 
 // Lookup implements discovery.Directory.

@@ -87,10 +87,11 @@ func (u *userSlot) startSender(now machine.Time) {
 	access := newDirectoryAccess(u)
 	u.sender = sender.New(hostile.LabelUser(access, hostile.User{Index: uint32(index), Generation: uint16(u.generation)}), sender.Config{
 		Credential: credential, Manifest: p.config.Manifest, Directory: access, Policy: u.newWindowPolicy(),
-		Seed: DeriveSeed(s, "sender seed", index, u.generation), Resources: p.resources,
+		Seed: DeriveSeed(s, "sender seed", index, u.generation), Resources: p.resources, Ports: access.getTraversalPorts(),
 	})
 	u.host.SetHandlerMemory(prefetch.GetBytes(access), prefetch.GetBytes(u.sender))
-	u.host.Start(u.sender)
+	access.ports.SetMachine(u.sender)
+	u.host.Start(access.ports)
 	if u.applications == nil {
 		u.applications = p.generator.AddUser(index, u.newDialer(), u.getLinkState)
 	} else {

@@ -1,0 +1,35 @@
+package registry
+
+import (
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// Public relays are reserved while they are more utilized than cone relays, and than minReservedUtilization.
+	minReservedUtilization = 0.4
+	// minConeRelayCount keeps the users of a small cell from losing most of their relays.
+	minConeRelayCount = 32
+)
+
+// classTotals sums the relays of one NAT class.
+type classTotals struct {
+	relayCount     int
+	load, capacity wire.Rate
+}
+
+func (t *classTotals) addRelay(load, capacity wire.Rate) {
+	t.relayCount, t.load, t.capacity = t.relayCount+1, t.load+load, t.capacity+capacity
+}
+
+func (t *classTotals) getUtilization() float64 { return float64(t.load) / float64(max(t.capacity, 1)) }
+
+// reservePublicRelays leaves scarce public relays to the users behind symmetric NATs, who can reach no others.
+func reservePublicRelays(entries []discovery.TableEntry, public, cone classTotals) {
+	if cone.relayCount < minConeRelayCount || public.getUtilization() <= max(cone.getUtilization(), minReservedUtilization) {
+		return
+	}
+	for index := range entries {
+		entries[index].IsReserved = entries[index].Reachability == wire.ReachabilityPublic
+	}
+}
