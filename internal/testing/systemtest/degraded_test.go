@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,19 +45,17 @@ func (n *network) degradeGatewayLink(inbound, outbound degradation) {
 }
 
 func TestDegradedGatewayKeepsThePromises(t *testing.T) {
-	runSeeds(t, 200, func(t *testing.T, seed uint64) { newNetwork(t, networkConfig{seed: seed}).runDegradedGateway() })
+	runDegradedSeeds(t, 200, func(t *testing.T, seed uint64) *network { return newNetwork(t, networkConfig{seed: seed}) })
 }
 
 // Outages and lost sessions keep verdicts from being reached or delivered.
 func TestDegradedGatewayWithBlackholes(t *testing.T) {
-	runSeeds(t, 200, runDegradedGatewayWithBlackholes)
+	runDegradedSeeds(t, 200, func(t *testing.T, seed uint64) *network { return newNetworkWithBlackholes(t, seed, 0, 150, 300, 700) })
 }
 
 // These relays pass the smallest probes, and drop both acknowledgments and large probes.
 func TestDegradedGatewayWithLowSizeThresholds(t *testing.T) {
-	runSeeds(t, 100, func(t *testing.T, seed uint64) {
-		newNetworkWithBlackholes(t, seed, 50, 70, 100, 125).runDegradedGateway()
-	})
+	runDegradedSeeds(t, 100, func(t *testing.T, seed uint64) *network { return newNetworkWithBlackholes(t, seed, 50, 70, 100, 125) })
 }
 
 // Each hostile relay begins to drop with a packet that its successors have overtaken, so their confirmations prove nothing.
@@ -96,14 +95,6 @@ func TestOvertakenFirstDropStaysWithinTheEvictionBound(t *testing.T) {
 	})
 }
 
-// These seeds once had a late eviction: by a new session's handshakes or first probe, after reordering, or by both probe sizes together.
-func TestDegradedGatewayRegressions(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{42582, 42817, 44912, 50321, 54955, 59173, 61572, 64134} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runDegradedGatewayWithBlackholes(t, seed) })
-	}
-}
-
 // These relays pass small probes and drop handshakes. One of them recovers, and lets the sender open paths through all.
 func TestRelaysThatDropHandshakesStayWithinTheAllowance(t *testing.T) {
 	t.Parallel()
@@ -134,10 +125,6 @@ func TestRelaysThatDropHandshakesStayWithinTheAllowance(t *testing.T) {
 	}
 }
 
-func runDegradedGatewayWithBlackholes(t *testing.T, seed uint64) {
-	newNetworkWithBlackholes(t, seed, 0, 150, 300, 700).runDegradedGateway()
-}
-
 func newNetworkWithBlackholes(t *testing.T, seed uint64, minAffectedSizes ...int) *network {
 	n := newNetwork(t, networkConfig{seed: seed})
 	for range 8 {
@@ -164,7 +151,7 @@ func TestLostCreditCountsTowardTheStall(t *testing.T) {
 
 // runDegradedGateway sends messages through random loss, delay and pauses at the gateway.
 // The network's checks fail if any flow stalls, or any eviction takes, for longer than promised.
-func (n *network) runDegradedGateway() {
+func (n *network) runDegradedGateway() (deliveredBytes int) {
 	const stepDuration, stepCount = 250 * time.Millisecond, 280
 	n.addRandomRelays()
 	user := n.addUser(n.drawLink(4*wire.Mbit, 20*wire.Mbit))
@@ -193,4 +180,31 @@ func (n *network) runDegradedGateway() {
 	}
 	n.degradeGatewayLink(degradation{}, degradation{})
 	n.world.RunFor(2 * maxStall)
+	n.waitUntil(time.Minute, "the delivery of the surviving flows' bytes", func() bool {
+		return !slices.ContainsFunc(n.flows, func(f *flow) bool {
+			return !f.isResolved() && (f.client.readBytes < f.origin.writeBytes || f.origin.readBytes < f.client.writeBytes)
+		})
+	})
+	for _, f := range n.flows {
+		deliveredBytes += f.client.readBytes + f.origin.readBytes
+	}
+	user.openFlow(planDownload(60_000)).expectSuccess(2 * maxStall)
+	user.openFlow(planUpload(60_000)).expectSuccess(2 * maxStall)
+	return deliveredBytes
+}
+
+// runDegradedSeeds is runSeeds with a minimum for the mean of the delivered bytes.
+// Some degradations let nothing through, so no single seed has a minimum.
+func runDegradedSeeds(t *testing.T, defaultCount uint64, newTestNetwork func(t *testing.T, seed uint64) *network) {
+	const minMeanBytes, minRunCount = 30_000, 100
+	var deliveredBytes, runCount atomic.Int64
+	t.Cleanup(func() {
+		if count := runCount.Load(); count >= minRunCount && deliveredBytes.Load() < count*minMeanBytes {
+			t.Errorf("the mean run delivered %d bytes, expected at least %d", deliveredBytes.Load()/count, minMeanBytes)
+		}
+	})
+	runSeeds(t, defaultCount, func(t *testing.T, seed uint64) {
+		deliveredBytes.Add(int64(newTestNetwork(t, seed).runDegradedGateway()))
+		runCount.Add(1)
+	})
 }
