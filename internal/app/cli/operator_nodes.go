@@ -37,7 +37,7 @@ SIGTERM or SIGINT starts a drain: users move to other gateways, and open flows g
 --drain-timeout to finish. A second signal exits at once.`,
 		Example: "  lirra gateway key\n  lirra gateway --manifest manifest.json",
 	}
-	settings := &daemon.GatewayConfig{}
+	settings := &daemon.GatewayConfig{HandleUnknownMessage: p.messageHandler}
 	command.AddCommand(newFlowsCommand(p.bindOperatorNode(command, settings, &settings.ManifestSource)))
 	flags, limits := command.Flags(), &settings.Limits
 	flags.Var(config.NewCount(&settings.LoopCount, 0, 0, daemon.MaxLoopCount), "loops", "number of event loops (default: one per core, at most 4)")

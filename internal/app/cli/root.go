@@ -17,6 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"lirra.example/lirra/internal/app/config"
+	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/wire"
 )
@@ -30,10 +31,11 @@ const (
 
 // program holds the settings that all commands share.
 type program struct {
-	version    string
-	configPath string
-	logLevel   slog.Level
-	logsJSON   bool
+	version        string
+	messageHandler gateway.MessageHandler
+	configPath     string
+	logLevel       slog.Level
+	logsJSON       bool
 	// logger is nil until newLogger.
 	logger *slog.Logger
 	// isConfigured separates usage errors from the failures of a running command.
@@ -41,7 +43,10 @@ type program struct {
 }
 
 // Run executes the process's command line and returns its exit status. An empty version selects the module's.
-func Run(version string) int {
+func Run(version string) int { return RunWithMessageHandler(version, nil) }
+
+// RunWithMessageHandler is Run with a value for gateway.Config.HandleUnknownMessage.
+func RunWithMessageHandler(version string, handler gateway.MessageHandler) int {
 	ctx, stop := signal.NotifyContext(context.Background(), listStopSignals()...)
 	defer stop()
 	// After the first signal, a second one has its default effect.
@@ -49,7 +54,7 @@ func Run(version string) int {
 	if info, isKnown := debug.ReadBuildInfo(); isKnown && version == "" {
 		version = info.Main.Version
 	}
-	p := &program{version: version}
+	p := &program{version: version, messageHandler: handler}
 	command, err := p.newRootCommand().ExecuteContextC(ctx)
 	logqueue.FlushLogger(p.logger)
 	switch {

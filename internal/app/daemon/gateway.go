@@ -48,6 +48,7 @@ type GatewayConfig struct {
 	// Limits.MaxFlowCount must be positive. It is lowered to fit the descriptor limit.
 	Limits                         gateway.Limits
 	SeparateAddresses, PooledState bool
+	HandleUnknownMessage           gateway.MessageHandler
 }
 
 // GetRole implements RoleConfig.
@@ -134,6 +135,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		ID: s.entry.ID, Key: s.key, Manifest: s.store.Get(), Limits: s.config.Limits, Logger: s.logger,
 		ProbeHost:         probeEndpoint,
 		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
+		HandleUnknownMessage: s.config.HandleUnknownMessage,
 	}
 	policy := egress.Config{Sources: s.config.EgressSources, Names: dns.NewCache(dns.LookUpSystem), Allow: s.config.EgressAllow, GetManifest: s.store.Get, FlowLog: s.flowLog, Logger: s.logger}
 	for index, loop := range s.loops {
