@@ -40,7 +40,7 @@ func (c countingCipher) Seal(buffer, nonce, plaintext, additionalData []byte) []
 
 // sealPing returns an authentic packet of the sender with the given path ID and number.
 func (p *testPair) sealPing(id wire.PathID, number wire.PacketNumber) []byte {
-	sender, path := &p.sender, &Path{leaseEnd: machine.Never, ID: id, Relay: 1, nextNumber: number, unpooled: &unpooledState{}}
+	sender, path := &p.sender, &Path{leaseStart: machine.Never, ID: id, Relay: 1, nextNumber: number, unpooled: &unpooledState{}}
 	sender.session.sealPacket(p.now, path, append(sender.session.beginPacket(path), byte(wire.FramePing)))
 	datagram := sender.sent
 	sender.sent, sender.sentSizes = nil, nil
@@ -132,7 +132,7 @@ func TestForgedPacketsDeriveOnlyTheNextKeys(t *testing.T) {
 	pair.requirePingAccepted(t, 1, 2)
 	for id := wire.PathID(1); id < 1<<16; id += wire.PathsPerEpoch / 2 {
 		for number := wire.PacketNumber(0); number < 1<<packetNumberBits; number += wire.PacketsPerEpoch / 2 {
-			header := pair.sender.session.beginPacket(&Path{leaseEnd: machine.Never, ID: id, nextNumber: number})
+			header := pair.sender.session.beginPacket(&Path{leaseStart: machine.Never, ID: id, nextNumber: number})
 			if pair.isAcceptedByGateway(append(header, make([]byte, 1+wire.TagSize)...)) {
 				t.Fatalf("the gateway accepted forged packet %d of path %d", number, id)
 			}

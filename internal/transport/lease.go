@@ -15,10 +15,15 @@ import (
 // The relay cannot have begun to drop before the oldest unvalidated packet of either end, and the path's
 // lease runs from that packet's send time. Nothing but a confirmation moves it. See docs/guarantees.md.
 const (
+	// evictionBound is the time from a relay's first drop after which it may get only allowanceRate.
+	evictionBound           = 15 * time.Second
+	allowanceRate wire.Rate = 150
 	// maxDelayVariation is the assumed difference between the delays of two packets on their way to a relay.
 	maxDelayVariation = 3 * time.Second
-	// leaseDuration lets the last packet reach the relay within the promised 15 s.
-	leaseDuration = 15*time.Second - maxDelayVariation
+	// leaseDuration lets the last packet reach the relay within evictionBound.
+	leaseDuration = evictionBound - maxDelayVariation
+	// baseDataAge is the age of a lease up to which a fast path carries data. It exceeds listedAge by two keepalive intervals.
+	baseDataAge = listedAge + 2*maxKeepaliveInterval
 	// maxReorderDelay is the longest time by which a packet is assumed to overtake another on its path.
 	maxReorderDelay = 5 * time.Second
 	// listedAge is the age from which a path report lists a path, so that it does not shorten the other paths' leases.
@@ -137,14 +142,19 @@ func (s *Session) applyPathReport(now machine.Time, report *wire.PathReport) {
 	}
 	peer.needsPathScan = len(report.Listed) > 0
 	for _, path := range s.paths {
-		index := slices.IndexFunc(report.Listed, func(entry wire.PathAge) bool { return entry.Path == path.getShortID() })
-		if path.lease.isListedByPeer = index >= 0; index >= 0 {
-			path.lease.peerSince = max(path.lease.peerSince, peer.ackSentAt.Add(-report.Listed[index].Age.GetDuration()))
-			// The packet may have arrived, and only its acknowledgment was lost.
-			path.received.requestReport()
-		}
-		s.checkLease(now, path)
+		s.applyPathAge(now, path, report)
 	}
+	s.resumeTransmission(now)
+}
+
+func (s *Session) applyPathAge(now machine.Time, path *Path, report *wire.PathReport) {
+	index := slices.IndexFunc(report.Listed, func(entry wire.PathAge) bool { return entry.Path == path.getShortID() })
+	if path.lease.isListedByPeer = index >= 0; index >= 0 {
+		path.lease.peerSince, s.peer.needsPathScan = max(path.lease.peerSince, s.peer.ackSentAt.Add(-report.Listed[index].Age.GetDuration())), true
+		// The packet may have arrived, and only its acknowledgment was lost.
+		path.received.requestReport()
+	}
+	s.checkLease(now, path)
 }
 
 // addClosingPath keeps path in the path reports until the peer confirms its end.

@@ -180,3 +180,32 @@ func TestLargeProbeNeedsTheEchoOfASmallOne(t *testing.T) {
 	}
 	pair.expectLargePackets(t, time.Second, 1)
 }
+
+func TestOvertakenReportGivesANewPathNoLease(t *testing.T) {
+	pair := newIdlePair(t)
+	sender, _ := pair.getSenderPath()
+	sender.transmitAck(pair.now)
+	earlier := slices.Clone(pair.sender.sent)
+	pair.sender.dropSentPackets()
+	path := sender.AddPath(pair.now, 1, relayAddress, 0, new(NewExpiredRelayBudget()))
+	sender.Advance(pair.now)
+	pair.deliver(&pair.sender, &pair.gateway, nil)
+	gateway := pair.gateway.session
+	if !gateway.HandlePacket(pair.now, relayAddress, wire.Route{}, earlier) || gateway.hasLease(pair.now, gateway.FindPath(path.ID)) {
+		t.Error("expected the gateway to accept the earlier report, and the path to have no lease")
+	}
+}
+
+func TestBunchedProbesGetOneEcho(t *testing.T) {
+	for _, size := range []int32{smallPacketSize, congestion.PacketSize} {
+		pair := newIdlePair(t)
+		sender, path := pair.getSenderPath()
+		for range 3 {
+			sender.sendProbe(pair.now, path, size, byte(wire.FrameRevalidation))
+		}
+		pair.now = pair.now.Add(leaseDuration)
+		if pair.deliver(&pair.sender, &pair.gateway, nil); len(pair.gateway.sentSizes) != 1 {
+			t.Errorf("the gateway sent echoes of %v bytes, expected one", pair.gateway.sentSizes)
+		}
+	}
+}

@@ -74,14 +74,21 @@ func (s *Session) admitPacket(now machine.Time, path *Path, size int32) bool {
 	return path.state != pathClosed && (size <= grantedSize || s.hasLease(now, path))
 }
 
+// getLeaseAge returns the age of path's lease. It may return too much, unless that is baseDataAge or more.
+func (s *Session) getLeaseAge(now machine.Time, path *Path) time.Duration {
+	if now.Sub(path.leaseStart) >= baseDataAge && path.lease.inheritedSince == 0 {
+		path.leaseStart = s.getLeaseStart(now, path)
+	}
+	return now.Sub(path.leaseStart)
+}
+
 // hasLease reports whether path's lease is valid. It leaves the transition after an expiry to the next Advance.
 func (s *Session) hasLease(now machine.Time, path *Path) bool {
-	if now >= path.leaseEnd && path.lease.inheritedSince == 0 {
-		if path.leaseEnd = s.getLeaseStart(now, path).Add(leaseDuration); now >= path.leaseEnd && path.state == pathActive {
-			s.monitor.timerAt = now
-		}
+	isValid := s.getLeaseAge(now, path) < leaseDuration
+	if !isValid && path.state == pathActive {
+		s.monitor.timerAt = now
 	}
-	return now < path.leaseEnd
+	return isValid
 }
 
 // checkLease applies the expiry or renewal of path's lease, and reports whether it is valid.
@@ -98,9 +105,18 @@ func (s *Session) checkLease(now machine.Time, path *Path) bool {
 	return true
 }
 
-// canSendData reports whether the scheduler may choose path.
+// canSendData reports whether the scheduler may choose path. Data stops before the lease ends, as early as the round trip allows.
 func (s *Session) canSendData(now machine.Time, path *Path) bool {
-	return path.state == pathActive && s.hasLease(now, path) && !path.IsRetiring(now)
+	if path.state != pathActive || path.IsRetiring(now) {
+		return false
+	}
+	age := s.getLeaseAge(now, path)
+	if age < baseDataAge {
+		return true
+	}
+	rtt := s.GetCongestedRTT(now)
+	s.peer.needsPathScan = true
+	return s.hasLease(now, path) && age < min(baseDataAge+2*rtt, evictionBound-rtt)
 }
 
 // canSendAsLastResort reports whether a path that carries no data may carry control frames, because the peer's packets arrive on it.
@@ -131,7 +147,7 @@ func (s *Session) resumeTransmission(now machine.Time) {
 // ResetPath forgets the losses of path and activates it, without a confirmation from the peer. That voids
 // the eviction bound, so only a window.Policy that serves as a baseline for measurements may call it.
 func (s *Session) ResetPath(now machine.Time, path *Path) {
-	if path.leaseEnd = now.Add(leaseDuration); !path.IsHealthy() {
+	if path.leaseStart = now; !path.IsHealthy() {
 		s.discardOlderThan(now, path, machine.Never)
 		path.state, path.window, path.lease, path.untrackedSince = pathValidating, congestion.NewWindow(), pathLease{peerSince: now}, 0
 		s.applyPathEvent(now, path, eventConfirmed)

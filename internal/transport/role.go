@@ -29,8 +29,8 @@ type role interface {
 	revalidatePath(now machine.Time, path *Path)
 	// handleEcho receives the answer to a revalidation probe.
 	handleEcho(now machine.Time, path *Path, size int32, largeAge wire.Age)
-	// getKeepaliveTime returns the time of the keepalive that follows one that was sent now.
-	getKeepaliveTime(now machine.Time) machine.Time
+	// scheduleKeepalive returns the time of the keepalive that follows one that was sent now.
+	scheduleKeepalive(now machine.Time) machine.Time
 	// IsLinkSilent reports whether the end's own link may be down.
 	IsLinkSilent() bool
 }
@@ -74,5 +74,5 @@ func (*gatewaySession) getWaitStart(now machine.Time) machine.Time      { return
 func (*gatewaySession) releasePath(machine.Time, *Path)                 {}
 func (*gatewaySession) revalidatePath(machine.Time, *Path)              {}
 func (*gatewaySession) handleEcho(machine.Time, *Path, int32, wire.Age) {}
-func (*gatewaySession) getKeepaliveTime(machine.Time) machine.Time      { return machine.Never }
+func (*gatewaySession) scheduleKeepalive(machine.Time) machine.Time     { return machine.Never }
 func (*gatewaySession) IsLinkSilent() bool                              { return false }
