@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lirra.example/lirra/internal/app/cli"
+	"lirra.example/lirra/internal/app/cmdline"
 	"lirra.example/lirra/internal/testing/fleet/policy"
 	"lirra.example/lirra/internal/testing/fleet/runner"
 	"lirra.example/lirra/internal/testing/fleet/worker"
@@ -24,7 +25,7 @@ import (
 func main() {
 	// Without a lirra executable, the runner starts this one as its gateways and directories.
 	if len(os.Args) > 1 && (os.Args[1] == "gateway" || os.Args[1] == "directory") {
-		os.Exit(cli.RunWithMessageHandler("", policy.HandleGatewayMessage))
+		os.Exit(cmdline.Run("", cli.BuildFeatures(policy.HandleGatewayMessage)))
 	}
 	os.Exit(executeCommand())
 }

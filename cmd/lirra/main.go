@@ -2,12 +2,14 @@
 package main
 
 import (
+	_ "net/http/pprof" // The admin port serves its handlers.
 	"os"
 
 	"lirra.example/lirra/internal/app/cli"
+	"lirra.example/lirra/internal/app/cmdline"
 )
 
 // version is set by deploy/build-release.sh.
 var version string
 
-func main() { os.Exit(cli.Run(version)) }
+func main() { os.Exit(cmdline.Run(version, cli.BuildFeatures(nil))) }

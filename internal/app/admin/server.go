@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"net/http/pprof"
 	"net/netip"
 	"time"
 
@@ -94,10 +93,10 @@ func buildHandler(content Content) http.Handler {
 		}
 		fmt.Fprintln(writer, "ready")
 	})
-	// pprof.Cmdline is omitted because the command line may hold an invitation or a password.
-	mux.HandleFunc("GET "+profilePath, pprof.Index)
-	mux.HandleFunc("GET "+profilePath+"profile", pprof.Profile)
-	mux.HandleFunc("GET "+profilePath+"trace", pprof.Trace)
+	// Profiles exist only in a program that imports net/http/pprof, which adds 0.4 MB.
+	mux.Handle("GET "+profilePath, http.DefaultServeMux)
+	// The command line may hold an invitation or a password.
+	mux.Handle("GET "+profilePath+"cmdline", http.NotFoundHandler())
 	for pattern, handler := range content.Handlers {
 		mux.Handle(pattern, handler)
 	}

@@ -9,8 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lirra.example/lirra/internal/app/cmdline"
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/gateway/flowlog"
 )
 
@@ -24,7 +26,7 @@ func parseDestinationFilter(text string) (func(flowlog.Record) bool, error) {
 	return func(record flowlog.Record) bool { return prefix.Contains(record.Destination.Addr()) }, err
 }
 
-func newFlowsCommand(node *daemon.NodeConfig) *cobra.Command {
+func newFlowsCommand(node *lifecycle.NodeConfig) *cobra.Command {
 	var center time.Time
 	var window time.Duration
 	command := &cobra.Command{
@@ -42,12 +44,12 @@ func newFlowsCommand(node *daemon.NodeConfig) *cobra.Command {
 			} else if logStart.IsZero() {
 				return fmt.Errorf("%s holds no records: `lirra network set-flow-log` enables the log, and --state-dir selects the gateway", directory)
 			}
-			t := newTable(command.OutOrStdout())
-			t.addField("Searched", "%s to %s", formatUTC(center.Add(-window)), formatUTC(center.Add(window)))
-			t.addRow("Log begins", formatUTC(logStart))
-			t.addHeader("TIME", "USER ID", "NETWORK", "DESTINATION", "SOURCE")
+			t := cmdline.NewTable(command.OutOrStdout())
+			t.AddField("Searched", "%s to %s", formatUTC(center.Add(-window)), formatUTC(center.Add(window)))
+			t.AddRow("Log begins", formatUTC(logStart))
+			t.AddHeader("TIME", "USER ID", "NETWORK", "DESTINATION", "SOURCE")
 			for _, record := range records {
-				t.addRow(formatUTC(record.Time), record.User, record.Network, record.Destination, string(record.Source.AppendTo(nil)))
+				t.AddRow(formatUTC(record.Time), record.User, record.Network, record.Destination, string(record.Source.AppendTo(nil)))
 			}
 			return t.Flush()
 		},

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lirra.example/lirra/internal/app/cmdline"
 	"lirra.example/lirra/internal/app/operator"
 )
 
@@ -25,12 +26,12 @@ func newNetworkCommand() *cobra.Command {
 Each change is signed and stored in the state directory's manifest.json, and takes effect
 with 'publish'. That needs no key, so the state directory can stay offline.`,
 		Args:        cobra.NoArgs,
-		Annotations: map[string]string{tableAnnotation: "network"},
+		Annotations: map[string]string{cmdline.TableAnnotation: "network"},
 		// Without RunE, cobra would accept an unknown subcommand.
 		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
 	}
 	n := &networkCommands{}
-	addStateDirectoryFlag(command.PersistentFlags(), &n.stateDirectory, "network", "the keys, the manifest and the user list")
+	cmdline.AddStateDirectoryFlag(command.PersistentFlags(), &n.stateDirectory, "network", "the keys, the manifest and the user list")
 	command.AddCommand(n.newInitCommand(), n.newPublishCommand(), n.newPullCommand(), n.newShowCommand(), n.newInviteCommand(), n.newRevokeCommand())
 	command.AddCommand(slices.Concat(n.newNodeCommands(), n.newKeyCommands(), n.newPolicyCommands(), n.newReportCommands())...)
 	return command

@@ -6,18 +6,18 @@ import (
 	"github.com/spf13/cobra"
 
 	"lirra.example/lirra/internal/app/config"
-	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/app/operator"
 )
 
 func (n *networkCommands) newNodeCommands() (commands []*cobra.Command) {
 	for _, kind := range []struct {
-		role        daemon.Role
+		role        lifecycle.Role
 		add, update func(*operator.Network, operator.Node) error
 		remove      func(*operator.Network, string) error
 	}{
-		{daemon.RoleGateway, (*operator.Network).AddGateway, (*operator.Network).UpdateGateway, (*operator.Network).RemoveGateway},
-		{daemon.RoleDirectory, (*operator.Network).AddDirectory, (*operator.Network).UpdateDirectory, (*operator.Network).RemoveDirectory},
+		{lifecycle.RoleGateway, (*operator.Network).AddGateway, (*operator.Network).UpdateGateway, (*operator.Network).RemoveGateway},
+		{lifecycle.RoleDirectory, (*operator.Network).AddDirectory, (*operator.Network).UpdateDirectory, (*operator.Network).RemoveDirectory},
 	} {
 		add := n.newNodeCommand(kind.role, "add-%s NAME --address IP:PORT --key STRING", "Add a %s to the manifest", kind.add)
 		requireFlags(add, "address", "key")
@@ -28,7 +28,7 @@ func (n *networkCommands) newNodeCommands() (commands []*cobra.Command) {
 	return commands
 }
 
-func (n *networkCommands) newNodeCommand(role daemon.Role, usageFormat, summaryFormat string, edit func(*operator.Network, operator.Node) error) *cobra.Command {
+func (n *networkCommands) newNodeCommand(role lifecycle.Role, usageFormat, summaryFormat string, edit func(*operator.Network, operator.Node) error) *cobra.Command {
 	var node operator.Node
 	var region string
 	command := n.newEditCommand(fmt.Sprintf(usageFormat, role), fmt.Sprintf(summaryFormat, role), cobra.ExactArgs(1),

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lirra.example/lirra/internal/app/config"
-	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/app/operator"
 	"lirra.example/lirra/internal/identity"
 )
@@ -60,7 +60,7 @@ func (n *networkCommands) newSetReleaseCommand() *cobra.Command {
 	command := n.newEditCommand("set-release {sender | relay}", "Tell users or volunteers in their status that a newer version exists", cobra.ExactArgs(1),
 		func(command *cobra.Command, network *operator.Network, arguments []string) error {
 			return network.UpdateManifest(func(manifest *identity.Manifest) error {
-				release := map[daemon.Role]*identity.Release{daemon.RoleSender: &manifest.SenderRelease, daemon.RoleRelay: &manifest.RelayRelease}[daemon.Role(arguments[0])]
+				release := map[lifecycle.Role]*identity.Release{lifecycle.RoleSender: &manifest.SenderRelease, lifecycle.RoleRelay: &manifest.RelayRelease}[lifecycle.Role(arguments[0])]
 				if release == nil {
 					return fmt.Errorf("invalid role %q: expected sender or relay", arguments[0])
 				}

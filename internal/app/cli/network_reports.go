@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lirra.example/lirra/internal/app/cmdline"
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/operator"
 	"lirra.example/lirra/internal/directory/dashboard"
@@ -45,17 +46,17 @@ func fetchReport(command *cobra.Command, network *operator.Network, query discov
 }
 
 func writeReportTables(output io.Writer, manifest *identity.Manifest, report discovery.Report, tables ...dashboard.Table) error {
-	t := newTable(output)
-	t.addField("Answering gateways", "%d of %d", len(report.Gateways), len(manifest.Gateways))
+	t := cmdline.NewTable(output)
+	t.AddField("Answering gateways", "%d of %d", len(report.Gateways), len(manifest.Gateways))
 	for _, table := range tables {
 		if len(table.Rows) == 0 {
-			t.addHeader(table.Title + ": none")
+			t.AddHeader(table.Title + ": none")
 			continue
 		}
-		t.addHeader(table.Title)
-		t.addRow(strings.ToUpper(strings.Join(table.Columns, "\t")))
+		t.AddHeader(table.Title)
+		t.AddRow(strings.ToUpper(strings.Join(table.Columns, "\t")))
 		for _, row := range table.Rows {
-			t.addRow(strings.Join(formatValues(row), "\t"))
+			t.AddRow(strings.Join(cmdline.FormatValues(row), "\t"))
 		}
 	}
 	return t.Flush()
@@ -69,7 +70,7 @@ func (n *networkCommands) newRankingCommand(name, summary string, buildTables fu
 		if err != nil {
 			return err
 		} else if printsJSON {
-			return writeJSON(command.OutOrStdout(), report)
+			return cmdline.WriteJSON(command.OutOrStdout(), report)
 		}
 		return writeReportTables(command.OutOrStdout(), network.GetManifest(), report, buildTables(network.GetManifest(), report)...)
 	})
@@ -93,7 +94,7 @@ func (n *networkCommands) newUserCommand() *cobra.Command {
 		if err != nil {
 			return err
 		} else if printsJSON {
-			return writeJSON(command.OutOrStdout(), report)
+			return cmdline.WriteJSON(command.OutOrStdout(), report)
 		}
 		manifest := network.GetManifest()
 		return writeReportTables(command.OutOrStdout(), manifest, report,

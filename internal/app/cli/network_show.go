@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lirra.example/lirra/internal/app/cmdline"
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/operator"
 	"lirra.example/lirra/internal/identity"
@@ -63,7 +64,7 @@ func (n *networkCommands) newShowCommand() *cobra.Command {
 		case printsString:
 			_, err = fmt.Fprintln(output, report.NetworkString)
 		case printsJSON:
-			err = writeJSON(output, report)
+			err = cmdline.WriteJSON(output, report)
 		default:
 			err = report.writeText(output)
 		}
@@ -75,20 +76,20 @@ func (n *networkCommands) newShowCommand() *cobra.Command {
 }
 
 func (r networkReport) writeText(output io.Writer) error {
-	t := newTable(output)
-	t.addRow("Manifest serial", r.Manifest.Serial)
-	t.addRow("Network string", r.NetworkString)
-	t.addPolicy(r.Manifest)
-	t.addHeader("NODE", "ROLE", "ID", "REGION", "ADDRESSES")
+	t := cmdline.NewTable(output)
+	t.AddRow("Manifest serial", r.Manifest.Serial)
+	t.AddRow("Network string", r.NetworkString)
+	addPolicy(t, r.Manifest)
+	t.AddHeader("NODE", "ROLE", "ID", "REGION", "ADDRESSES")
 	for _, entry := range r.Manifest.Directories {
-		t.addRow(entry.Name, "directory", "", entry.Region, strings.Join(formatValues(entry.Addresses), " "))
+		t.AddRow(entry.Name, "directory", "", entry.Region, strings.Join(cmdline.FormatValues(entry.Addresses), " "))
 	}
 	for _, entry := range r.Manifest.Gateways {
-		t.addRow(entry.Name, "gateway", entry.ID, entry.Region, strings.Join(formatValues(entry.Addresses), " "))
+		t.AddRow(entry.Name, "gateway", entry.ID, entry.Region, strings.Join(cmdline.FormatValues(entry.Addresses), " "))
 	}
-	t.addHeader("USER", "ID", "INVITED", "REVOKED", "EXPIRES")
+	t.AddHeader("USER", "ID", "INVITED", "REVOKED", "EXPIRES")
 	for _, user := range r.Users {
-		t.addRow(user.Name, user.ID, user.IssueTime.Format(time.DateOnly), user.IsRevoked, formatUTC(user.ExpiryTime))
+		t.AddRow(user.Name, user.ID, user.IssueTime.Format(time.DateOnly), user.IsRevoked, formatUTC(user.ExpiryTime))
 	}
 	return t.Flush()
 }
@@ -102,26 +103,18 @@ func formatUTC(value time.Time) string {
 }
 
 // addPolicy adds a row for each setting and list entry that differs from a new network's.
-func (t table) addPolicy(manifest *identity.Manifest) {
+func addPolicy(t cmdline.Table, manifest *identity.Manifest) {
 	for _, issuer := range manifest.Issuers {
-		t.addRow("Issuer", issuer.Name)
+		t.AddRow("Issuer", issuer.Name)
 	}
-	addNonzeroRows(t, "Required sender", manifest.SenderRelease.Required)
-	addNonzeroRows(t, "Available sender", manifest.SenderRelease.Available)
-	addNonzeroRows(t, "Required relay", manifest.RelayRelease.Required)
-	addNonzeroRows(t, "Available relay", manifest.RelayRelease.Available)
-	addNonzeroRows(t, "Flow log retention", manifest.FlowLogRetention)
-	addNonzeroRows(t, "Banned relay", manifest.Policy.BannedRelays...)
-	addNonzeroRows(t, "Banned prefix", manifest.Policy.BannedPrefixes...)
-	addNonzeroRows(t, "Denied domain", manifest.Policy.DeniedDomains...)
-	addNonzeroRows(t, "Denied prefix", manifest.Policy.DeniedPrefixes...)
-	addNonzeroRows(t, "Denied port", manifest.Policy.DeniedPorts...)
-}
-
-func addNonzeroRows[T comparable](t table, label string, values ...T) {
-	for _, value := range values {
-		if value != *new(T) {
-			t.addRow(label, value)
-		}
-	}
+	cmdline.AddNonzeroRows(t, "Required sender", manifest.SenderRelease.Required)
+	cmdline.AddNonzeroRows(t, "Available sender", manifest.SenderRelease.Available)
+	cmdline.AddNonzeroRows(t, "Required relay", manifest.RelayRelease.Required)
+	cmdline.AddNonzeroRows(t, "Available relay", manifest.RelayRelease.Available)
+	cmdline.AddNonzeroRows(t, "Flow log retention", manifest.FlowLogRetention)
+	cmdline.AddNonzeroRows(t, "Banned relay", manifest.Policy.BannedRelays...)
+	cmdline.AddNonzeroRows(t, "Banned prefix", manifest.Policy.BannedPrefixes...)
+	cmdline.AddNonzeroRows(t, "Denied domain", manifest.Policy.DeniedDomains...)
+	cmdline.AddNonzeroRows(t, "Denied prefix", manifest.Policy.DeniedPrefixes...)
+	cmdline.AddNonzeroRows(t, "Denied port", manifest.Policy.DeniedPorts...)
 }

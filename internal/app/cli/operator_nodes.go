@@ -6,19 +6,22 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lirra.example/lirra/internal/app/cmdline"
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
+	"lirra.example/lirra/internal/gateway"
 )
 
-// bindOperatorNode is bindNode for the roles that the manifest lists.
-func (p *program) bindOperatorNode(command *cobra.Command, role daemon.RoleConfig, source *daemon.ManifestSource) *daemon.NodeConfig {
-	node := p.bindNode(command, role, "", "local address (default: all interfaces, and the node's port in the manifest)")
+// bindOperatorNode is BindNode for the roles that the manifest lists.
+func bindOperatorNode(p *cmdline.Program, command *cobra.Command, role lifecycle.RoleConfig, source *daemon.ManifestSource) *lifecycle.NodeConfig {
+	node := p.BindNode(command, role, "", "local address (default: all interfaces, and the node's port in the manifest)")
 	command.Flags().StringVar(&source.ManifestPath, "manifest", "", "signed manifest `FILE`, for the first start")
 	command.Flags().StringVar(&source.Network, "network", "", "network `STRING` whose directories serve the manifest, instead of --manifest")
 	command.AddCommand(&cobra.Command{
 		Use: "key", Short: "Print the node's public key, after creating the key if necessary", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			key, err := daemon.LoadOrCreateKey(node.StateDirectory)
+			key, err := lifecycle.LoadOrCreateKey(node.StateDirectory)
 			if err == nil {
 				_, err = fmt.Fprintln(command.OutOrStdout(), key.EncodePublic())
 			}
@@ -28,7 +31,7 @@ func (p *program) bindOperatorNode(command *cobra.Command, role daemon.RoleConfi
 	return node
 }
 
-func (p *program) newGatewayCommand() *cobra.Command {
+func newGatewayCommand(p *cmdline.Program, handler gateway.MessageHandler) *cobra.Command {
 	command := &cobra.Command{
 		Short: "Run a gateway, which connects users' flows to origins",
 		Long: `Run a gateway, which connects users' flows to origins.
@@ -37,8 +40,8 @@ SIGTERM or SIGINT starts a drain: users move to other gateways, and open flows g
 --drain-timeout to finish. A second signal exits at once.`,
 		Example: "  lirra gateway key\n  lirra gateway --manifest manifest.json",
 	}
-	settings := &daemon.GatewayConfig{HandleUnknownMessage: p.messageHandler}
-	command.AddCommand(newFlowsCommand(p.bindOperatorNode(command, settings, &settings.ManifestSource)))
+	settings := &daemon.GatewayConfig{HandleUnknownMessage: handler}
+	command.AddCommand(newFlowsCommand(bindOperatorNode(p, command, settings, &settings.ManifestSource)))
 	flags, limits := command.Flags(), &settings.Limits
 	flags.Var(config.NewCount(&settings.LoopCount, 0, 0, daemon.MaxLoopCount), "loops", "number of event loops (default: one per core, at most 4)")
 	flags.Var(config.NewCount(&settings.ProbePort, 0, 0, math.MaxUint16), "probe-port", "UDP `PORT` that tests relays' NATs (default: the listen port plus 1)")
@@ -65,13 +68,13 @@ func parseBufferMemory(text string) (int64, error) {
 	return size, err
 }
 
-func (p *program) newDirectoryCommand() *cobra.Command {
+func newDirectoryCommand(p *cmdline.Program) *cobra.Command {
 	command := &cobra.Command{
 		Short:   "Run a directory, which serves relay candidates and the manifest",
 		Example: "  lirra directory key\n  lirra directory --manifest manifest.json",
 	}
 	settings := &daemon.DirectoryConfig{}
-	p.bindOperatorNode(command, settings, &settings.ManifestSource)
+	bindOperatorNode(p, command, settings, &settings.ManifestSource)
 	command.Flags().Var(config.NewCount(&settings.MaxLookupRate, 0, 0, math.MaxInt32), "max-lookup-rate", "limit on lookups per second (default: in proportion to the cores)")
 	return command
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"lirra.example/lirra/internal/app/cmdline"
 	"lirra.example/lirra/internal/sender"
 )
 
@@ -17,7 +18,7 @@ func TestEveryFlagIsDocumented(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	visitCommands(new(program).newRootCommand(), func(command *cobra.Command) {
+	cmdline.VisitCommands(cmdline.NewRootCommand(BuildFeatures(nil)), func(command *cobra.Command) {
 		command.LocalFlags().VisitAll(func(flag *pflag.Flag) {
 			if !strings.Contains(string(page), "`--"+flag.Name+"`") {
 				t.Errorf("docs/configuration.md lacks --%s of %s", flag.Name, command.CommandPath())
@@ -27,11 +28,10 @@ func TestEveryFlagIsDocumented(t *testing.T) {
 }
 
 func TestExampleFileIsValidForEveryCommand(t *testing.T) {
-	p := new(program)
-	root := p.newRootCommand()
-	p.configPath = "../../../deploy/lirra.toml"
-	visitCommands(root, func(command *cobra.Command) {
-		if err := p.applySettings(command); err != nil {
+	root := cmdline.NewRootCommand(BuildFeatures(nil))
+	_ = root.PersistentFlags().Set("config", "../../../deploy/lirra.toml")
+	cmdline.VisitCommands(root, func(command *cobra.Command) {
+		if err := root.PersistentPreRunE(command, nil); fmt.Sprint(err) != fmt.Sprint(command.ValidateRequiredFlags()) {
 			t.Errorf("%s: %v", command.CommandPath(), err)
 		}
 		if flag := command.Flags().Lookup("data-cap"); flag != nil && flag.Value.String() != "100 GB" {
@@ -69,9 +69,9 @@ func TestUsageErrorsNameTheCauseButNoSecret(t *testing.T) {
 		"--log-level warn status --log-level debug": "--log-level takes one value",
 		"gateway key --state-dir a --state-dir b":   "--state-dir takes one value",
 	} {
-		root := new(program).newRootCommand()
+		root := cmdline.NewRootCommand(BuildFeatures(nil))
 		root.SetArgs(strings.Split(commandLine, " "))
-		if message := redactSecrets(fmt.Sprint(root.Execute())); !strings.Contains(message, expected) || strings.Contains(message, secret) {
+		if message := cmdline.RedactSecrets(fmt.Sprint(root.Execute())); !strings.Contains(message, expected) || strings.Contains(message, secret) {
 			t.Errorf("%q gave %q, expected %q", commandLine, message, expected)
 		}
 	}

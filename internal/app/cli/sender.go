@@ -11,8 +11,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"lirra.example/lirra/internal/app/cmdline"
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/wire"
 )
@@ -27,17 +29,17 @@ func addClientFlags(flags *pflag.FlagSet, settings *daemon.SenderConfig) {
 	flags.StringVar(&settings.Invitation, "invitation", "", "the secret invitation `STRING`; LIRRA_INVITATION keeps it out of the process list")
 	flags.Var(config.NewList(&settings.Routes, "DOMAIN=REGION", parseRoute), "route", "send a domain and its subdomains to a region's gateways; repeatable")
 	flags.StringVar(&settings.Region, "region", "", "`NAME` of the region whose gateways carry the flows that match no --route (default: the nearest)")
-	flags.Var(newAddressValue(&settings.UDPAddress, "[::]:0"), "udp-listen", "local UDP address for relays")
+	flags.Var(cmdline.NewAddressValue(&settings.UDPAddress, "[::]:0"), "udp-listen", "local UDP address for relays")
 }
 
-func (p *program) newSenderCommand() *cobra.Command {
+func newSenderCommand(p *cmdline.Program) *cobra.Command {
 	command := &cobra.Command{
 		Short:   "Run a user's local SOCKS5 and HTTP proxy",
 		Example: "  lirra sender --invitation lirra-invitation-2-...\n  curl --proxy socks5h://127.0.0.1:1080 https://example.com/",
 	}
 	settings := &daemon.SenderConfig{}
-	p.bindNode(command, settings, defaultProxyAddress, proxyAddressUsage)
-	command.Args = rejectArguments
+	p.BindNode(command, settings, defaultProxyAddress, proxyAddressUsage)
+	command.Args = cmdline.RejectArguments
 	flags := command.Flags()
 	addClientFlags(flags, settings)
 	flags.Var(config.NewList(&settings.Forwards, "[IP:]PORT=HOST:PORT", parseForward), "forward", "connect a loopback port to an origin; repeatable")
@@ -46,16 +48,16 @@ func (p *program) newSenderCommand() *cobra.Command {
 	return command
 }
 
-func (p *program) newConnectCommand() *cobra.Command {
+func newConnectCommand(p *cmdline.Program) *cobra.Command {
 	var settings daemon.SenderConfig
-	var node daemon.NodeConfig
+	var node lifecycle.NodeConfig
 	command := &cobra.Command{
 		Use:         "connect {HOST PORT | HOST:PORT}",
 		Short:       "Connect standard input and output to an origin",
 		Long:        "Connect standard input and output to an origin.\nIt shares the session of a running sender that has the same settings, or else starts its own.\nIt reads the [sender] table of the --config file.",
 		Example:     "  ssh -o ProxyCommand='lirra connect %h %p' example.com",
 		Args:        cobra.RangeArgs(1, 2),
-		Annotations: map[string]string{tableAnnotation: string(daemon.RoleSender)},
+		Annotations: map[string]string{cmdline.TableAnnotation: string(lifecycle.RoleSender)},
 		RunE: func(command *cobra.Command, arguments []string) error {
 			address := arguments[0]
 			if len(arguments) == 2 {
@@ -66,14 +68,14 @@ func (p *program) newConnectCommand() *cobra.Command {
 				return err
 			}
 			if !command.Flags().Changed("log-level") {
-				p.logLevel = slog.LevelWarn // Standard error is the terminal of the ssh session.
+				p.LogLevel = slog.LevelWarn // Standard error is the terminal of the ssh session.
 			}
-			node.Logger = p.newLogger(command)
+			node.Logger = p.NewLogger(command)
 			return settings.ConnectStreams(command.Context(), node, target, os.Stdin, os.Stdout)
 		},
 	}
 	addClientFlags(command.Flags(), &settings)
-	addStateDirectoryFlag(command.Flags(), &node.StateDirectory, string(daemon.RoleSender), "the manifest")
+	cmdline.AddStateDirectoryFlag(command.Flags(), &node.StateDirectory, string(lifecycle.RoleSender), "the manifest")
 	return command
 }
 

@@ -11,11 +11,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lirra.example/lirra/internal/app/cmdline"
 	"lirra.example/lirra/internal/app/config"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/app/localnet"
+	"lirra.example/lirra/internal/app/relayapp"
 )
 
-func (p *program) newUpCommand() *cobra.Command {
+func newUpCommand(p *cmdline.Program) *cobra.Command {
 	var settings localnet.ClusterConfig
 	command := &cobra.Command{
 		Use:   "up",
@@ -25,35 +28,35 @@ func (p *program) newUpCommand() *cobra.Command {
 Its gateways may reach loopback origins. When the proxy is ready, cluster.json in the
 state directory lists all nodes. A node that exits is not restarted.`,
 		Example:     "  lirra up --relays 32 --relay-rate 2Mbit",
-		Args:        rejectArguments,
-		Annotations: map[string]string{tableAnnotation: "up"},
-		RunE:        func(command *cobra.Command, _ []string) error { return p.runCluster(command, settings) },
+		Args:        cmdline.RejectArguments,
+		Annotations: map[string]string{cmdline.TableAnnotation: "up"},
+		RunE:        func(command *cobra.Command, _ []string) error { return runCluster(p, command, settings) },
 	}
 	flags := command.Flags()
-	addStateDirectoryFlag(flags, &settings.StateDirectory, "up", "keys, logs and cluster.json")
-	flags.Var(newAddressValue(&settings.ProxyAddress, defaultProxyAddress), "listen", proxyAddressUsage)
+	cmdline.AddStateDirectoryFlag(flags, &settings.StateDirectory, "up", "keys, logs and cluster.json")
+	flags.Var(cmdline.NewAddressValue(&settings.ProxyAddress, defaultProxyAddress), "listen", proxyAddressUsage)
 	flags.StringVar(&settings.ProxyPassword, "password", "", passwordUsage)
 	flags.Var(config.NewCount(&settings.RelayCount, 8, 0, 2000), "relays", "number of relays")
-	flags.Var(config.NewValue((*int64)(&settings.RelayRate), "RATE", "2Mbit", parseRelayRate), "relay-rate", "each relay's rate limit, or unlimited")
+	flags.Var(config.NewValue((*int64)(&settings.RelayRate), "RATE", "2Mbit", relayapp.ParseRate), "relay-rate", "each relay's rate limit, or unlimited")
 	flags.Var(config.NewCount(&settings.GatewayCount, 1, 1, 100), "gateways", "number of gateways")
 	flags.Var(config.NewCount(&settings.DirectoryCount, 1, 1, 100), "directories", "number of directories")
 	return command
 }
 
-func (p *program) runCluster(command *cobra.Command, settings localnet.ClusterConfig) (err error) {
+func runCluster(p *cmdline.Program, command *cobra.Command, settings localnet.ClusterConfig) (err error) {
 	if settings.Executable, err = os.Executable(); err != nil {
 		return err
 	}
 	settings.Flags = map[localnet.Role][]string{}
-	for role := range defaultAdminAddresses {
-		settings.Flags[role] = []string{"--log-level=" + p.logLevel.String(), fmt.Sprint("--log-json=", p.logsJSON)}
+	for role := range describers {
+		settings.Flags[role] = p.ListLogFlags()
 	}
 	origin, err := localnet.StartOrigin()
 	if err != nil {
 		return err
 	}
 	defer origin.Close()
-	ctx, logger := command.Context(), p.newLogger(command)
+	ctx, logger := command.Context(), p.NewLogger(command)
 	cluster, err := localnet.StartCluster(ctx, settings)
 	if err != nil {
 		return err
@@ -89,4 +92,14 @@ func printInstructions(output io.Writer, settings localnet.ClusterConfig, cluste
 	fmt.Fprintf(output, "Try in another terminal:\n\n  %s http://%s/\n  %[1]s -o %[3]s http://%[2]s/bytes/16MB\n", curl, origin, os.DevNull)
 	fmt.Fprintf(output, "  %s status sender --watch --state-dir \"%s\"\n\n", os.Args[0], settings.StateDirectory)
 	fmt.Fprintln(output, "Kill a relay during the download to see the window replace it. Ctrl-C stops all nodes.")
+}
+
+func listClusterNodes(stateDirectory string, matchesRole func(lifecycle.Role) bool) (nodes []cmdline.NodeReport, err error) {
+	cluster, err := localnet.ReadDescription(stateDirectory)
+	for _, node := range cluster.Nodes {
+		if matchesRole(node.Role) {
+			nodes = append(nodes, cmdline.NodeReport{Name: node.Name, Admin: node.Admin})
+		}
+	}
+	return nodes, err
 }

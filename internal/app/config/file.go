@@ -16,6 +16,7 @@ import (
 )
 
 // Schema maps each table name of the configuration file to the flags that are its keys.
+// A table with nil flags is skipped.
 type Schema map[string]*pflag.FlagSet
 
 // topLevel is the table name of the keys that precede all tables.
@@ -75,7 +76,9 @@ func (s Schema) parseTable(sourcePrefix, table string, entries map[string]any) (
 	for _, key := range slices.Sorted(maps.Keys(entries)) {
 		name, source := getFlagName(key), sourcePrefix+key
 		if nested, isTable := entries[key].(map[string]any); isTable && table == topLevel {
-			if s[key] == nil {
+			if flags, isKnown := s[key]; isKnown && flags == nil {
+				continue
+			} else if !isKnown {
 				return nil, fmt.Errorf("%s: unknown table, expected one of: %s", source, strings.Join(slices.Sorted(maps.Keys(s)), ", "))
 			}
 			parsed, err := s.parseTable(source+".", key, nested)
@@ -105,7 +108,7 @@ func (s Schema) parseTable(sourcePrefix, table string, entries map[string]any) (
 func (s Schema) collectFlags(table string) map[string]*pflag.Flag {
 	known := map[string]*pflag.Flag{}
 	for name, flags := range s {
-		if table == name || table == topLevel {
+		if flags != nil && (table == name || table == topLevel) {
 			flags.VisitAll(func(flag *pflag.Flag) { known[flag.Name] = flag })
 		}
 	}

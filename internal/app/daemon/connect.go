@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/sender/proxy"
 	"lirra.example/lirra/internal/wire"
@@ -23,7 +24,7 @@ func (c *SenderConfig) digestSettings() string {
 }
 
 // shareSession lets ConnectStreams in other processes use server's session. The caller has locked the state directory.
-func (c *SenderConfig) shareSession(node NodeConfig, server *proxy.Server) {
+func (c *SenderConfig) shareSession(node lifecycle.NodeConfig, server *proxy.Server) {
 	path := filepath.Join(node.StateDirectory, sharedSocketName)
 	_ = os.Remove(path) // A killed sender leaves its socket.
 	if listener, err := net.Listen("unix", path); err != nil {
@@ -35,7 +36,7 @@ func (c *SenderConfig) shareSession(node NodeConfig, server *proxy.Server) {
 
 // ConnectStreams carries one flow between target and the two streams. It uses the session of the sender
 // that runs in the same state directory with the same settings, or else starts a sender without local ports.
-func (c *SenderConfig) ConnectStreams(ctx context.Context, node NodeConfig, target wire.Target, input io.Reader, output io.WriteCloser) error {
+func (c *SenderConfig) ConnectStreams(ctx context.Context, node lifecycle.NodeConfig, target wire.Target, input io.Reader, output io.WriteCloser) error {
 	err := proxy.RelaySharedStreams(ctx, filepath.Join(node.StateDirectory, sharedSocketName), c.digestSettings(), target, input, output)
 	if !errors.Is(err, proxy.ErrNotShared) {
 		return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/directory/dashboard"
 	"lirra.example/lirra/internal/identity"
@@ -18,10 +19,11 @@ type DirectoryConfig struct {
 }
 
 // GetRole implements RoleConfig.
-func (*DirectoryConfig) GetRole() Role { return RoleDirectory }
+func (*DirectoryConfig) GetRole() lifecycle.Role { return lifecycle.RoleDirectory }
 
-func (c *DirectoryConfig) startService(ctx context.Context, node NodeConfig) (*service, error) {
-	self, err := c.loadIdentity(ctx, RoleDirectory, node, (*identity.Manifest).FindDirectoryIndex)
+// StartService implements lifecycle.RoleConfig.
+func (c *DirectoryConfig) StartService(ctx context.Context, node lifecycle.NodeConfig) (*lifecycle.Service, error) {
+	self, err := c.loadIdentity(ctx, lifecycle.RoleDirectory, node, (*identity.Manifest).FindDirectoryIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -34,19 +36,20 @@ func (c *DirectoryConfig) startService(ctx context.Context, node NodeConfig) (*s
 	if err != nil {
 		return nil, fmt.Errorf("--listen: %w", err)
 	}
-	return &service{
-		run: self.addBackgroundTasks(server.Run), address: server.GetAddress().String(),
-		handlers: map[string]http.Handler{"GET /{$}": dashboard.NewHandler(server, self.store)},
-		fillStatus: func(status *Status) {
-			if status.Directory = new(server.GetStatus()); status.Directory.CellCount == 0 {
+	return &lifecycle.Service{
+		Run: self.addBackgroundTasks(server.Run), Address: server.GetAddress().String(),
+		Handlers: map[string]http.Handler{"GET /{$}": dashboard.NewHandler(server, self.store)},
+		FillStatus: func(status *lifecycle.Status) {
+			snapshot := &DirectoryStatus{server.GetStatus()}
+			if status.Details = snapshot; snapshot.CellCount == 0 {
 				status.NotReadyReason = "no gateway has pushed a relay table"
 			}
 			if self.store.Get().FindDirectoryIndex(signingKey) < 0 {
 				status.NotReadyReason = "the manifest no longer lists this directory's key"
 			}
-			status.addWarning(self.store.GetStorageError())
-			for _, id := range status.Directory.DuplicateGateways {
-				status.addWarning(fmt.Errorf("two processes use the key of the gateway with ID %d", id))
+			status.AddWarning(self.store.GetStorageError())
+			for _, id := range snapshot.DuplicateGateways {
+				status.AddWarning(fmt.Errorf("two processes use the key of the gateway with ID %d", id))
 			}
 		},
 	}, nil

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/gateway/egress"
@@ -52,7 +53,7 @@ type GatewayConfig struct {
 }
 
 // GetRole implements RoleConfig.
-func (*GatewayConfig) GetRole() Role { return RoleGateway }
+func (*GatewayConfig) GetRole() lifecycle.Role { return lifecycle.RoleGateway }
 
 // gatewayService runs a gateway under one manifest entry.
 type gatewayService struct {
@@ -119,7 +120,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		s.loops = append(s.loops, loop)
 	}
 	netio.ReserveProcessors(len(s.loops))
-	debug.SetGCPercent(dataPathGCPercent)
+	debug.SetGCPercent(lifecycle.DataPathGCPercent)
 	endpoints, err := netio.ListenShardedUDP(s.loops, address, netio.ListenConfig{IsServer: true})
 	if err != nil {
 		return address, fmt.Errorf("--listen: %w", err)
@@ -199,7 +200,7 @@ func (s *gatewayService) buildPublisher() discovery.Publisher {
 	}
 }
 
-func (s *gatewayService) fillStatus(status *Status) {
+func (s *gatewayService) fillStatus(status *lifecycle.Status) {
 	manifest := s.store.Get()
 	snapshot := &GatewayStatus{
 		Status: s.gateway.GetStatus(), Name: s.entry.Name, ManifestSerial: manifest.GetLatestSerial(),
@@ -208,9 +209,9 @@ func (s *gatewayService) fillStatus(status *Status) {
 	for _, loop := range s.loops {
 		loop.Call(func(machine.Time) { snapshot.Loops = append(snapshot.Loops, loop.GetCounters()) })
 	}
-	status.Gateway = snapshot
-	status.addWarning(s.flowLog.GetError())
-	status.addWarning(s.store.GetStorageError())
+	status.Details = snapshot
+	status.AddWarning(s.flowLog.GetError())
+	status.AddWarning(s.store.GetStorageError())
 	switch pushError := s.pushError.Load(); {
 	case manifest.FindGateway(s.entry.ID) == nil:
 		status.NotReadyReason = "the manifest no longer lists this gateway"

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/gateway/flowlog"
 	"lirra.example/lirra/internal/identity"
 )
@@ -18,15 +19,16 @@ const FlowLogDirectoryName = "flows"
 type gatewaySupervisor struct {
 	*operatorIdentity
 	config  *GatewayConfig
-	node    NodeConfig
+	node    lifecycle.NodeConfig
 	flowLog *flowlog.Log
 	current atomic.Pointer[gatewayService]
 	// updates receives a value after each change of the manifest.
 	updates chan struct{}
 }
 
-func (c *GatewayConfig) startService(ctx context.Context, node NodeConfig) (*service, error) {
-	self, err := c.loadIdentity(ctx, RoleGateway, node, (*identity.Manifest).FindGatewayIndex)
+// StartService implements lifecycle.RoleConfig.
+func (c *GatewayConfig) StartService(ctx context.Context, node lifecycle.NodeConfig) (*lifecycle.Service, error) {
+	self, err := c.loadIdentity(ctx, lifecycle.RoleGateway, node, (*identity.Manifest).FindGatewayIndex)
 	if err != nil {
 		return nil, err
 	}
@@ -43,9 +45,9 @@ func (c *GatewayConfig) startService(ctx context.Context, node NodeConfig) (*ser
 		}
 		node.Logger.Info("manifest loaded", "serial", manifest.GetLatestSerial())
 	})
-	return &service{
-		address: s.current.Load().address.String(), run: self.addBackgroundTasks(s.run, s.flowLog.Run),
-		fillStatus: func(status *Status) { s.current.Load().fillStatus(status) },
+	return &lifecycle.Service{
+		Address: s.current.Load().address.String(), Run: self.addBackgroundTasks(s.run, s.flowLog.Run),
+		FillStatus: func(status *lifecycle.Status) { s.current.Load().fillStatus(status) },
 	}, nil
 }
 

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"sync"
 
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 )
@@ -37,9 +38,9 @@ type operatorIdentity struct {
 type findEntryFunc func(manifest *identity.Manifest, signingKey ed25519.PublicKey) int
 
 // loadIdentity contacts the directories only if no local manifest lists the node.
-func (s ManifestSource) loadIdentity(ctx context.Context, role Role, node NodeConfig, findEntry findEntryFunc) (*operatorIdentity, error) {
+func (s ManifestSource) loadIdentity(ctx context.Context, role lifecycle.Role, node lifecycle.NodeConfig, findEntry findEntryFunc) (*operatorIdentity, error) {
 	stateDirectory := node.StateDirectory
-	key, err := LoadOrCreateKey(stateDirectory)
+	key, err := lifecycle.LoadOrCreateKey(stateDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/netip"
 
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/client"
@@ -31,10 +32,10 @@ type SenderConfig struct {
 }
 
 // GetRole implements RoleConfig.
-func (*SenderConfig) GetRole() Role { return RoleSender }
+func (*SenderConfig) GetRole() lifecycle.Role { return lifecycle.RoleSender }
 
 // startClient completes config from c and node.
-func (c *SenderConfig) startClient(ctx context.Context, node NodeConfig, config client.Config) (*client.Client, error) {
+func (c *SenderConfig) startClient(ctx context.Context, node lifecycle.NodeConfig, config client.Config) (*client.Client, error) {
 	if c.Invitation == "" {
 		return nil, errors.New("an invitation is required: set --invitation, LIRRA_INVITATION, or invitation in the --config file")
 	}
@@ -50,7 +51,8 @@ type senderService struct {
 	forwardAddresses []netip.AddrPort
 }
 
-func (c *SenderConfig) startService(ctx context.Context, node NodeConfig) (*service, error) {
+// StartService implements lifecycle.RoleConfig.
+func (c *SenderConfig) StartService(ctx context.Context, node lifecycle.NodeConfig) (*lifecycle.Service, error) {
 	started, err := c.startClient(ctx, node, client.Config{RetriesManifest: true})
 	if err != nil {
 		return nil, err
@@ -67,13 +69,13 @@ func (c *SenderConfig) startService(ctx context.Context, node NodeConfig) (*serv
 			node.Logger.Info("sender state changed", "connected", status.Connected, "cause", status.LastError)
 		}
 	}
-	return &service{address: s.server.GetAddress().String(), fillStatus: s.fillStatus, run: func(ctx context.Context) error {
-		waitForStop(ctx, started.Done(), logStateChange)
+	return &lifecycle.Service{Address: s.server.GetAddress().String(), FillStatus: s.fillStatus, Run: func(ctx context.Context) error {
+		lifecycle.WaitForStop(ctx, started.Done(), logStateChange)
 		return s.close()
 	}}, nil
 }
 
-func (s *senderService) bindPorts(node NodeConfig, config SenderConfig) (err error) {
+func (s *senderService) bindPorts(node lifecycle.NodeConfig, config SenderConfig) (err error) {
 	config.Proxy.DescriptorLimit, config.Proxy.Logger = getDescriptorLimit(), node.Logger
 	if s.server, err = proxy.Listen(node.ListenAddress, s.client.Opener, config.Proxy); err != nil {
 		return fmt.Errorf("--listen: %w", err)
@@ -95,8 +97,8 @@ func (s *senderService) close() error {
 	return s.client.Close()
 }
 
-func (s *senderService) fillStatus(status *Status) {
-	status.Sender = &SenderStatus{Status: s.client.GetStatus(), Proxy: s.server.GetCounters(), ForwardAddresses: s.forwardAddresses}
-	status.NotReadyReason = status.Sender.LastError
+func (s *senderService) fillStatus(status *lifecycle.Status) {
+	snapshot := &SenderStatus{Status: s.client.GetStatus(), Proxy: s.server.GetCounters(), ForwardAddresses: s.forwardAddresses}
+	status.Details, status.NotReadyReason = snapshot, snapshot.LastError
 	status.Warnings = append(status.Warnings, s.client.ListWarnings(status.Version)...)
 }

@@ -1,14 +1,14 @@
+// Package daemon connects the state machines of a sender, gateway or directory to sockets and a state directory.
 package daemon
 
 import (
 	"context"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"net/netip"
-	"time"
 
 	"lirra.example/lirra/internal/app/admin"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/gateway"
@@ -17,30 +17,6 @@ import (
 	"lirra.example/lirra/internal/sender/proxy"
 	"lirra.example/lirra/volunteer"
 )
-
-// Status is the document at admin.StatusPath. Of the four role fields, only that of Role is set.
-type Status struct {
-	Role           Role      `json:"role"`
-	Version        string    `json:"version"`
-	StartTime      time.Time `json:"start_time"`
-	ListenAddress  string    `json:"listen_address"`
-	Ready          bool      `json:"ready"`
-	NotReadyReason string    `json:"not_ready_reason,omitempty"`
-	// Warnings holds what the node's owner should know, although the node works.
-	Warnings          []string `json:"warnings,omitempty"`
-	DroppedLogRecords uint64   `json:"dropped_log_records,omitempty"`
-
-	Sender    *SenderStatus     `json:"sender,omitempty"`
-	Relay     *volunteer.Status `json:"relay,omitempty"`
-	Gateway   *GatewayStatus    `json:"gateway,omitempty"`
-	Directory *directory.Status `json:"directory,omitempty"`
-}
-
-func (s *Status) addWarning(err error) {
-	if err != nil {
-		s.Warnings = append(s.Warnings, err.Error())
-	}
-}
 
 // SenderStatus adds the local ports to a sender's status.
 type SenderStatus struct {
@@ -61,15 +37,23 @@ type GatewayStatus struct {
 	Loops          []netio.Counters      `json:"loops"`
 }
 
+// DirectoryStatus is the status of a directory.
+type DirectoryStatus struct{ directory.Status }
+
+// Status is the decoded status of a node of any role. Of the four role fields, only that of Role is set.
+type Status struct {
+	lifecycle.Status
+	Sender    *SenderStatus     `json:"sender"`
+	Relay     *volunteer.Status `json:"relay"`
+	Gateway   *GatewayStatus    `json:"gateway"`
+	Directory *DirectoryStatus  `json:"directory"`
+}
+
 // FetchStatus returns the status of the node whose admin port is at address.
-func FetchStatus(ctx context.Context, address netip.AddrPort) (Status, error) {
+func FetchStatus(ctx context.Context, address netip.AddrPort) (status Status, err error) {
 	body, err := admin.SendRequest(ctx, http.MethodGet, address, admin.StatusPath)
-	if err != nil {
-		return Status{}, err
+	if err == nil {
+		err = json.Unmarshal(body, &status)
 	}
-	var status Status
-	if err := json.Unmarshal(body, &status); err != nil || status.Role == "" {
-		return Status{}, fmt.Errorf("the response from %s is not the status of a Lirra node", address)
-	}
-	return status, nil
+	return status, err
 }

@@ -17,6 +17,7 @@ import (
 
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/wire"
@@ -76,7 +77,7 @@ type NodeDescription struct {
 func StartCluster(ctx context.Context, config ClusterConfig) (*Cluster, error) {
 	config.GatewayCount, config.DirectoryCount = cmp.Or(config.GatewayCount, 1), cmp.Or(config.DirectoryCount, 1)
 	config.ProxyAddress = cmp.Or(config.ProxyAddress, netip.MustParseAddrPort(freeLoopbackAddress))
-	lock, err := daemon.LockStateDirectory(config.StateDirectory)
+	lock, err := lifecycle.LockStateDirectory(config.StateDirectory)
 	if err != nil {
 		return nil, err
 	}

@@ -11,21 +11,21 @@ import (
 	"os"
 	"path/filepath"
 
-	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/app/operator"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/wire"
 )
 
 // Role is a node's function.
-type Role = daemon.Role
+type Role = lifecycle.Role
 
 // The roles.
 const (
-	RoleSender    = daemon.RoleSender
-	RoleRelay     = daemon.RoleRelay
-	RoleGateway   = daemon.RoleGateway
-	RoleDirectory = daemon.RoleDirectory
+	RoleSender    = lifecycle.RoleSender
+	RoleRelay     = lifecycle.RoleRelay
+	RoleGateway   = lifecycle.RoleGateway
+	RoleDirectory = lifecycle.RoleDirectory
 )
 
 const freeLoopbackAddress = "127.0.0.1:0"
@@ -95,7 +95,7 @@ func (p Plan) replaceNodes(root ed25519.PrivateKey) (*Network, error) {
 func (p Plan) addEntries(manifest *identity.Manifest) error {
 	for index, address := range p.GatewayAddresses {
 		name := formatNodeName(RoleGateway, index)
-		key, err := p.provisionKey(filepath.Join(name, daemon.KeyFileName))
+		key, err := p.provisionKey(filepath.Join(name, lifecycle.KeyFileName))
 		if err != nil {
 			return err
 		}
@@ -106,7 +106,7 @@ func (p Plan) addEntries(manifest *identity.Manifest) error {
 	}
 	for index, address := range p.DirectoryAddresses {
 		name := formatNodeName(RoleDirectory, index)
-		key, err := p.provisionKey(filepath.Join(name, daemon.KeyFileName))
+		key, err := p.provisionKey(filepath.Join(name, lifecycle.KeyFileName))
 		if err != nil {
 			return err
 		}

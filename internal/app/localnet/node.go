@@ -18,6 +18,7 @@ import (
 
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 )
 
 const (
@@ -69,7 +70,7 @@ func (n *Node) Start(ctx context.Context) error {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
 	err = n.waitUntil(ctx, func() error {
-		info, err := daemon.ReadProcessInfo(n.StateDirectory)
+		info, err := lifecycle.ReadProcessInfo(n.StateDirectory)
 		if err != nil || info.PID != started.command.Process.Pid {
 			return errors.New("the admin port is not bound")
 		}

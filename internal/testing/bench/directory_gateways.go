@@ -16,7 +16,7 @@ import (
 	"sync"
 	"time"
 
-	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
@@ -123,5 +123,5 @@ func loadGatewayKey(network *localnet.Network, index int) (identity.NodeKey, err
 	if err != nil {
 		return identity.NodeKey{}, err
 	}
-	return identity.LoadOrCreateNodeKey(filepath.Join(node.StateDirectory, daemon.KeyFileName))
+	return identity.LoadOrCreateNodeKey(filepath.Join(node.StateDirectory, lifecycle.KeyFileName))
 }

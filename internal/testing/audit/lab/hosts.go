@@ -15,7 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 
-	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/testing/audit"
@@ -131,11 +131,11 @@ func (p *Provisioner) PrepareNode(role audit.Role, index int, stateDirectory str
 }
 
 func restoreKey(backupDirectory, stateDirectory string) error {
-	path := filepath.Join(stateDirectory, daemon.KeyFileName)
+	path := filepath.Join(stateDirectory, lifecycle.KeyFileName)
 	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	return copyFile(filepath.Join(backupDirectory, daemon.KeyFileName), path)
+	return copyFile(filepath.Join(backupDirectory, lifecycle.KeyFileName), path)
 }
 
 func copyFile(source, destination string) error {

@@ -1,6 +1,5 @@
-// Package daemon runs one node of any role as a process: it connects the role's
-// state machines to sockets, a state directory and an admin port.
-package daemon
+// Package lifecycle runs one node of any role as a process, with a state directory and an admin port.
+package lifecycle
 
 import (
 	"context"
@@ -16,6 +15,9 @@ import (
 	"lirra.example/lirra/internal/app/admin"
 	"lirra.example/lirra/internal/logqueue"
 )
+
+// DataPathGCPercent keeps the heap close to its live size. Packets allocate nothing, so collections stay rare.
+const DataPathGCPercent = 15
 
 // Role is a node's function and the name of its command.
 type Role string
@@ -40,21 +42,22 @@ type NodeConfig struct {
 	Logger         *slog.Logger
 }
 
-// RoleConfig is a *SenderConfig, *RelayConfig, *GatewayConfig or *DirectoryConfig.
+// RoleConfig holds the parameters of one role.
 type RoleConfig interface {
 	// GetRole returns the role that the configuration starts.
 	GetRole() Role
-	startService(ctx context.Context, node NodeConfig) (*service, error)
+	// StartService binds the role's ports.
+	StartService(ctx context.Context, node NodeConfig) (*Service, error)
 }
 
-// service is a role whose ports are bound.
-type service struct {
-	// run serves until ctx ends or a fatal error occurs, and then shuts down.
-	run func(ctx context.Context) error
-	// fillStatus sets the role's field and NotReadyReason.
-	fillStatus func(status *Status)
-	address    string
-	handlers   map[string]http.Handler
+// Service is a role whose ports are bound.
+type Service struct {
+	// Run serves until ctx ends or a fatal error occurs, and then shuts down.
+	Run func(ctx context.Context) error
+	// FillStatus sets Details and NotReadyReason.
+	FillStatus func(status *Status)
+	Address    string
+	Handlers   map[string]http.Handler
 }
 
 // Run runs a node until ctx ends, and then shuts it down gracefully.
@@ -75,39 +78,39 @@ func Run(ctx context.Context, node NodeConfig, role RoleConfig) error {
 		node.Logger.Warn("`lirra status` may find this node only with --admin", "error", processFileError)
 	}
 	defer os.Remove(addressPath)
-	started, err := role.startService(ctx, node)
+	started, err := role.StartService(ctx, node)
 	if err != nil {
 		return err
 	}
 
 	startTime := time.Now()
 	getStatus := func() Status {
-		status := Status{Role: role.GetRole(), Version: node.Version, StartTime: startTime, ListenAddress: started.address}
+		status := Status{Role: role.GetRole(), Version: node.Version, StartTime: startTime, ListenAddress: started.Address}
 		status.DroppedLogRecords = logqueue.GetDroppedCount(node.Logger)
-		status.addWarning(processFileError)
-		started.fillStatus(&status)
+		status.AddWarning(processFileError)
+		started.FillStatus(&status)
 		status.Ready = status.NotReadyReason == ""
 		return status
 	}
 	server.Start(admin.Content{
-		GetStatus: func() any { return getStatus() },
+		GetStatus: func() any { return getStatus().encodeDocument() },
 		CheckReadiness: func() error {
 			if status := getStatus(); !status.Ready {
 				return errors.New(status.NotReadyReason)
 			}
 			return nil
 		},
-		CollectMetrics: func(samples admin.Samples) { collectMetrics(samples, getStatus()) },
+		CollectMetrics: func(samples admin.Samples) { getStatus().collectMetrics(samples) },
 		HostNames:      node.AdminHostNames,
-		Handlers:       started.handlers,
+		Handlers:       started.Handlers,
 	})
-	node.Logger.Info("node started", "role", role.GetRole(), "version", node.Version, "listen", started.address, "admin", server.GetAddress())
+	node.Logger.Info("node started", "role", role.GetRole(), "version", node.Version, "listen", started.Address, "admin", server.GetAddress())
 	defer node.Logger.Info("node stopped")
-	return started.run(ctx)
+	return started.Run(ctx)
 }
 
-// waitForStop returns when ctx ends or done is closed, and calls poll once per second until then.
-func waitForStop(ctx context.Context, done <-chan struct{}, poll func()) {
+// WaitForStop returns when ctx ends or done is closed, and calls poll once per second until then.
+func WaitForStop(ctx context.Context, done <-chan struct{}, poll func()) {
 	for ticks := time.Tick(time.Second); ; poll() {
 		select {
 		case <-ctx.Done():

@@ -1,4 +1,4 @@
-package daemon
+package lifecycle
 
 import (
 	"encoding/json"

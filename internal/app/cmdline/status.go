@@ -1,4 +1,4 @@
-package cli
+package cmdline
 
 import (
 	"bytes"
@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"lirra.example/lirra/internal/app/config"
-	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 )
 
 const (
@@ -20,21 +20,21 @@ const (
 )
 
 type statusCommand struct {
-	nodeSelector
+	*NodeSelector
 	printsJSON, watches bool
 }
 
-func newStatusCommand() *cobra.Command {
+func (p *Program) newStatusCommand() *cobra.Command {
 	s := &statusCommand{}
 	command := &cobra.Command{
 		Use:       "status [sender|relay|gateway|directory]",
 		Short:     "Show the state of the nodes on this machine",
 		Example:   "  lirra status\n  lirra status sender --watch\n  lirra status --admin 127.0.0.1:7482 --json",
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
-		ValidArgs: formatValues(allRoles),
+		ValidArgs: FormatValues(allRoles),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if len(arguments) > 0 {
-				s.role = daemon.Role(arguments[0])
+				s.role = lifecycle.Role(arguments[0])
 			}
 			if s.watches {
 				return s.watchStatus(command.Context(), command.OutOrStdout())
@@ -42,14 +42,14 @@ func newStatusCommand() *cobra.Command {
 			return s.writeStatus(command.Context(), command.OutOrStdout())
 		},
 	}
-	s.addFlags(command.Flags())
+	s.NodeSelector = p.NewNodeSelector(command.Flags(), "")
 	config.AddBoolean(command.Flags(), &s.printsJSON, "json", false, "print one line of JSON per node")
 	config.AddBoolean(command.Flags(), &s.watches, "watch", false, "refresh every second until interrupted")
 	return command
 }
 
 func (s *statusCommand) writeStatus(ctx context.Context, output io.Writer) error {
-	reports, err := s.fetchReports(ctx)
+	reports, err := s.FetchReports(ctx)
 	if err != nil {
 		return err
 	}
@@ -57,7 +57,7 @@ func (s *statusCommand) writeStatus(ctx context.Context, output io.Writer) error
 		return writeReports(output, reports)
 	}
 	for _, report := range reports {
-		if err := writeJSON(output, report); err != nil {
+		if err := WriteJSON(output, report); err != nil {
 			return err
 		}
 	}
@@ -75,7 +75,7 @@ func (s *statusCommand) watchStatus(ctx context.Context, output io.Writer) error
 		case ctx.Err() != nil:
 			return nil
 		case err != nil && s.printsJSON:
-			_ = writeJSON(&frame, nodeReport{Error: err.Error()}) // Writing to a bytes.Buffer cannot fail.
+			_ = WriteJSON(&frame, NodeReport{Error: err.Error()}) // Writing to a bytes.Buffer cannot fail.
 		case err != nil:
 			fmt.Fprintln(&frame, err)
 		}

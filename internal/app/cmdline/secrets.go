@@ -1,4 +1,4 @@
-package cli
+package cmdline
 
 import (
 	"fmt"
@@ -14,13 +14,13 @@ var (
 	mistypedFlagPattern = regexp.MustCompile(`((?:unknown shorthand flag|bad flag syntax): [^=]*=).*`)
 )
 
-// redactSecrets removes the secrets that an error message has copied from the command line, environment or file.
-func redactSecrets(message string) string {
+// RedactSecrets removes the secrets that an error message has copied from the command line, environment or file.
+func RedactSecrets(message string) string {
 	return mistypedFlagPattern.ReplaceAllString(invitationPattern.ReplaceAllString(message, "${1}..."), "${1}...")
 }
 
-// rejectArguments is cobra.NoArgs for a command whose stray argument may be a secret or a part of one.
-func rejectArguments(_ *cobra.Command, arguments []string) error {
+// RejectArguments is cobra.NoArgs for a command whose stray argument may be a secret or a part of one.
+func RejectArguments(_ *cobra.Command, arguments []string) error {
 	if len(arguments) > 0 {
 		return fmt.Errorf("expected only flags, but found %d other arguments: give an invitation with --invitation, and quote a value that has spaces", len(arguments))
 	}

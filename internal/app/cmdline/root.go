@@ -1,5 +1,5 @@
-// Package cli defines the commands of the lirra program: their flags and their output.
-package cli
+// Package cmdline holds what the lirra programs share: the root command, the settings, the log and the status command.
+package cmdline
 
 import (
 	"context"
@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"lirra.example/lirra/internal/app/config"
-	"lirra.example/lirra/internal/gateway"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/wire"
 )
@@ -25,28 +25,37 @@ import (
 const (
 	exitFailure = 1
 	exitUsage   = 2
-	// tableAnnotation names the table of the configuration file that a command and its subcommands read.
-	tableAnnotation = "table"
+	// TableAnnotation names the table of the configuration file that a command and its subcommands read.
+	TableAnnotation = "table"
 )
 
-// program holds the settings that all commands share.
-type program struct {
-	version        string
-	messageHandler gateway.MessageHandler
-	configPath     string
-	logLevel       slog.Level
-	logsJSON       bool
-	// logger is nil until newLogger.
+// Features is what distinguishes one lirra program from another.
+type Features struct {
+	// Hint is one sentence for the help text.
+	Hint        string
+	NewCommands func(*Program) []*cobra.Command
+	Describers  map[lifecycle.Role]Describer
+	// IgnoredTables are the parts of the configuration file for commands that are omitted.
+	IgnoredTables []string
+	// ListClusterNodes, which may be nil, returns the nodes of a `lirra up`, or fs.ErrNotExist.
+	ListClusterNodes func(stateDirectory string, matchesRole func(lifecycle.Role) bool) ([]NodeReport, error)
+}
+
+// Program holds the settings that all commands share.
+type Program struct {
+	features   Features
+	version    string
+	configPath string
+	LogLevel   slog.Level
+	logsJSON   bool
+	// logger is nil until NewLogger.
 	logger *slog.Logger
 	// isConfigured separates usage errors from the failures of a running command.
 	isConfigured bool
 }
 
 // Run executes the process's command line and returns its exit status. An empty version selects the module's.
-func Run(version string) int { return RunWithMessageHandler(version, nil) }
-
-// RunWithMessageHandler is Run with a value for gateway.Config.HandleUnknownMessage.
-func RunWithMessageHandler(version string, handler gateway.MessageHandler) int {
+func Run(version string, features Features) int {
 	ctx, stop := signal.NotifyContext(context.Background(), listStopSignals()...)
 	defer stop()
 	// After the first signal, a second one has its default effect.
@@ -54,7 +63,7 @@ func RunWithMessageHandler(version string, handler gateway.MessageHandler) int {
 	if info, isKnown := debug.ReadBuildInfo(); isKnown && version == "" {
 		version = info.Main.Version
 	}
-	p := &program{version: version, messageHandler: handler}
+	p := &Program{features: features, version: version}
 	command, err := p.newRootCommand().ExecuteContextC(ctx)
 	logqueue.FlushLogger(p.logger)
 	switch {
@@ -77,12 +86,16 @@ func listStopSignals() []os.Signal {
 	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 }
 
-func (p *program) newRootCommand() *cobra.Command {
+// NewRootCommand returns the commands of a program without running any.
+func NewRootCommand(features Features) *cobra.Command {
+	return (&Program{features: features}).newRootCommand()
+}
+
+func (p *Program) newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "lirra",
 		Short: "Carry TCP connections through a window of volunteer relays",
-		Long: `Lirra carries TCP connections through a window of volunteer relays.
-Run 'lirra up' to try a whole network on this machine.
+		Long: "Lirra carries TCP connections through a window of volunteer relays.\n" + p.features.Hint + `
 
 A flag such as --state-dir can also be set by the variable LIRRA_STATE_DIR, or by
 the key state-dir in the --config file, in that order of precedence.`,
@@ -96,32 +109,35 @@ the key state-dir in the --config file, in that order of precedence.`,
 	}
 	flags := root.PersistentFlags()
 	flags.StringVar(&p.configPath, "config", "", "TOML configuration `FILE`")
-	flags.Var(config.NewValue(&p.logLevel, "LEVEL", "info", parseLogLevel), "log-level", "debug, info, warn or error")
+	flags.Var(config.NewValue(&p.LogLevel, "LEVEL", "info", parseLogLevel), "log-level", "debug, info, warn or error")
 	config.AddBoolean(flags, &p.logsJSON, "log-json", false, "write the log as JSON lines")
-	root.AddCommand(p.newUpCommand(), p.newSenderCommand(), p.newConnectCommand(), p.newRelayCommand(),
-		p.newGatewayCommand(), p.newDirectoryCommand(), newNetworkCommand(), newStatusCommand())
-	visitCommands(root, func(command *cobra.Command) { config.TrackRepeats(command.LocalFlags()) })
+	root.AddCommand(append(p.features.NewCommands(p), p.newStatusCommand())...)
+	VisitCommands(root, func(command *cobra.Command) { config.TrackRepeats(command.LocalFlags()) })
 	return root
 }
 
-func visitCommands(command *cobra.Command, visit func(*cobra.Command)) {
+// VisitCommands calls visit for command and all its descendants.
+func VisitCommands(command *cobra.Command, visit func(*cobra.Command)) {
 	visit(command)
 	for _, child := range command.Commands() {
-		visitCommands(child, visit)
+		VisitCommands(child, visit)
 	}
 }
 
 // applySettings fills the flags that the command line left unchanged.
-func (p *program) applySettings(command *cobra.Command) error {
+func (p *Program) applySettings(command *cobra.Command) error {
 	if err := config.ApplyEnvironment(command.Flags()); err != nil || p.configPath == "" {
 		return err
 	}
 	schema, table := config.Schema{}, ""
+	for _, name := range p.features.IgnoredTables {
+		schema[name] = nil
+	}
 	for _, child := range command.Root().Commands() {
 		if child == command || child == command.Parent() {
-			table = child.Annotations[tableAnnotation]
+			table = child.Annotations[TableAnnotation]
 		}
-		if child.Annotations[tableAnnotation] == child.Name() {
+		if child.Annotations[TableAnnotation] == child.Name() {
 			schema[child.Name()] = collectFileKeys(child)
 		}
 	}
@@ -153,7 +169,8 @@ func getDefaultStateDirectory(name string) string {
 	return filepath.Join(".lirra", name)
 }
 
-func addStateDirectoryFlag(flags *pflag.FlagSet, target *string, name, content string) {
+// AddStateDirectoryFlag defines --state-dir with the default directory for name.
+func AddStateDirectoryFlag(flags *pflag.FlagSet, target *string, name, content string) {
 	flags.StringVar(target, "state-dir", getDefaultStateDirectory(name), "`DIRECTORY` for "+content)
 	_ = cobra.MarkFlagDirname(flags, "state-dir") // It fails only for an undefined flag.
 }

@@ -1,4 +1,5 @@
-package cli
+// Package relayapp defines the relay's command, service and status, without importing another role.
+package relayapp
 
 import (
 	"fmt"
@@ -7,39 +8,49 @@ import (
 	"github.com/spf13/cobra"
 
 	"lirra.example/lirra/internal/app/admin"
+	"lirra.example/lirra/internal/app/cmdline"
 	"lirra.example/lirra/internal/app/config"
-	"lirra.example/lirra/internal/app/daemon"
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/volunteer"
 )
 
-func (p *program) newRelayCommand() *cobra.Command {
+// Features has only the commands of a volunteer.
+var Features = cmdline.Features{
+	Hint:          "This build runs only a relay.",
+	NewCommands:   func(p *cmdline.Program) []*cobra.Command { return []*cobra.Command{NewCommand(p)} },
+	Describers:    map[lifecycle.Role]cmdline.Describer{lifecycle.RoleRelay: Describer},
+	IgnoredTables: []string{"sender", "gateway", "directory", "network", "up"},
+}
+
+// NewCommand returns the command `relay`.
+func NewCommand(p *cmdline.Program) *cobra.Command {
 	command := &cobra.Command{
 		Short:   "Run a volunteer relay, which forwards encrypted datagrams to a gateway",
 		Example: `  lirra relay --network lirra-network-2-... --rate 2Mbit --data-cap "50 GB"`,
 	}
-	settings := &daemon.RelayConfig{}
-	p.bindNode(command, settings, "[::]:0", "local UDP address; port 0 selects a free port")
+	settings := &RelayConfig{}
+	p.BindNode(command, settings, "[::]:0", "local UDP address; port 0 selects a free port")
 	flags := command.Flags()
 	flags.StringVar(&settings.Network, "network", "", "the operator's network `STRING`; required for the first start")
-	flags.Var(config.NewValue(&settings.RateBytesPerSecond, "RATE", "unlimited", parseRelayRate), "rate", "limit on the total upload rate, such as 2Mbit")
+	flags.Var(config.NewValue(&settings.RateBytesPerSecond, "RATE", "unlimited", ParseRate), "rate", "limit on the total upload rate, such as 2Mbit")
 	flags.Var(config.NewValue(&settings.DataCapBytes, "SIZE", "unlimited", config.ParseSize), "data-cap", "limit on the sent plus received bytes per period, such as 50GB")
 	flags.Var(config.NewValue(&settings.DataCapPeriod, "PERIOD", "monthly", volunteer.ParsePeriod), "data-cap-period", "daily or monthly")
 	flags.Var(config.NewCount(&settings.MaxSenderCount, 0, 0, relay.MaxSenderLimit), "max-users", "limit on simultaneous users (default: derived from --rate)")
 	config.AddBoolean(flags, &settings.EnablePortMapping, "port-mapping", false, "ask the router for a port by NAT-PMP or UPnP, so that all users can reach the relay")
 	command.AddCommand(
-		newRelayControlCommand("pause", "Make the running relay leave the network until 'resume' or a restart", daemon.PausePath),
-		newRelayControlCommand("resume", "Make the running relay join the network again", daemon.ResumePath),
+		newRelayControlCommand(p, "pause", "Make the running relay leave the network until 'resume' or a restart", PausePath),
+		newRelayControlCommand(p, "resume", "Make the running relay join the network again", ResumePath),
 	)
 	return command
 }
 
-func newRelayControlCommand(name, summary, path string) *cobra.Command {
-	selector := &nodeSelector{role: daemon.RoleRelay}
+func newRelayControlCommand(p *cmdline.Program, name, summary, path string) *cobra.Command {
+	var selector *cmdline.NodeSelector
 	command := &cobra.Command{
 		Use: name, Short: summary, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			reports, err := selector.fetchReports(command.Context())
+			reports, err := selector.FetchReports(command.Context())
 			if err != nil {
 				return err
 			}
@@ -49,18 +60,19 @@ func newRelayControlCommand(name, summary, path string) *cobra.Command {
 			if _, err := admin.SendRequest(command.Context(), http.MethodPost, reports[0].Admin, path); err != nil {
 				return err
 			}
-			status, err := daemon.FetchStatus(command.Context(), reports[0].Admin)
+			reports, err = selector.FetchReports(command.Context())
 			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), "Relay state:", describeState(&status))
+				_, err = fmt.Fprintln(command.OutOrStdout(), "Relay state:", reports[0].State)
 			}
 			return err
 		},
 	}
-	selector.addFlags(command.Flags())
+	selector = p.NewNodeSelector(command.Flags(), lifecycle.RoleRelay)
 	return command
 }
 
-func parseRelayRate(text string) (int64, error) {
+// ParseRate parses a relay's rate limit.
+func ParseRate(text string) (int64, error) {
 	rate, err := config.ParseRate(text)
 	if err == nil && rate != 0 && rate < volunteer.MinRateBytesPerSecond {
 		err = fmt.Errorf("expected at least %s", config.FormatRate(volunteer.MinRateBytesPerSecond))

@@ -1,4 +1,4 @@
-package cli
+package cmdline
 
 import (
 	"errors"
@@ -21,11 +21,11 @@ func parseLogLevel(text string) (level slog.Level, err error) {
 	return level, nil
 }
 
-// newLogger returns the process's logger. A blocked or closed standard error neither stops nor ends the process.
-func (p *program) newLogger(command *cobra.Command) *slog.Logger {
+// NewLogger returns the process's logger. A blocked or closed standard error neither stops nor ends the process.
+func (p *Program) NewLogger(command *cobra.Command) *slog.Logger {
 	// Unlike signal.Ignore, a subscription is not inherited by child processes.
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
-	options := &slog.HandlerOptions{Level: p.logLevel}
+	options := &slog.HandlerOptions{Level: p.LogLevel}
 	var output slog.Handler = slog.NewTextHandler(command.ErrOrStderr(), options)
 	if p.logsJSON {
 		output = slog.NewJSONHandler(command.ErrOrStderr(), options)
@@ -40,10 +40,15 @@ func printFailure(message string) {
 	written := make(chan struct{})
 	go func() {
 		defer close(written)
-		fmt.Fprintln(os.Stderr, redactSecrets(message))
+		fmt.Fprintln(os.Stderr, RedactSecrets(message))
 	}()
 	select {
 	case <-written:
 	case <-time.After(logqueue.FlushTimeout):
 	}
+}
+
+// ListLogFlags returns the arguments that give a child process the same log settings.
+func (p *Program) ListLogFlags() []string {
+	return []string{"--log-level=" + p.LogLevel.String(), fmt.Sprint("--log-json=", p.logsJSON)}
 }

@@ -1,16 +1,14 @@
-package daemon
+package relayapp
 
 import (
 	"context"
 	"net/http"
 	"runtime/debug"
 
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/volunteer"
 )
-
-// dataPathGCPercent keeps the heap close to its live size. Packets allocate nothing, so collections stay rare.
-const dataPathGCPercent = 15
 
 // Paths of a relay's admin port that accept POST.
 const (
@@ -22,11 +20,12 @@ const (
 type RelayConfig volunteer.Config
 
 // GetRole implements RoleConfig.
-func (*RelayConfig) GetRole() Role { return RoleRelay }
+func (*RelayConfig) GetRole() lifecycle.Role { return lifecycle.RoleRelay }
 
-func (c *RelayConfig) startService(_ context.Context, node NodeConfig) (*service, error) {
+// StartService implements lifecycle.RoleConfig.
+func (c *RelayConfig) StartService(_ context.Context, node lifecycle.NodeConfig) (*lifecycle.Service, error) {
 	netio.ReserveProcessors(1)
-	debug.SetGCPercent(dataPathGCPercent)
+	debug.SetGCPercent(lifecycle.DataPathGCPercent)
 	config := volunteer.Config(*c)
 	config.StateDirectory, config.ListenAddress, config.Logger = node.StateDirectory, node.ListenAddress, node.Logger
 	config.Version = node.Version
@@ -41,19 +40,20 @@ func (c *RelayConfig) startService(_ context.Context, node NodeConfig) (*service
 			node.Logger.Info("relay state changed", "state", status.State, "reachability", status.Reachability, "cause", status.LastError)
 		}
 	}
-	return &service{
-		address: relay.GetStatus().ListenAddress,
-		run: func(ctx context.Context) error {
-			waitForStop(ctx, relay.Done(), logStateChange)
+	return &lifecycle.Service{
+		Address: relay.GetStatus().ListenAddress,
+		Run: func(ctx context.Context) error {
+			lifecycle.WaitForStop(ctx, relay.Done(), logStateChange)
 			return relay.Close()
 		},
-		fillStatus: func(status *Status) {
-			if status.Relay = new(relay.GetStatus()); !status.Relay.Registered || status.Relay.State == volunteer.StateConnecting {
-				status.NotReadyReason = string(status.Relay.State)
+		FillStatus: func(status *lifecycle.Status) {
+			snapshot := &relayStatus{relay.GetStatus()}
+			if status.Details = snapshot; !snapshot.Registered || snapshot.State == volunteer.StateConnecting {
+				status.NotReadyReason = string(snapshot.State)
 			}
-			status.Warnings = append(status.Warnings, status.Relay.Warnings...)
+			status.Warnings = append(status.Warnings, snapshot.Warnings...)
 		},
-		handlers: map[string]http.Handler{
+		Handlers: map[string]http.Handler{
 			"POST " + PausePath:  http.HandlerFunc(func(http.ResponseWriter, *http.Request) { relay.Pause() }),
 			"POST " + ResumePath: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { relay.Resume() }),
 		},
