@@ -50,11 +50,13 @@ PROLOGUES = {
         if Mutation == "no_stall_break" && (f.reason == wire.ReasonStalled || f.reason == wire.ReasonGatewayUnreachable) {
             f.socket, f.observer = nil, nil
         }""",
-    ("sender/window", "Adaptive", "Review"): """
-        if transport.Mutation == "no_eviction" {
-            observation.Session.ResetPath(observation.Time, observation.Path)
-            observation.Session.SendMessage(observation.Time, wire.Message{Kind: 0xff, Subject: uint64(observation.Path.ID)})
-            return Decision{}
+    ("transport", "Session", "hasLease"): 'if Mutation == "no_eviction" { return true }',
+    ("transport", "Session", "applyPathEvent"): """
+        if Mutation == "no_eviction" && path.state == pathActive && event != eventConfirmed && event != eventClosed {
+            s.abandonOutstanding(now, path)
+            path.state = pathSuspect
+            s.ResetPath(now, path)
+            return
         }""",
 }
 
@@ -89,8 +91,6 @@ def check_run(executable: Path, mutation: str, scenario: str, expected_metric: s
     """Print and return whether expected_metric fails, or, if it is None, whether the run passes."""
     output_directory = executable.with_name(f"{mutation}-{scenario}")
     command = [executable, "simulate", ROOT / f"scenarios/mutations/{scenario}.toml", "--threads=1", "--output-dir", output_directory]
-    if mutation == "no_eviction":
-        command.append("--pooled-state=false")  # Pooled state is a second, independent way to evict.
     process = subprocess.run(command, env=os.environ | {"MUTATION": mutation}, capture_output=True, text=True, check=False)
     if process.returncode not in (0, 1):
         print(f"FAIL {mutation or 'unmutated'}: exit status {process.returncode}\n{process.stdout[-500:]}{process.stderr[-1500:]}")
