@@ -1,6 +1,8 @@
 package population
 
 import (
+	"slices"
+
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
@@ -55,14 +57,26 @@ func deriveUserID(s *scenario.Scenario, userIndex int) wire.UserID {
 	return wire.UserID(s.NewRandom("user id", userIndex).Uint64())
 }
 
-// GetUserGateway returns the first gateway in the rendezvous order of the user at userIndex.
-func GetUserGateway(s *scenario.Scenario, manifest *identity.Manifest, userIndex int) wire.GatewayID {
-	return placement.SelectCell(placement.ListCells(manifest), uint64(deriveUserID(s, userIndex)), placement.Preference{}).Gateway
+// RestrictToRegion returns a manifest with only the gateways of the region called name.
+func RestrictToRegion(manifest *identity.Manifest, name string) *identity.Manifest {
+	isElsewhere := func(gateway identity.GatewayEntry) bool { return gateway.Region != name }
+	return &identity.Manifest{Gateways: slices.DeleteFunc(slices.Clone(manifest.Gateways), isElsewhere)}
 }
 
-// GetRelayGateway returns the home gateway of the relay slot at relayIndex in a run
-// with RelayPorts. Like a hash, it is uniform and independent for each address prefix.
+func getHomeRegion(s *scenario.Scenario, link scenario.Link) string {
+	return s.GetRegionName(s.FindNearestGatewayRegion(link.RegionIndex))
+}
+
+// GetUserGateway returns the gateway that a balanced network assigns to the user at userIndex.
+func GetUserGateway(s *scenario.Scenario, manifest *identity.Manifest, userIndex int) wire.GatewayID {
+	preference := placement.RequireRegion(placement.GetRegionID(getHomeRegion(s, s.GetUser(userIndex).Link)))
+	return placement.SelectCell(placement.ListCells(manifest), uint64(deriveUserID(s, userIndex)), preference).Gateway
+}
+
+// GetRelayGateway returns the home gateway of the relay slot at relayIndex in a run with RelayPorts.
+// Like a hash, it is uniform within the nearest region, and independent for each address prefix.
 func GetRelayGateway(s *scenario.Scenario, manifest *identity.Manifest, relayIndex int) wire.GatewayID {
-	prefixIndex := getPrefixIndex(new(s.GetRelay(relayIndex)))
-	return manifest.Gateways[s.NewRandom("relay gateway", prefixIndex).IntN(len(manifest.Gateways))].ID
+	relay := s.GetRelay(relayIndex)
+	gateways := RestrictToRegion(manifest, getHomeRegion(s, relay.Link)).Gateways
+	return gateways[s.NewRandom("relay gateway", getPrefixIndex(&relay)).IntN(len(gateways))].ID
 }

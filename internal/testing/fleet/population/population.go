@@ -139,14 +139,7 @@ func Start(config Config) *Population {
 func (p *Population) HasPendingChecks() bool { return p.generator.HasPendingChecks() }
 
 // Finish completes the checks after Stop. Call the recorder's Finish afterwards.
-func (p *Population) Finish(now machine.Time) {
-	for _, slot := range p.users {
-		if slot.sender != nil {
-			p.config.Origin.AddMovedOpens(int(slot.sender.GetStatus(now).Counters.MovedOpens))
-		}
-	}
-	p.generator.Finish(now)
-}
+func (p *Population) Finish(now machine.Time) { p.generator.Finish(now) }
 
 // Stop records the final state at drain_end_s and stops all hosts.
 func (p *Population) Stop(now machine.Time) {

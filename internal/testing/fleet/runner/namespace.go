@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -61,4 +62,14 @@ func configureOwnNamespace(ctx context.Context) (netip.Addr, error) {
 		return address, fmt.Errorf("configure IPv6 with ip, from iproute2: %w: %s", err, output)
 	}
 	return address, os.WriteFile("/proc/sys/net/ipv6/ip_nonlocal_bind", []byte("1"), 0)
+}
+
+// checkIPv6Address verifies that a machine of a run on several has the IPv6 address that belongs to its IPv4 address.
+func checkIPv6Address(address netip.Addr) error {
+	address = link.GetIPv6Address(address)
+	socket, err := net.ListenUDP("udp6", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+	if err != nil {
+		return fmt.Errorf("ipv6_share with --hosts needs the address %v on this machine, and a route to %v: %w", address, link.IPv6Prefix, err)
+	}
+	return socket.Close()
 }

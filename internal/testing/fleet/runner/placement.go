@@ -25,7 +25,7 @@ func (l *layout) placePopulation(s *scenario.Scenario, manifest *identity.Manife
 	}
 	relays := groupByGateway(s.Population.RelayCount, func(index int) wire.GatewayID { return population.GetRelayGateway(s, manifest, index) })
 	users := groupByGateway(s.Population.UserCount, func(index int) wire.GatewayID { return population.GetUserGateway(s, manifest, index) })
-	ports := l.listRelayPorts(manifest, hostIndex)
+	ports := l.listRelayPorts(s, manifest, hostIndex)
 	partition := population.Partition{RelayPorts: map[wire.GatewayID][]uint16{}}
 	for gatewayIndex, gateway := range manifest.Gateways {
 		partition.UserIndexes = append(partition.UserIndexes, l.selectMembers(users[gateway.ID], gatewayIndex, hostIndex)...)
@@ -73,13 +73,17 @@ func (l *layout) selectMembers(members []int, gatewayIndex, hostIndex int) []int
 }
 
 // listRelayPorts groups the usable ports of the machine at hostIndex by the gateway that they hash to.
+// A port belongs to the relays of one region, whose index it equals modulo the region count.
 // The ephemeral range alone would have fewer ports per gateway than a cell has relays at the launch size.
-func (l *layout) listRelayPorts(manifest *identity.Manifest, hostIndex int) map[wire.GatewayID][]uint16 {
+func (l *layout) listRelayPorts(s *scenario.Scenario, manifest *identity.Manifest, hostIndex int) map[wire.GatewayID][]uint16 {
 	lastNodePort := int(l.getProbeAddress(hostIndex).Port())
-	ports, selectGateway := map[wire.GatewayID][]uint16{}, registry.NewHomeSelector(manifest)
+	ports, selectors := map[wire.GatewayID][]uint16{}, make([]func(netip.AddrPort) wire.GatewayID, max(len(s.Regions), 1))
+	for index := range selectors {
+		selectors[index] = registry.NewHomeSelector(population.RestrictToRegion(manifest, s.GetRegionName(s.FindNearestGatewayRegion(index))))
+	}
 	for port := firstUnprivilegedPort; port <= math.MaxUint16; port++ {
 		if !slices.Contains(l.reservedPorts, port) && (port < l.basePort || port > lastNodePort) {
-			gateway := selectGateway(netip.AddrPortFrom(l.hosts[hostIndex].Address, uint16(port)))
+			gateway := selectors[port%len(selectors)](netip.AddrPortFrom(l.hosts[hostIndex].Address, uint16(port)))
 			ports[gateway] = append(ports[gateway], uint16(port))
 		}
 	}
