@@ -115,7 +115,7 @@ func TestLaunchSizeCellsVaryAsUnderHashingAndHaveEnoughPorts(t *testing.T) {
 	s := loadPeak(t, 40)
 	l, manifest := buildLayout(t, s, formatHosts(gatewayCount, gatewayCount))
 	getGateway := func(index int) wire.GatewayID { return population.GetRelayGateway(s, manifest, index) }
-	ports, meanCount, variance := l.listRelayPorts(&scenario.Scenario{}, manifest, 0), float64(s.Population.RelayCount)/gatewayCount, 0.0
+	ports, meanCount, variance := l.listRelayPorts(s, manifest, 0), float64(s.Population.RelayCount)/gatewayCount, 0.0
 	for gateway, members := range groupByGateway(s.Population.RelayCount, getGateway) {
 		deviation := float64(len(members)) - meanCount
 		variance += deviation * deviation / gatewayCount
