@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
@@ -13,15 +12,8 @@ import (
 	"lirra.example/lirra/internal/wire/handshake"
 )
 
-const (
-	handshakeCopyCount   = 3
-	minHandshakeInterval = 350 * time.Millisecond
-	maxHandshakeInterval = 2 * time.Second
-	refusalRetryInterval = 5 * time.Second
-
-	// suspendDelay is the time without flows after which a sender sends nothing.
-	suspendDelay = 5 * time.Minute
-)
+// suspendDelay is the time without flows after which a sender sends nothing.
+const suspendDelay = 5 * time.Minute
 
 // gatewayConnection is the sender's session and relay window for one gateway.
 type gatewayConnection struct {
@@ -39,8 +31,6 @@ type gatewayConnection struct {
 	// refusal is the gateway's answer to the last handshake.
 	refusal wire.Reason
 
-	// localLinkAt is the first sign of a working local link in the current outage, or zero.
-	localLinkAt  machine.Time
 	usedAt       machine.Time
 	announcement announcement
 	// isDraining is set while the gateway takes no new users, and isUnlisted once the manifest has dropped it or its key.
@@ -59,11 +49,6 @@ func (c *gatewayConnection) getFlowCount() int {
 		return 0
 	}
 	return c.session.GetFlowCount()
-}
-
-// getExpectedRTT estimates the round trip to the gateway, which has twice the hops of a signal's.
-func (c *gatewayConnection) getExpectedRTT(now machine.Time) time.Duration {
-	return 2 * c.sender.signalRTT.Get(now)
 }
 
 func (c *gatewayConnection) markUsed(now machine.Time) {
@@ -106,38 +91,6 @@ func (c *gatewayConnection) advance(now machine.Time) machine.Time {
 	return min(deadline, c.window.GetDeadline(now))
 }
 
-func (c *gatewayConnection) recordLocalLink(now machine.Time) {
-	if c.session == nil {
-		return
-	}
-	c.session.RecordLocalLink(now)
-	if c.localLinkAt == 0 && c.session.GetOutageStart() != 0 {
-		c.localLinkAt = now
-	}
-}
-
-func (c *gatewayConnection) advanceHandshake(now machine.Time) machine.Time {
-	if now < c.handshakeAt {
-		return c.handshakeAt
-	}
-	config := &c.sender.windowConfig
-	if c.initiator == nil {
-		initiator, err := handshake.NewInitiator(c.sender.config.Credential, c.gateway.ExchangeKey, config.Entropy)
-		if err != nil {
-			c.sender.config.Logger.Error("cannot start a handshake", "gateway", c.gateway.Name, "error", err)
-			c.handshakeAt = now.Add(refusalRetryInterval)
-			return c.handshakeAt
-		}
-		c.initiator, c.handshakeTag, c.handshakeInterval = initiator, wire.SessionID(config.Random.Uint32()), minHandshakeInterval
-	}
-	if c.window.SendHandshake(now, c.handshakeTag, c.initiator.GetRequest(), handshakeCopyCount) == 0 {
-		return machine.Never
-	}
-	c.handshakeAt, c.handshakeSince = now.Add(max(c.handshakeInterval, c.getExpectedRTT(now))), cmp.Or(c.handshakeSince, now)
-	c.handshakeInterval = min(c.handshakeInterval*3/2, maxHandshakeInterval)
-	return c.handshakeAt
-}
-
 // handleForwarded processes an end-to-end datagram and reports whether it was meant for this connection.
 func (c *gatewayConnection) handleForwarded(now machine.Time, source netip.AddrPort, route wire.Route, datagram []byte) bool {
 	switch {
@@ -154,32 +107,6 @@ func (c *gatewayConnection) handleForwarded(now machine.Time, source netip.AddrP
 	default:
 		return false
 	}
-}
-
-func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) bool {
-	outcome, err := c.initiator.Finish(response)
-	if err != nil {
-		return false
-	}
-	c.initiator.Erase()
-	sender := c.sender
-	if outcome.Reason != wire.ReasonNone && outcome.Reason != c.refusal {
-		sender.config.Logger.Error("gateway refused the session", "gateway", c.gateway.Name, "reason", outcome.Reason.String(),
-			"local_protocol_version", wire.ProtocolVersion, "gateway_protocol_version", outcome.PeerVersion)
-	}
-	c.initiator, c.refusal, c.handshakeAt, c.handshakeSince = nil, outcome.Reason, 0, 0
-	if outcome.Reason != wire.ReasonNone {
-		c.handshakeAt = now.Add(refusalRetryInterval)
-		return true
-	}
-	c.session = transport.NewSenderSession(now, transport.Config{
-		ID: outcome.Session, SendKey: new(outcome.Keys.Send), ReceiveKey: new(outcome.Keys.Receive), Host: sender.host,
-		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: c,
-	})
-	c.session.SetInitialRTT(c.getExpectedRTT(now))
-	c.window.SetSession(now, c.session)
-	sender.config.Logger.Info("session established", "gateway", c.gateway.Name)
-	return true
 }
 
 func (c *gatewayConnection) close(now machine.Time) {

@@ -106,9 +106,9 @@ func (c *gatewayConnection) hasFailed(now machine.Time, outageDelay time.Duratio
 		return now.Sub(c.session.GetOutageStart()) >= outageDelay
 	}
 	if c.hasLostSession && c.session == nil {
-		return c.window.GetRescueDuration(now) > minConnectTimeout
+		return c.window.GetReconnectDuration(now) > minConnectTimeout
 	}
-	return c.window.GetRescueDuration(now) > c.sender.getConnectTimeout(now)
+	return c.window.GetReconnectDuration(now) > c.sender.getConnectTimeout(now)
 }
 
 func (e *exit) advance(now machine.Time) machine.Time {
@@ -158,7 +158,7 @@ func (e *exit) selectGateway(now machine.Time) {
 		e.searchGateway(now)
 	case e.isRedirected && (e.next == nil || !e.next.hasFailed(now, 0)),
 		e.searchStart != 0 && !e.active.isDelivering(),
-		!e.active.isInOutage() && e.active.window.GetRescueDuration(now) >= e.sender.getConnectTimeout(now)/2:
+		!e.active.isInOutage() && e.active.window.GetReconnectDuration(now) >= e.sender.getConnectTimeout(now)/2:
 		e.searchGateway(now)
 	default:
 		e.endSearch()
@@ -174,7 +174,7 @@ func (e *exit) searchGateway(now machine.Time) {
 	e.searchStart = cmp.Or(e.searchStart, now)
 	var silence time.Duration
 	if e.active != nil {
-		silence = e.active.window.GetRescueDuration(now)
+		silence = e.active.window.GetReconnectDuration(now)
 	}
 	if e.next != nil && silence > 0 {
 		e.next.window.ExpectRelays(now.Add(-silence))

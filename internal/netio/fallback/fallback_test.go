@@ -29,7 +29,7 @@ func TestIdlenessAfterUnansweredDatagramCausesNoDial(t *testing.T) {
 	}
 }
 
-// A window's rescue sends its requests at this interval.
+// A window's reconnect sends its requests at this interval.
 func TestSparseRequestsActivateTCPInTime(t *testing.T) {
 	const interval = 700 * time.Millisecond
 	f := newFixture(t)

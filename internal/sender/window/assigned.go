@@ -39,7 +39,7 @@ func (w *Window) AttachProvisionally(now machine.Time, candidates []discovery.Ca
 	if len(w.members) > 0 {
 		return
 	}
-	count := min(w.Policy.GetSize().Min+int(age/agePerExtraAttach), maxMemberCount-rescueBatchSize, len(candidates))
+	count := min(w.Policy.GetSize().Min+int(age/agePerExtraAttach), maxMemberCount-reconnectBatchSize, len(candidates))
 	w.cache.candidates, w.deadline = slices.Clone(candidates[:count]), now
 	for range count {
 		w.admitCandidate(now, false)

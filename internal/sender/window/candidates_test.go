@@ -29,7 +29,7 @@ func newPollingWindow() (*Window, *recordingDirectory) {
 		Directory: directory, Policy: Adaptive{}, NAT: &NAT{}, LookupBackoff: &LookupBackoff{}, SignalRTT: &SignalRTT{},
 		Random: rand.New(rand.NewPCG(1, 1)), Counters: &Counters{}, Relays: &RelayTable{},
 	}, 1)
-	w.rescueSince, w.cache.answeredAt = failoverAt, failoverAt
+	w.reconnect.since, w.cache.answeredAt = failoverAt, failoverAt
 	w.ExpectRelays(failoverAt)
 	return w, directory
 }
@@ -38,16 +38,16 @@ func buildLookupResponse(candidateCount int) discovery.LookupResponse {
 	return discovery.LookupResponse{Candidates: make([]discovery.Candidate, candidateCount)}
 }
 
-// A path on probation repeats a lost large probe only after 13.5 s, and the waiting flows overload the first relays to arrive.
+// A restricted path repeats a lost large probe only after 11 s, and the waiting flows overload the first relays to arrive.
 func TestPollingContinuesUntilTheWindowIsFullAndDelivers(t *testing.T) {
 	baseSize := Adaptive{}.GetSize().Base
 	for memberCount := range baseSize + 1 {
-		for _, rescueSince := range []machine.Time{0, firstPollTime} {
+		for _, reconnectSince := range []machine.Time{0, firstPollTime} {
 			w, directory := newPollingWindow()
-			w.members, w.rescueSince = make([]*member, memberCount), rescueSince
+			w.members, w.reconnect.since = make([]*member, memberCount), reconnectSince
 			w.advanceLookups(firstPollTime)
-			if isPolling := len(directory.callbacks) > 0; isPolling != (memberCount < baseSize || rescueSince != 0) {
-				t.Errorf("polling = %t with %d members and rescueSince = %d", isPolling, memberCount, rescueSince)
+			if isPolling := len(directory.callbacks) > 0; isPolling != (memberCount < baseSize || reconnectSince != 0) {
+				t.Errorf("polling = %t with %d members and reconnectSince = %d", isPolling, memberCount, reconnectSince)
 			}
 		}
 	}

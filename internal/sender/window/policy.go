@@ -32,7 +32,7 @@ type Observation struct {
 	ReceiptRate wire.Rate
 }
 
-// Decision is a Policy's judgment of one member.
+// Decision is a Policy's result for one member.
 type Decision struct {
 	// Verdict evicts the relay unless it is VerdictNone.
 	Verdict wire.Verdict

@@ -94,9 +94,9 @@ func (t *RelayTable) addEviction(now machine.Time, gateway wire.GatewayID, relay
 // and one that detached to join this cell. Such a relay still gets no data before its revalidation.
 func (w *Window) isQuarantined(now machine.Time, relay wire.RelayID) bool {
 	switch record := w.Relays.findRecord(relay); {
-	case record == nil, record.verdict == wire.VerdictDetached && (record.gateway != w.gateway || w.GetRescueDuration(now) >= rescueLookupDelay):
+	case record == nil, record.verdict == wire.VerdictDetached && (record.gateway != w.gateway || w.GetReconnectDuration(now) >= reconnectLookupDelay):
 		return false
-	case record.wasAbsent && w.isDepleted(now):
+	case record.wasAbsent && w.lacksCandidates(now):
 		return record.isQuarantined(now, shortQuarantine)
 	default:
 		return record.isQuarantined(now, initialQuarantine)

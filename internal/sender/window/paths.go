@@ -1,0 +1,69 @@
+package window
+
+import (
+	"slices"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+var restoredPathLimit = machine.RateLimit{PerSecond: 1, Burst: 3}
+
+// SetSession makes the attached relays paths of session, which may be nil.
+func (w *Window) SetSession(now machine.Time, session *transport.SenderSession) {
+	w.session, w.deadline = session, now
+	for _, member := range w.members {
+		member.path = nil
+	}
+	if session != nil {
+		w.startRestoringPaths(now)
+	} else {
+		w.hasLostSession = true
+	}
+}
+
+// startRestoringPaths adds a session's first paths and keeps the NAT mappings of the members that must wait.
+// It retires those that the reconnect attached, because an attachment that the gateway has never used expires early.
+func (w *Window) startRestoringPaths(now machine.Time) {
+	w.restorePaths(now)
+	for _, member := range slices.Backward(w.members) {
+		switch {
+		case !member.isAttached || member.path != nil:
+		case member.joinedAt >= w.reconnect.since:
+			w.returnToCache(now, member)
+		default:
+			w.sendSignal(member, wire.Signal{Type: wire.TypeReceiptRequest})
+		}
+	}
+}
+
+// restorePaths gives the attached members their paths in a new session. After a gateway's restart a
+// whole cell does so at once, and its revalidation probes would congest the relays, so a large cell paces them.
+func (w *Window) restorePaths(now machine.Time) {
+	for _, member := range w.members {
+		if w.session != nil && member.isAttached && member.path == nil &&
+			(!w.cache.isSample || !w.hasLostSession || w.restoredPaths.Take(now, restoredPathLimit, 1)) {
+			w.addPath(now, member)
+		}
+	}
+}
+
+func (w *Window) addPath(now machine.Time, member *member) {
+	if w.session != nil && member.isAttached {
+		member.path = w.session.AddPath(now, member.candidate.ID, member.address, member.attachment, &w.Relays.getRecord(now, member.candidate.ID).budget)
+	}
+}
+
+// SendHandshake sends request through up to count attached relays drawn at random, and returns how many it used.
+func (w *Window) SendHandshake(now machine.Time, tag wire.SessionID, request []byte, count int) int {
+	sentCount := 0
+	for _, index := range w.Random.Perm(len(w.members)) {
+		if member := w.members[index]; member.isAttached && sentCount < count && w.Relays.getRecord(now, member.candidate.ID).budget.TakeHandshake(now, wire.RouteSize+len(request)) {
+			route := wire.Route{Type: wire.TypeHandshakeRequest, Attachment: member.attachment, Session: tag}
+			w.Host.Send(member.address, append(route.Append(w.Host.GetSendBuffer()), request...))
+			sentCount++
+		}
+	}
+	return sentCount
+}
