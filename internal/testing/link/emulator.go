@@ -40,17 +40,18 @@ type Emulator struct {
 	// SocketLimit, unless zero, is the socket count beyond which a host with many
 	// mappings replaces its least recently used one, as a NAT with a full table
 	// does. Otherwise senders that try many relays exhaust descriptors or ports.
+	// Host.OpenPort fails while half as many additional ports are open.
 	SocketLimit int
 
-	network        Network
-	endpoint       Endpoint
-	onLag          func(now machine.Time, lag time.Duration)
-	timers         calendar
-	ready, running []*Host
-	pool           packetPool
-	deliveredCount uint64
-	socketCount    int
-	socketError    error
+	network                     Network
+	endpoint                    Endpoint
+	onLag                       func(now machine.Time, lag time.Duration)
+	timers                      calendar
+	ready, running              []*Host
+	pool                        packetPool
+	deliveredCount              uint64
+	socketCount, extraPortCount int
+	socketError                 error
 }
 
 // NewEmulator starts an emulator. onLag, unless nil, receives samples of the

@@ -87,3 +87,12 @@ func TestExtraPortsGetUniformMappings(t *testing.T) {
 		expectNear(t, "port quantile", float64(ports[int(probability*portCount)]), 1024+probability*64512, 3000)
 	}
 }
+
+func TestExtraPortsAreLimited(t *testing.T) {
+	f := newFixture(t, link.Config{})
+	for index := range 60 {
+		if _, err := f.host.OpenPort(f.HandleDatagram); (err == nil) != (index < 50) {
+			t.Fatalf("port %d: error = %v, expected one only beyond half of the socket limit", index, err)
+		}
+	}
+}

@@ -54,6 +54,8 @@ type Counters struct {
 	FilteredPackets uint64
 	// EvictedMappings ended before their timeout, because the emulator had too many sockets.
 	EvictedMappings uint64
+	// RefusedPorts counts the calls of OpenPort that failed for the same reason.
+	RefusedPorts uint64
 	// OperatorBytes were offered to or by an operator's address.
 	OperatorBytes uint64
 	// PeerBytes were offered to or by any other address, and CrossMachineBytes are those of peers on another machine.
@@ -85,8 +87,8 @@ type Host struct {
 	runTime                          machine.Time
 	isReady, needsAdvance, isStopped bool
 
-	operatorBytes, peerBytes, crossMachineBytes      uint64
-	filteredPackets, evictedMappings, portPoolMisses uint64
+	operatorBytes, peerBytes, crossMachineBytes                    uint64
+	filteredPackets, evictedMappings, refusedPorts, portPoolMisses uint64
 
 	rateFactor              float64
 	pause                   machine.Pause
@@ -193,7 +195,7 @@ func (h *Host) GetCounters(now machine.Time) Counters {
 	h.downlink.updateCounters(now)
 	counters := Counters{
 		Uplink: h.uplink.counters, Downlink: h.downlink.counters, CollapsedDuration: h.collapsedDuration,
-		FilteredPackets: h.filteredPackets, EvictedMappings: h.evictedMappings, PortPoolMisses: h.portPoolMisses,
+		FilteredPackets: h.filteredPackets, EvictedMappings: h.evictedMappings, RefusedPorts: h.refusedPorts, PortPoolMisses: h.portPoolMisses,
 		OperatorBytes: h.operatorBytes, PeerBytes: h.peerBytes, CrossMachineBytes: h.crossMachineBytes,
 	}
 	if h.isCollapsed {

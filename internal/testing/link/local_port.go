@@ -3,6 +3,7 @@ package link
 import (
 	"net/netip"
 	"slices"
+	"syscall"
 
 	"lirra.example/lirra/internal/machine"
 )
@@ -27,6 +28,11 @@ func (p *localPort) initialize(host *Host) {
 
 // OpenPort implements machine.PortOpener. The port shares the host's link.
 func (h *Host) OpenPort(receive func(now machine.Time, source netip.AddrPort, datagram []byte)) (machine.Port, error) {
+	if e := h.emulator; e.SocketLimit > 0 && e.extraPortCount >= e.SocketLimit/2 {
+		h.refusedPorts++
+		return nil, syscall.EMFILE
+	}
+	h.emulator.extraPortCount++
 	opened := &localPort{receive: receive}
 	opened.initialize(h)
 	h.ports = append(h.ports, opened)
@@ -48,7 +54,11 @@ func (p *localPort) Send(destination netip.AddrPort, datagram []byte) {
 
 // Close also ends the port's mappings, and drops its packets that are on the link.
 func (p *localPort) Close() {
+	if p.isClosed {
+		return
+	}
 	p.isClosed = true
+	p.host.emulator.extraPortCount--
 	p.removeExpired(machine.Never)
 	p.host.ports = slices.DeleteFunc(p.host.ports, func(other *localPort) bool { return other == p })
 }
