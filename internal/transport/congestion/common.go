@@ -21,6 +21,8 @@ const (
 	calibrationCount = 100
 	// maxReferenceAge is the age of the other paths' newest sample beyond which a path needs no calibration.
 	maxReferenceAge = 5 * time.Second
+	// maxBaseIncrease is the common delay that a base delay absorbs per epoch. It covers clock drift, and not the queue of other traffic.
+	maxBaseIncrease = 10 * time.Millisecond
 )
 
 // DelaySample is the one-way delay of one confirmed packet.
@@ -28,15 +30,12 @@ type DelaySample struct {
 	Path wire.PathID
 	// CrossingTime is when the packet crossed the access link: its arrival for a download and its departure for an upload.
 	CrossingTime wire.Ticks
-	SendTime     machine.Time
 	// Delay includes a clock offset, which is the same for all paths.
 	Delay time.Duration
 	// Predicted is the queueing delay that the pacers and the gateway's jitter explain.
 	Predicted time.Duration
 	// MinPredicted omits the packets of other paths, which the sampled packet may have overtaken.
 	MinPredicted time.Duration
-	// RTT excludes the delay of the acknowledgment at the peer.
-	RTT time.Duration
 }
 
 // DelayParts divides the queueing delay of a DelaySample.
@@ -46,6 +45,9 @@ type DelayParts struct {
 	// Common is the unpredicted delay that the other paths shared, and Specific the remaining unpredicted delay.
 	Common, Specific time.Duration
 }
+
+// DelayBounds encloses the common delay. Lower omits the queueing that the pacers predicted, which need not have occurred.
+type DelayBounds struct{ Lower, Upper time.Duration }
 
 // PathDelay holds one path's base delay and previous sample, in units of wire.TickDuration.
 type PathDelay struct {
@@ -73,60 +75,74 @@ func (p *PathDelay) updateBase(now wire.Ticks, delay int32) {
 	p.currentMinimum = min(p.currentMinimum, delay)
 }
 
-// RaiseBase adds increase to the base delay, because the propagation delay of the access link has grown.
-func (p *PathDelay) RaiseBase(increase time.Duration) {
-	p.currentMinimum += convertToTicks(increase)
-	p.previousMinimum += convertToTicks(increase)
-	p.previousExcess = 0
-}
-
-// excessHistory holds the least unpredicted delay of all paths for each slot of the last second.
-type excessHistory struct {
+// CommonDelay separates the delay that all paths of a session share from that of single relays.
+// It holds the least unpredicted delay for each slot of the last second.
+type CommonDelay struct {
 	slots  [excessSlotCount]excessSlot
+	latest DelayBounds
 	newest wire.Ticks
 }
 
 type excessSlot struct {
-	number    uint32
-	minExcess uint16
+	number uint16
+	// minExcess omits the predicted delay, and minTotal does not.
+	minExcess, minTotal uint16
 	// paths has one bit for each path ID modulo 16.
 	paths uint16
 }
 
-func (h *excessHistory) addSample(crossingTime wire.Ticks, path wire.PathID, excess uint16) {
-	if age := int32(h.newest - crossingTime); age < 0 {
-		h.newest = crossingTime
+func (c *CommonDelay) addExcess(crossingTime wire.Ticks, path wire.PathID, excess, total uint16) {
+	if age := int32(c.newest - crossingTime); age < 0 {
+		c.newest = crossingTime
 	} else if age>>excessSlotShift >= excessSlotCount-1 {
 		return
 	}
-	number := uint32(crossingTime >> excessSlotShift)
-	slot := &h.slots[number%excessSlotCount]
+	number := uint16(crossingTime >> excessSlotShift)
+	slot := &c.slots[number%excessSlotCount]
 	if slot.number != number || slot.paths == 0 {
-		*slot = excessSlot{number: number, minExcess: excess}
+		*slot = excessSlot{number: number, minExcess: excess, minTotal: total}
 	}
-	slot.minExcess = min(slot.minExcess, excess)
+	slot.minExcess, slot.minTotal = min(slot.minExcess, excess), min(slot.minTotal, total)
 	slot.paths |= 1 << (path % 16)
 }
 
 // findMinimum returns the least excess and the number of paths in the slotCount
 // slots up to crossingTime, and in as many earlier ones as commonPathCount requires.
-func (h *excessHistory) findMinimum(crossingTime wire.Ticks, slotCount, sessionPathCount int) (excess int32, pathCount int) {
+func (c *CommonDelay) findMinimum(crossingTime wire.Ticks, slotCount, sessionPathCount int) (excess, total int32, pathCount int) {
 	var paths uint16
-	excess = math.MaxUint16
+	excess, total = math.MaxUint16, math.MaxUint16
 	for index := 0; index < slotCount || index < 2*minSearchSlotCount && pathCount < min(commonPathCount, sessionPathCount) ||
 		index < maxSearchSlotCount && pathCount < min(2, sessionPathCount); index++ {
-		number := uint32((crossingTime - wire.Ticks(index<<excessSlotShift)) >> excessSlotShift)
-		if slot := &h.slots[number%excessSlotCount]; slot.number == number && slot.paths != 0 {
+		number := uint16((crossingTime - wire.Ticks(index<<excessSlotShift)) >> excessSlotShift)
+		if slot := &c.slots[number%excessSlotCount]; slot.number == number && slot.paths != 0 {
 			paths |= slot.paths
-			excess, pathCount = min(excess, int32(slot.minExcess)), bits.OnesCount16(paths)
+			excess, total, pathCount = min(excess, int32(slot.minExcess)), min(total, int32(slot.minTotal)), bits.OnesCount16(paths)
 		}
 	}
-	return excess, pathCount
+	return excess, total, pathCount
 }
 
-// AddDelaySample updates path and returns the parts of the sample's queueing delay.
-// sessionPathCount is the number of paths that the session has.
-func (a *AccessLink) AddDelaySample(now machine.Time, path *PathDelay, sample DelaySample, sessionPathCount int) DelayParts {
+// Get returns the lower bound as of the last call of Update.
+func (c *CommonDelay) Get() time.Duration { return c.latest.Lower }
+
+// Update returns the common delay after the samples of one acknowledgment.
+func (c *CommonDelay) Update(sessionPathCount int) DelayBounds {
+	lower, upper := c.findBounds(c.newest, minSearchSlotCount, sessionPathCount)
+	c.latest = DelayBounds{convertToDuration(lower), convertToDuration(upper)}
+	return c.latest
+}
+
+func (c *CommonDelay) findBounds(crossingTime wire.Ticks, slotCount, sessionPathCount int) (lower, upper int32) {
+	lower, upper, pathCount := c.findMinimum(crossingTime, slotCount, sessionPathCount)
+	if pathCount < min(2, sessionPathCount) {
+		// One path cannot show an increase.
+		return min(lower, convertToTicks(c.latest.Lower)), min(upper, convertToTicks(c.latest.Upper))
+	}
+	return lower, upper
+}
+
+// AddSample updates path and returns the parts of the sample's queueing delay.
+func (c *CommonDelay) AddSample(now machine.Time, path *PathDelay, sample DelaySample, sessionPathCount int) DelayParts {
 	nowTicks, delay := wire.Ticks(now/machine.Time(wire.TickDuration)), convertToTicks(sample.Delay)
 	if !path.hasSample {
 		*path = PathDelay{
@@ -134,17 +150,16 @@ func (a *AccessLink) AddDelaySample(now machine.Time, path *PathDelay, sample De
 			previousCrossing: sample.CrossingTime, hasSample: true,
 		}
 	}
-	if a.history.newest == 0 || convertToDuration(int32(sample.CrossingTime-a.history.newest)).Abs() > maxReferenceAge {
-		path.comparisonCount, a.history.newest = calibrationCount, sample.CrossingTime
-	} else if a.commonExcess <= emptyQueueExcess && !a.isShared && now.Sub(a.saturatedAt) > maxReferenceAge {
+	if c.newest == 0 || convertToDuration(int32(sample.CrossingTime-c.newest)).Abs() > maxReferenceAge {
+		path.comparisonCount, *c = calibrationCount, CommonDelay{latest: c.latest, newest: sample.CrossingTime}
+	} else if c.latest.Upper <= emptyQueueDelay {
 		path.comparisonCount = calibrationCount
 	}
 	isCalibrated := path.comparisonCount == calibrationCount
 	total := max(delay-path.getBase(), 0)
 	excess := total - convertToTicks(sample.Predicted)
 	if isCalibrated {
-		a.history.addSample(sample.CrossingTime, sample.Path, clampExcess(total-convertToTicks(sample.MinPredicted)))
-		a.newestSendTime = max(a.newestSendTime, sample.SendTime)
+		c.addExcess(sample.CrossingTime, sample.Path, clampExcess(total-convertToTicks(sample.MinPredicted)), clampExcess(total))
 	}
 
 	// Comparing the two ends of a period with the minimum within it cancels any monotonic change of the common delay.
@@ -152,26 +167,14 @@ func (a *AccessLink) AddDelaySample(now machine.Time, path *PathDelay, sample De
 	if gap := int32(sample.CrossingTime-path.previousCrossing) >> excessSlotShift; gap >= 0 && gap < maxSearchSlotCount {
 		lowerExcess, higherDelay, slotCount = min(excess, int32(path.previousExcess)), max(delay, path.previousDelay), int(gap)+2
 	}
-	common, pathCount := a.history.findMinimum(sample.CrossingTime, slotCount, sessionPathCount)
-	if pathCount < min(2, sessionPathCount) {
-		common = min(common, convertToTicks(a.commonExcess))
-	}
-	explained := min(common+convertToTicks(sample.MinPredicted), total)
-	switch {
-	case !isCalibrated:
-		path.updateBase(nowTicks, delay)
-		if reference, count := a.history.findMinimum(sample.CrossingTime, slotCount, 0); count > 0 && slotCount > 2 {
-			path.updateBase(nowTicks, higherDelay-max(reference, convertToTicks(a.floor)))
-			path.comparisonCount++
-		}
-	case a.isShared:
-		// The base delay must not absorb a queue that other traffic keeps from draining.
-		path.updateBase(nowTicks, delay-explained)
-	default:
-		path.updateBase(nowTicks, delay)
-	}
+	common, upperBound := c.findBounds(sample.CrossingTime, slotCount, sessionPathCount)
 	if isCalibrated {
-		a.propagationRTT.Update(now, sample.RTT-convertToDuration(explained))
+		path.updateBase(nowTicks, delay-min(max(upperBound-convertToTicks(maxBaseIncrease), 0), total))
+	} else if _, reference, count := c.findMinimum(sample.CrossingTime, slotCount, 0); count > 0 && slotCount > 2 {
+		path.updateBase(nowTicks, min(delay, higherDelay-reference))
+		path.comparisonCount++
+	} else {
+		path.updateBase(nowTicks, delay)
 	}
 	path.previousDelay, path.previousCrossing, path.previousExcess = delay, sample.CrossingTime, clampExcess(excess)
 	return DelayParts{

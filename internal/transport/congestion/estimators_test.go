@@ -78,7 +78,9 @@ const testPathCount = 8
 
 type testLink struct {
 	congestion.AccessLink
-	paths [testPathCount]congestion.PathDelay
+	sampler congestion.AccessSampler
+	common  congestion.CommonDelay
+	paths   [testPathCount]congestion.PathDelay
 }
 
 func convertToTicks(instant machine.Time) wire.Ticks {
@@ -86,11 +88,18 @@ func convertToTicks(instant machine.Time) wire.Ticks {
 }
 
 func (l *testLink) confirmPacket(now machine.Time, path wire.PathID, rtt time.Duration, lostBytes int) {
-	sample := congestion.DelaySample{Path: path, CrossingTime: convertToTicks(now), SendTime: now.Add(-rtt), Delay: rtt, RTT: rtt}
-	parts := l.AddDelaySample(now, &l.paths[path], sample, testPathCount)
-	l.AddDelivery(congestion.Delivery{
+	sample := congestion.DelaySample{Path: path, CrossingTime: convertToTicks(now), Delay: rtt}
+	parts := l.common.AddSample(now, &l.paths[path], sample, testPathCount)
+	l.sampler.AddDelivery(congestion.Delivery{
 		Path: path, ConfirmedBytes: congestion.PacketSize, LimitedBytes: congestion.PacketSize, LostBytes: lostBytes, BaseRTT: rtt - parts.Common,
+		SendTime: now.Add(-rtt), LostSendTime: now.Add(-rtt),
 	})
+}
+
+func (l *testLink) finishAck(now machine.Time) {
+	if sample, isComplete := l.sampler.FinishAck(now, convertToTicks(now), l.common.Update(testPathCount), l.GetFloor()); isComplete {
+		l.Update(now, sample)
+	}
 }
 
 func TestAccessLinkConvergesOnFIFOLinkAndFollowsRateDrop(t *testing.T) {
@@ -107,7 +116,7 @@ func TestAccessLinkConvergesOnFIFOLinkAndFollowsRateDrop(t *testing.T) {
 		measureFrom := now.Add(10 * time.Second)
 		for ; now < measureFrom.Add(20*time.Second); now = now.Add(time.Millisecond) {
 			for link.GetBacklog(now) < 20*time.Millisecond && busyUntil.Sub(now) < time.Second &&
-				!link.ContinueDrain(now, len(inFlight)*congestion.PacketSize) && len(inFlight)*congestion.PacketSize < link.GetInFlightLimit() {
+				now >= link.GetPauseEnd() && len(inFlight)*congestion.PacketSize < link.GetInFlightLimit() {
 				busyUntil = max(busyUntil, now).Add(rate.GetDuration(congestion.PacketSize))
 				inFlight = append(inFlight, packet{now, busyUntil.Add(pathRTT)})
 				link.Charge(now, congestion.PacketSize)
@@ -115,7 +124,7 @@ func TestAccessLinkConvergesOnFIFOLinkAndFollowsRateDrop(t *testing.T) {
 			for ; len(inFlight) > 0 && inFlight[0].confirmedAt <= now; inFlight = inFlight[1:] {
 				packetCount++
 				link.confirmPacket(now, wire.PathID(packetCount%testPathCount), now.Sub(inFlight[0].sentAt), 0)
-				link.FinishAck(now, convertToTicks(now), testPathCount)
+				link.finishAck(now)
 				if now >= measureFrom {
 					confirmedBytes, maxDelay = confirmedBytes+congestion.PacketSize, max(maxDelay, busyUntil.Sub(now))
 				}
@@ -136,7 +145,7 @@ func TestOneCongestedPathDoesNotSlowTheAccessLink(t *testing.T) {
 		for path := range wire.PathID(5) {
 			link.confirmPacket(now, path, pathRTT, 0)
 		}
-		link.FinishAck(now, convertToTicks(now), testPathCount)
+		link.finishAck(now)
 	}
 	if link.GetRate() < congestion.InitialDownlinkRate {
 		t.Errorf("rate fell to %d bytes/s", link.GetRate())
@@ -150,8 +159,8 @@ func TestSpecificDelayOmitsSingleSpike(t *testing.T) {
 	for index, delay := range []time.Duration{pathRTT, 5 * pathRTT, 5 * pathRTT} {
 		now = now.Add(10 * time.Millisecond)
 		link.confirmPacket(now, 1, pathRTT, 0)
-		sample := congestion.DelaySample{CrossingTime: convertToTicks(now), SendTime: now.Add(-delay), Delay: delay, RTT: delay}
-		if specific := link.AddDelaySample(now, &link.paths[0], sample, testPathCount).Specific; specific > pathRTT != (index == 2) {
+		sample := congestion.DelaySample{CrossingTime: convertToTicks(now), Delay: delay}
+		if specific := link.common.AddSample(now, &link.paths[0], sample, testPathCount).Specific; specific > pathRTT != (index == 2) {
 			t.Errorf("sample %d: Specific = %v, expected a queue only in the second delayed sample", index, specific)
 		}
 	}

@@ -1,0 +1,138 @@
+package congestion
+
+import (
+	"math"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	initialAccessRTT = 200 * time.Millisecond
+	// A sample covers minAccessInterval and minIntervalBytes, or else maxAccessInterval.
+	minAccessInterval = 50 * time.Millisecond
+	maxAccessInterval = 200 * time.Millisecond
+	minIntervalBytes  = 4 * PacketSize
+	// maxAckGap is the longest interval that gives a sample.
+	maxAckGap = time.Second
+)
+
+// Delivery is one path's part of an acknowledgment.
+type Delivery struct {
+	Path           wire.PathID
+	ConfirmedBytes int
+	// LimitedBytes counts the confirmed bytes that had waited for the AccessLink.
+	LimitedBytes int
+	LostBytes    int
+	// LostSendTime is the send time of the first lost packet.
+	LostSendTime machine.Time
+	// The remaining fields are zero unless the acknowledgment has a receive timestamp for the newest packet.
+	SendTime machine.Time
+	// BaseRTT is the mean age of the confirmed bytes without the common delay.
+	BaseRTT time.Duration
+	// BurstBytes is the backlog of the AccessLink that ended with the packet, and QueueDelay the packet's DelayParts.Total.
+	BurstBytes int
+	QueueDelay time.Duration
+}
+
+// AccessSample describes the user's link over one interval.
+type AccessSample struct {
+	Duration time.Duration
+	// Rate is the smoothed delivery rate, with random loss counted as delivered.
+	Rate wire.Rate
+	// BurstRate is a lower bound of the rate at which the link transmitted the session's bursts.
+	BurstRate wire.Rate
+	// Delay is the lower bound of the common delay at the end of the interval, and MinDelay the least upper bound within it.
+	Delay, MinDelay time.Duration
+	// BaseRTT is the mean time until a byte is confirmed, without the common delay.
+	BaseRTT time.Duration
+	// SendTime is that of the newest confirmed packet.
+	SendTime machine.Time
+	// OverflowLoss is the loss fraction if many paths share it and random loss does not explain it, and otherwise zero.
+	OverflowLoss float64
+	// IsLimited is set if most bytes had waited for the AccessLink, and IsBusy if there were enough to cause a queue.
+	IsLimited, IsBusy bool
+}
+
+// AccessSampler turns the acknowledgments of all paths into AccessSamples. The zero value is ready for use.
+type AccessSampler struct {
+	interval accessInterval
+	overflow overflowDetector
+	// meanRate smooths the intervals' rates, which relays with different delays scatter by up to a factor of two.
+	meanRate wire.Rate
+	baseRTT  time.Duration
+	sendTime machine.Time
+}
+
+// accessInterval sums the acknowledgments since start, which is on the peer's clock.
+type accessInterval struct {
+	confirmedBytes, limitedBytes int64
+	burstBytes, untrackedBytes   int64
+	burstDelay, minDelay         time.Duration
+	start                        wire.Ticks
+	isStarted                    bool
+}
+
+// Restart discards the interval that an idle period has interrupted.
+func (s *AccessSampler) Restart() { s.interval, s.meanRate = accessInterval{}, 0 }
+
+// AddDelivery records one path's part of an acknowledgment.
+func (s *AccessSampler) AddDelivery(delivery Delivery) {
+	s.interval.confirmedBytes += int64(delivery.ConfirmedBytes)
+	s.interval.limitedBytes += int64(delivery.LimitedBytes)
+	s.interval.burstBytes += int64(delivery.BurstBytes)
+	s.interval.burstDelay += delivery.QueueDelay
+	s.overflow.addDelivery(delivery)
+	s.sendTime = max(s.sendTime, delivery.SendTime)
+	if s.baseRTT == 0 {
+		s.baseRTT, s.overflow.randomLoss = max(delivery.BaseRTT, initialAccessRTT), initialRandomLoss
+	}
+	if delivery.BaseRTT > 0 {
+		averagedBytes := max(s.meanRate.GetByteCount(s.baseRTT)/2, 2*minIntervalBytes) + delivery.ConfirmedBytes
+		s.baseRTT += (delivery.BaseRTT - s.baseRTT) * time.Duration(delivery.ConfirmedBytes) / time.Duration(averagedBytes)
+	}
+}
+
+// AddUntracked counts byteCount bytes that no acknowledgment will confirm as delivered, because they use the link too.
+func (s *AccessSampler) AddUntracked(byteCount int) { s.interval.untrackedBytes += int64(byteCount) }
+
+// FinishAck returns a sample once an interval has passed on the peer's clock, which read ackTime.
+// floor is the part of delay that is no queue.
+func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay DelayBounds, floor time.Duration) (sample AccessSample, isComplete bool) {
+	s.interval.minDelay = min(s.interval.minDelay, delay.Upper)
+	interval, duration := s.interval, convertToDuration(int32(ackTime-s.interval.start))
+	isValid, isBusy := interval.isStarted && duration.Abs() <= maxAckGap, interval.confirmedBytes >= minIntervalBytes
+	if isValid && (duration < minAccessInterval || duration < maxAccessInterval && !isBusy) {
+		return sample, false
+	}
+	s.interval = accessInterval{start: ackTime, isStarted: true, minDelay: delay.Upper}
+	if interval.isStarted && duration > maxAccessInterval+2*minAccessInterval+delay.Lower {
+		// A full queue still delivers, so the loss around this gap results from an outage.
+		s.overflow.restart(now)
+	}
+	if !isValid {
+		return sample, false
+	}
+	s.interval.minDelay = math.MaxInt64
+	s.updateMeanRate(wire.ComputeRate(interval.confirmedBytes+interval.untrackedBytes, duration))
+	sample = AccessSample{
+		Rate: s.meanRate.Scale(1 + s.overflow.randomLoss), BurstRate: wire.ComputeRate(interval.burstBytes, interval.burstDelay+time.Millisecond),
+		Delay: delay.Lower, MinDelay: interval.minDelay, BaseRTT: s.baseRTT, SendTime: s.sendTime, Duration: duration,
+		IsLimited: 2*interval.limitedBytes > interval.confirmedBytes, IsBusy: isBusy,
+	}
+	sample.OverflowLoss = s.overflow.evaluate(now, s.sendTime, 2*(s.baseRTT+delay.Lower+minAccessInterval), delay.Lower-floor)
+	return sample, true
+}
+
+// updateMeanRate follows a rate beyond the scatter faster.
+func (s *AccessSampler) updateMeanRate(rate wire.Rate) {
+	switch {
+	case s.meanRate == 0:
+		s.meanRate = rate
+	case rate > 2*s.meanRate || rate < s.meanRate/3:
+		s.meanRate += (rate - s.meanRate) * 3 / 4
+	default:
+		s.meanRate += (rate - s.meanRate) / 4
+	}
+}
