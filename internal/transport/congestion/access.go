@@ -130,6 +130,9 @@ func (a *AccessLink) GetQueueLimit(now machine.Time, maxLimit time.Duration) tim
 	return min(max(a.queueDepth-a.delay, minQueueLimit), maxLimit)
 }
 
+// GetOverflowTime returns when the link's queue last overflowed, or zero.
+func (a *AccessLink) GetOverflowTime() machine.Time { return a.overflowAt }
+
 // GetPauseEnd returns the time until which bulk data must wait for a measurement.
 func (a *AccessLink) GetPauseEnd() machine.Time { return a.measurement.getPauseEnd() }
 
@@ -152,7 +155,7 @@ func (a *AccessLink) Update(now machine.Time, sample AccessSample) {
 		a.floor, a.restartedAt = sample.MinDelay, 0
 	}
 	if sample.OverflowLoss > 0 {
-		a.handleOverflow(now, sample.OverflowLoss)
+		a.handleOverflow(now, sample)
 	}
 	switch a.phase {
 	case phaseProbe:
@@ -198,21 +201,22 @@ func (a *AccessLink) getEmptyQueueLimit() time.Duration {
 
 func (a *AccessLink) getFeedbackDelay() time.Duration { return a.baseRTT + a.floor + minAccessInterval }
 
-func (a *AccessLink) handleOverflow(now machine.Time, lossFraction float64) {
+func (a *AccessLink) handleOverflow(now machine.Time, sample AccessSample) {
 	isRepeated := now.Sub(a.overflowAt) < estimateLifetime
 	a.overflowAt, a.queueDepth = now, a.delay
-	switch {
-	case a.isCompeting():
-		a.capacity = a.capacity.Scale(max(1-lossFraction, 0.7) * competeOverflowGain)
-		a.bandwidth = min(a.bandwidth, a.capacity.Scale(fairShare))
-	case a.getQueue() <= 2*minQueueLimit:
-		a.saturatedBandwidth = min(a.bandwidth, a.GetRate().Scale(1-lossFraction))
-		if a.bandwidth = a.saturatedBandwidth.Scale(overflowGain); isRepeated {
+	if a.GetRate() > a.bandwidth.Scale(maxProbeGain) {
+		a.peakAt = 0 // The link has not returned to its peak.
+	}
+	// The paths' windows may have kept the session far below its pacing rate.
+	deliveredRate := min(a.GetRate().Scale(1-sample.OverflowLoss), 2*sample.Rate, a.bandwidth)
+	if a.isCompeting() {
+		a.bandwidth = max(deliveredRate, min(a.bandwidth, 2*sample.Rate).Scale(0.7)).Scale(competeOverflowGain)
+		a.capacity = a.bandwidth.Scale(1 / fairShare)
+	} else if a.getQueue() <= 2*minQueueLimit || a.phase == phaseProbe {
+		a.saturatedBandwidth, a.bandwidth = deliveredRate, deliveredRate.Scale(overflowGain)
+		if a.capacity = min(a.capacity, a.bandwidth.Scale(1/fairShare)); isRepeated {
 			a.slowGrowthEnd = now.Add(2 * a.getLossEpoch())
 		}
-		a.capacity = min(a.capacity, a.bandwidth.Scale(1/fairShare))
-	default:
-		return // phaseYield reacts to a queue of this length.
 	}
 	a.setGain(1)
 }
@@ -245,6 +249,8 @@ func (a *AccessLink) updateProbe(now machine.Time, sample AccessSample) {
 	if sample.IsLimited {
 		a.setGain(max(a.getProbeGain(now), float64(recoveryRate)/float64(a.bandwidth)))
 	} else {
+		// A session with little data learns of a faster link only from its bursts.
+		a.bandwidth = max(a.bandwidth, min(sample.BurstRate, a.bandwidth.Scale(maxUnusedGain)))
 		a.setGain(min(max(float64(a.GetRate())/float64(a.bandwidth), 1), maxUnusedGain))
 	}
 }
@@ -300,7 +306,8 @@ func (a *AccessLink) updateYield(now machine.Time, sample AccessSample) {
 	}
 	switch {
 	case sample.SendTime.Sub(a.phaseStart) > max(minYieldDuration, yieldRoundCount*a.getFeedbackDelay()+queue):
-		a.capacity = max(a.capacity, a.peakBandwidth)
+		// The capacity may still be the initial guess.
+		a.capacity = min(max(a.capacity, a.peakBandwidth), 4*a.peakBandwidth)
 		a.startCompeting(now)
 	case a.bandwidth < fairRate && sample.Rate > fairRate.Scale(0.7):
 		// A TCP flow that grows slowly displaces the session without a lasting queue. A link slows more abruptly.

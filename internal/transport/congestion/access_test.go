@@ -147,7 +147,10 @@ func TestFastBurstsRestoreTheRateOfALinkThatHadSlowed(t *testing.T) {
 func TestOverflowLowersTheRate(t *testing.T) {
 	link := newSaturatedLink(t)
 	link.expectTransition(phaseProbe, AccessSample{Rate: linkRate})
-	link.addSample(AccessSample{Rate: linkRate, OverflowLoss: 0.1})
+	for range 2 {
+		link.addSample(AccessSample{Rate: linkRate})
+		link.addSample(AccessSample{Rate: linkRate, OverflowLoss: 0.1})
+	}
 	link.expectRate(linkRate.Scale(overflowGain))
 
 	link = newMeasuringLink(t)

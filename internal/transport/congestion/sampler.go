@@ -51,7 +51,7 @@ type AccessSample struct {
 	SendTime machine.Time
 	// OverflowLoss is the loss fraction if many paths share it and random loss does not explain it, and otherwise zero.
 	OverflowLoss float64
-	// IsLimited is set if most bytes had waited for the AccessLink, and IsBusy if there were enough to cause a queue.
+	// IsLimited is set if most bytes had waited for the AccessLink, and IsBusy if the session had enough data to cause a queue.
 	IsLimited, IsBusy bool
 }
 
@@ -77,6 +77,9 @@ type accessInterval struct {
 // Restart discards the interval that an idle period has interrupted.
 func (s *AccessSampler) Restart() { s.interval, s.meanRate = accessInterval{}, 0 }
 
+// IgnoreLoss ignores the loss of the packets that were sent before end.
+func (s *AccessSampler) IgnoreLoss(end machine.Time) { s.overflow.restart(end) }
+
 // AddDelivery records one path's part of an acknowledgment.
 func (s *AccessSampler) AddDelivery(delivery Delivery) {
 	s.interval.confirmedBytes += int64(delivery.ConfirmedBytes)
@@ -99,17 +102,17 @@ func (s *AccessSampler) AddUntracked(byteCount int) { s.interval.untrackedBytes 
 
 // FinishAck returns a sample once an interval has passed on the peer's clock, which read ackTime.
 // floor is the part of delay that is no queue.
-func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay DelayBounds, floor time.Duration) (sample AccessSample, isComplete bool) {
+func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay DelayBounds, floor time.Duration, isBacklogged bool) (sample AccessSample, isComplete bool) {
 	s.interval.minDelay = min(s.interval.minDelay, delay.Upper)
 	interval, duration := s.interval, convertToDuration(int32(ackTime-s.interval.start))
-	isValid, isBusy := interval.isStarted && duration.Abs() <= maxAckGap, interval.confirmedBytes >= minIntervalBytes
-	if isValid && (duration < minAccessInterval || duration < maxAccessInterval && !isBusy) {
+	isValid, isFull := interval.isStarted && duration.Abs() <= maxAckGap, interval.confirmedBytes >= minIntervalBytes
+	if isValid && (duration < minAccessInterval || duration < maxAccessInterval && !isFull) {
 		return sample, false
 	}
 	s.interval = accessInterval{start: ackTime, isStarted: true, minDelay: delay.Upper}
-	if interval.isStarted && duration > maxAccessInterval+2*minAccessInterval+delay.Lower {
+	if interval.isStarted && duration > maxAccessInterval+2*minAccessInterval+delay.Lower+max(s.meanRate, minAccessRate).GetDuration(2*minIntervalBytes) {
 		// A full queue still delivers, so the loss around this gap results from an outage.
-		s.overflow.restart(now)
+		s.IgnoreLoss(now)
 	}
 	if !isValid {
 		return sample, false
@@ -119,7 +122,7 @@ func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay De
 	sample = AccessSample{
 		Rate: s.meanRate.Scale(1 + s.overflow.randomLoss), BurstRate: wire.ComputeRate(interval.burstBytes, interval.burstDelay+time.Millisecond),
 		Delay: delay.Lower, MinDelay: interval.minDelay, BaseRTT: s.baseRTT, SendTime: s.sendTime, Duration: duration,
-		IsLimited: 2*interval.limitedBytes > interval.confirmedBytes, IsBusy: isBusy,
+		IsLimited: 2*interval.limitedBytes > interval.confirmedBytes, IsBusy: isFull || isBacklogged,
 	}
 	sample.OverflowLoss = s.overflow.evaluate(now, s.sendTime, 2*(s.baseRTT+delay.Lower+minAccessInterval), delay.Lower-floor)
 	return sample, true
