@@ -74,6 +74,8 @@ type host struct {
 	// namespace is empty for the test's own network namespace.
 	namespace   string
 	environment []string
+	// namespaceSetup precedes each script that runs in namespace.
+	namespaceSetup string
 }
 
 func newLocalHost(t *testing.T) *host { return &host{t: t, homeDirectory: t.TempDir()} }
@@ -91,7 +93,7 @@ func (h *host) readFile(name string) string {
 func (h *host) buildCommand(ctx context.Context, script string) *exec.Cmd {
 	arguments := []string{"sh", "-ec", script}
 	if h.namespace != "" {
-		arguments = append([]string{"ip", "netns", "exec", h.namespace}, arguments...)
+		arguments = []string{"ip", "netns", "exec", h.namespace, "sh", "-ec", h.namespaceSetup + script}
 	}
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	command.Dir, command.WaitDelay, command.SysProcAttr = h.homeDirectory, time.Second, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"os/exec"
 	"runtime"
 	"sync/atomic"
 	"testing"
@@ -32,6 +31,8 @@ type topology struct {
 	router    *host
 	usesIPv6  bool
 	linkCount int
+	// nameServer, unless zero, is that of the hosts that are created next.
+	nameServer netip.Addr
 }
 
 // publicHost is a host that is linked to the topology's router.
@@ -47,11 +48,7 @@ func newTopology(t *testing.T) *topology {
 	if testing.Short() || os.Geteuid() != 0 {
 		t.Skip("tests in network namespaces need root and are not short")
 	}
-	for _, program := range []string{"ip", "nft", "curl"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
-	}
+	skipWithoutPrograms(t, "ip", "nft", "curl")
 	t.Parallel()
 	network := &topology{t: t}
 	network.router = network.createHost()
@@ -67,7 +64,16 @@ func (n *topology) createHost() *host {
 		cd /proc/sys/net
 		echo 1 >ipv4/ip_forward
 		if [ -d ipv6 ]; then echo 1 >ipv6/conf/all/forwarding; echo 0 >ipv6/conf/default/accept_dad; fi`)
+	if n.nameServer.IsValid() {
+		created.setNameServer(n.nameServer)
+	}
 	return created
+}
+
+// setNameServer replaces /etc/resolv.conf for h's commands, each of which has its own mount namespace.
+func (h *host) setNameServer(ip netip.Addr) {
+	h.writeFile("resolv.conf", fmt.Sprintln("nameserver", ip))
+	h.namespaceSetup = "mount --bind resolv.conf /etc/resolv.conf; "
 }
 
 // linkHost gives child the interface "wan", the second address of prefix, and a default route through parent.
@@ -140,7 +146,7 @@ func (h *host) callInNamespace(action func() error) error {
 
 func (h *host) dialAddress(ctx context.Context, network, address string) (conn net.Conn, err error) {
 	err = h.callInNamespace(func() (err error) {
-		conn, err = new(net.Dialer).DialContext(ctx, network, address)
+		conn, err = (&net.Dialer{Timeout: stepTimeout}).DialContext(ctx, network, address)
 		return err
 	})
 	return conn, err

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 )
@@ -39,18 +40,7 @@ func (h *host) sendSOCKSRequest(command byte, target netip.AddrPort) (net.Conn, 
 }
 
 func (h *host) startUDPEcho(address netip.AddrPort) {
-	var socket net.PacketConn
-	requireSuccess(h.t, h.callInNamespace(func() (err error) {
-		socket, err = net.ListenPacket("udp", address.String())
-		return err
-	}))
-	h.t.Cleanup(func() { _ = socket.Close() })
-	go func() {
-		buffer := make([]byte, 2048)
-		for size, source, err := socket.ReadFrom(buffer); err == nil; size, source, err = socket.ReadFrom(buffer) {
-			_, _ = socket.WriteTo(buffer[:size], source)
-		}
-	}()
+	h.serveUDP(address.String(), func(request []byte, _ netip.AddrPort) []byte { return request })
 }
 
 func TestUDPAssociate(t *testing.T) {
@@ -64,12 +54,18 @@ func TestUDPAssociate(t *testing.T) {
 	if reply[1] != socksSucceeded {
 		t.Fatalf("reply code %d, expected success", reply[1])
 	}
-	socket, err := user.dialAddress(t.Context(), "udp", netip.AddrPortFrom(netip.AddrFrom4([4]byte(reply[4:])), binary.BigEndian.Uint16(reply[8:])).String())
+	user.checkUDPEcho(netip.AddrPortFrom(netip.AddrFrom4([4]byte(reply[4:])), binary.BigEndian.Uint16(reply[8:])).String(), appendSOCKSAddress([]byte{0, 0, 0}, echoAddress))
+}
+
+// checkUDPEcho sends datagrams that start with header to address, and expects each back.
+func (h *host) checkUDPEcho(address string, header []byte) {
+	t := h.t
+	socket, err := h.dialAddress(t.Context(), "udp", address)
 	requireSuccess(t, err)
 	defer socket.Close()
 	requireSuccess(t, socket.SetDeadline(time.Now().Add(stepTimeout)))
-	for _, size := range []int{1, 512, 1400} {
-		datagram, received := append(appendSOCKSAddress([]byte{0, 0, 0}, echoAddress), bytes.Repeat([]byte{'x'}, size)...), make([]byte, 2048)
+	for _, size := range []int{1, 512, 1400, 8000} {
+		datagram, received := slices.Concat(header, bytes.Repeat([]byte{'x'}, size)), make([]byte, 1<<16)
 		_, writeError := socket.Write(datagram)
 		receivedSize, readError := socket.Read(received)
 		requireSuccess(t, errors.Join(writeError, readError))

@@ -37,7 +37,7 @@ func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish fu
 
 // openConnectingSocket is safe for use outside the loop.
 func (a *connectAttempt) openConnectingSocket() (int, error) {
-	fd, family, err := openSocket(a.address.Addr(), unix.SOCK_STREAM)
+	fd, family, err := a.loop.openProtectedSocket(a.address.Addr(), unix.SOCK_STREAM)
 	if err != nil {
 		return 0, err
 	}

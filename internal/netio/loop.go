@@ -27,6 +27,9 @@ func ReserveProcessors(loopCount int) {
 
 // LoopConfig holds the parameters of a Loop.
 type LoopConfig struct {
+	// ProtectSocket, unless nil, exempts each UDP socket and each dialed TCP socket from a tunnel.
+	// The portable implementation ignores it.
+	ProtectSocket func(fd uintptr) error
 	// CoalesceInterval, if positive, is the minimum time between two waits, so
 	// that batches form. A loop whose batches fill sooner waits less. It delays events
 	// and timers by up to that time, so it is off by default. Set it where CPU per packet

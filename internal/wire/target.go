@@ -19,6 +19,8 @@ const (
 	NetworkTCP Network = iota
 	// NetworkUDP is a stream of framed UDP datagrams, each with its own address.
 	NetworkUDP
+	// NetworkDNS is the response of the gateway's resolver to a query for the name Host and the record type Port.
+	NetworkDNS
 )
 
 // Family is an IP address family.

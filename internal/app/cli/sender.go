@@ -16,6 +16,7 @@ import (
 	"lirra.example/lirra/internal/app/daemon"
 	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/sender/tun/system"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -45,7 +46,17 @@ func newSenderCommand(p *cmdline.Program) *cobra.Command {
 	flags.Var(config.NewList(&settings.Forwards, "[IP:]PORT=HOST:PORT", parseForward), "forward", "connect a loopback port to an origin; repeatable")
 	flags.StringVar(&settings.Proxy.Username, "username", "", "proxy user `NAME` that goes with --password (default: any)")
 	flags.StringVar(&settings.Proxy.Password, "password", "", passwordUsage)
+	// --tun spares configuring each application. It is off because it needs root and changes the machine's routes. Turn it on for a personal Linux machine: journal/tun-device.md.
+	config.AddBoolean(flags, &settings.UsesTUN, "tun", false, "carry all of this machine's traffic, and block the rest; needs Linux and root")
+	command.AddCommand(&cobra.Command{
+		Use: "restore-network", Short: "Unblock the network after a sender with --tun has crashed", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return system.RestoreNetwork() },
+	})
 	return command
+}
+
+func newSupervisorCommand() *cobra.Command {
+	return &cobra.Command{Use: system.SupervisorCommand, Hidden: true, RunE: func(*cobra.Command, []string) error { return system.RunSupervisor() }}
 }
 
 func newConnectCommand(p *cmdline.Program) *cobra.Command {

@@ -11,6 +11,7 @@ import (
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/sender/proxy"
+	"lirra.example/lirra/internal/sender/tun/system"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -29,6 +30,7 @@ type SenderConfig struct {
 	Proxy      proxy.Config
 	// UDPAddress is the local address for relays. Zero selects a free port on all interfaces.
 	UDPAddress netip.AddrPort
+	UsesTUN    bool
 }
 
 // GetRole implements RoleConfig.
@@ -45,7 +47,9 @@ func (c *SenderConfig) startClient(ctx context.Context, node lifecycle.NodeConfi
 	return client.Start(ctx, config)
 }
 
+// senderService has nil for each part that has not started.
 type senderService struct {
+	tunnel           *system.Tunnel
 	client           *client.Client
 	server           *proxy.Server
 	forwardAddresses []netip.AddrPort
@@ -53,26 +57,41 @@ type senderService struct {
 
 // StartService implements lifecycle.RoleConfig.
 func (c *SenderConfig) StartService(ctx context.Context, node lifecycle.NodeConfig) (*lifecycle.Service, error) {
-	started, err := c.startClient(ctx, node, client.Config{RetriesManifest: true})
-	if err != nil {
-		return nil, err
+	s := &senderService{}
+	if err := s.start(ctx, node, c); err != nil {
+		return nil, errors.Join(err, s.close(ctx))
 	}
-	s := &senderService{client: started}
-	if err := s.bindPorts(node, *c); err != nil {
-		return nil, errors.Join(err, s.close())
-	}
-	c.shareSession(node, s.server)
 	loggedError := "starting"
 	logStateChange := func() {
-		if status := started.GetStatus(); status.LastError != loggedError {
+		if status := s.client.GetStatus(); status.LastError != loggedError {
 			loggedError = status.LastError
 			node.Logger.Info("sender state changed", "connected", status.Connected, "cause", status.LastError)
 		}
 	}
 	return &lifecycle.Service{Address: s.server.GetAddress().String(), FillStatus: s.fillStatus, Run: func(ctx context.Context) error {
-		lifecycle.WaitForStop(ctx, started.Done(), logStateChange)
-		return s.close()
+		lifecycle.WaitForStop(ctx, s.client.Done(), logStateChange)
+		return s.close(ctx)
 	}}, nil
+}
+
+func (s *senderService) start(ctx context.Context, node lifecycle.NodeConfig, config *SenderConfig) (err error) {
+	clientConfig := client.Config{RetriesManifest: true}
+	if config.UsesTUN {
+		if s.tunnel, err = system.OpenTunnel(node.Logger); err != nil {
+			return fmt.Errorf("--tun: %w", err)
+		}
+		clientConfig.ProtectSocket = system.ProtectSocket
+	}
+	if s.client, err = config.startClient(ctx, node, clientConfig); err != nil {
+		return err
+	}
+	if err := s.bindPorts(node, *config); err != nil {
+		return err
+	}
+	if config.shareSession(node, s.server); s.tunnel != nil {
+		return s.tunnel.StartStack(s.client.Opener, s.server)
+	}
+	return nil
 }
 
 func (s *senderService) bindPorts(node lifecycle.NodeConfig, config SenderConfig) (err error) {
@@ -90,11 +109,18 @@ func (s *senderService) bindPorts(node lifecycle.NodeConfig, config SenderConfig
 	return nil
 }
 
-func (s *senderService) close() error {
+// close treats the end of ctx as the user's request to stop.
+func (s *senderService) close(ctx context.Context) (err error) {
 	if s.server != nil {
 		s.server.Close()
 	}
-	return s.client.Close()
+	if s.client != nil {
+		err = s.client.Close()
+	}
+	if s.tunnel != nil {
+		err = errors.Join(err, s.tunnel.Close(ctx.Err() != nil))
+	}
+	return err
 }
 
 func (s *senderService) fillStatus(status *lifecycle.Status) {

@@ -74,6 +74,8 @@ func (d *Dialer) Dial(user wire.UserID, target wire.Target, done func(now machin
 	switch target.Network {
 	case wire.NetworkTCP:
 		d.startConnectRace(user, target, done)
+	case wire.NetworkDNS:
+		d.startQuery(user, target, done)
 	case wire.NetworkUDP:
 		d.loop.Post(func(now machine.Time) {
 			socket, reason := d.openAssociation(user, target.Family)

@@ -4,12 +4,15 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
@@ -33,8 +36,19 @@ type Config struct {
 	Region        string
 	// RetriesManifest lets Start succeed if the first download of the manifest fails. Flows are refused until a later one succeeds.
 	RetriesManifest bool
+	// ProtectSocket, unless nil, exempts each of the sender's own sockets from a tunnel.
+	ProtectSocket func(fd uintptr) error
 	// Logger may be nil.
 	Logger *slog.Logger
+}
+
+// protectConn is a net.Dialer.Control function.
+func (c Config) protectConn(_, _ string, conn syscall.RawConn) (err error) {
+	if c.ProtectSocket == nil {
+		return nil
+	}
+	controlError := conn.Control(func(fd uintptr) { err = c.ProtectSocket(fd) })
+	return errors.Join(controlError, err)
 }
 
 // Client is a running sender. It is safe for concurrent use.
@@ -64,14 +78,15 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: (&net.Dialer{Control: config.protectConn}).DialContext}
 	var manifestError error
 	if store.Get() == nil {
-		manifestError = discovery.FetchManifest(ctx, store, invitation.Network.Directories)
+		manifestError = fetcher.Fetch(ctx)
 	}
 	if manifestError != nil && !config.RetriesManifest {
 		return nil, manifestError
 	}
-	loop, err := netio.NewLoop(netio.LoopConfig{})
+	loop, err := netio.NewLoop(netio.LoopConfig{ProtectSocket: config.ProtectSocket})
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +98,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	lifetime, stop := context.WithCancel(context.Background())
 	senderConfig := sender.Config{
 		Credential: invitation.Credential, Manifest: cmp.Or(store.Get(), &identity.Manifest{}), Routes: config.Routes, Region: config.Region, Logger: logqueue.WrapLogger(config.Logger),
-		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, nil),
+		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, fetcher.Dial),
 	}
 	senderConfig.Ports = nat.NewPortSet(endpoint, endpoint)
 	wrapper := fallback.NewSenderWrapper(senderConfig.Ports, loop, senderConfig.Logger)
@@ -108,7 +123,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 			refusedCount = status.Counters.Transport.RefusedFlows
 			return !status.Connected && refusedCount > previousCount
 		}
-		discovery.PollManifest(lifetime, store, invitation.Network.Directories, isFailing, client.logger)
+		fetcher.Poll(lifetime, isFailing, client.logger)
 	})
 	return client, nil
 }

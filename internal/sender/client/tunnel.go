@@ -30,19 +30,25 @@ type Tunnel struct {
 // OpenTunnel hands tunnel.Conn to the loop and returns, so the flow needs no goroutine.
 // The flow is opened only once the loop has the socket, so no success precedes that resource.
 func (o *Opener) OpenTunnel(tunnel Tunnel) {
-	isPosted := o.loop.Post(func(now machine.Time) {
-		socket, err := o.loop.AdoptTCP(tunnel.Conn)
-		if err != nil {
-			o.logger.Warn("connection refused for lack of resources", "error", err)
-			tunnel.Release()
-			return
-		}
+	o.adoptConn(tunnel.Conn, func(now machine.Time, socket machine.Socket) {
 		o.openFlow(now, tunnel.Target, &tunnelObserver{opener: o, socket: socket, earlyData: tunnel.EarlyData, encodeReply: tunnel.EncodeReply, release: tunnel.Release})
+	}, tunnel.Release)
+}
+
+// adoptConn either calls handleSocket on the loop, or resets conn and calls handleFailure.
+func (o *Opener) adoptConn(conn *net.TCPConn, handleSocket func(machine.Time, machine.Socket), handleFailure func()) {
+	isPosted := o.loop.Post(func(now machine.Time) {
+		if socket, err := o.loop.AdoptTCP(conn); err != nil {
+			o.logger.Warn("connection refused for lack of resources", "error", err)
+			handleFailure()
+		} else {
+			handleSocket(now, socket)
+		}
 	})
 	if !isPosted {
-		_ = tunnel.Conn.SetLinger(0)
-		_ = tunnel.Conn.Close()
-		tunnel.Release()
+		_ = conn.SetLinger(0)
+		_ = conn.Close()
+		handleFailure()
 	}
 }
 

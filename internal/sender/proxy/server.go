@@ -70,7 +70,7 @@ type Counters struct {
 }
 
 // Server accepts applications' connections on a proxy port and any further ports.
-// Its Listen and Serve methods must not be called concurrently with Close.
+// No port may be added concurrently with Close.
 type Server struct {
 	address netip.AddrPort
 	opener  *client.Opener
@@ -162,21 +162,15 @@ func (s *Server) ListenForward(address netip.AddrPort, target wire.Target) (neti
 	if err != nil {
 		return address, err
 	}
-	s.ServeTransparently(listener, func(netip.AddrPort) (wire.Target, bool) { return target, true })
+	s.startAccepting(listener, func(conn *applicationConn) { s.openTunnel(conn, target, nil) })
 	return convertAddress(listener.Addr()), nil
 }
 
-// ServeTransparently takes ownership of listener, whose applications use no proxy protocol.
-// findTarget receives a connection's remote address. A refusal resets the connection.
-func (s *Server) ServeTransparently(listener *net.TCPListener, findTarget func(remote netip.AddrPort) (target wire.Target, found bool)) {
-	s.startAccepting(listener, func(conn *applicationConn) {
-		if target, found := findTarget(convertAddress(conn.RemoteAddr())); found {
-			s.openTunnel(conn, target, nil)
-		} else {
-			conn.reset()
-		}
-	})
-}
+// ReserveDescriptor reports whether one more connection fits the descriptor limit. If so, ReleaseDescriptor must follow.
+func (s *Server) ReserveDescriptor() bool { return s.descriptorSlots.TryAcquire(1) }
+
+// ReleaseDescriptor lets the server take another connection.
+func (s *Server) ReleaseDescriptor() { s.descriptorSlots.Release(1) }
 
 // openTunnel hands conn to the sender's loop, with the bytes that have been read beyond the request.
 func (s *Server) openTunnel(conn *applicationConn, target wire.Target, encodeReply func(error) []byte) {
@@ -206,11 +200,11 @@ func (s *Server) Close() {
 
 // startAccepting runs serve in a goroutine per connection. serve must end or hand over the connection.
 func (s *Server) startAccepting(listener *net.TCPListener, serve func(conn *applicationConn)) {
-	s.acceptConnections(listener, func(conn net.Conn) { s.startHandler(conn.(*net.TCPConn), serve) })
+	s.AcceptConnections(listener, func(conn net.Conn) { s.startHandler(conn.(*net.TCPConn), serve) })
 }
 
-// acceptConnections calls handle for one connection at a time, in the background, until Close.
-func (s *Server) acceptConnections(listener net.Listener, handle func(net.Conn)) {
+// AcceptConnections calls handle for one connection at a time, in the background, until Close.
+func (s *Server) AcceptConnections(listener net.Listener, handle func(net.Conn)) {
 	s.handlers.Go(func() {
 		<-s.lifetime.Done()
 		_ = listener.Close()
@@ -238,7 +232,7 @@ func (s *Server) startHandler(tcpConn *net.TCPConn, serve func(conn *application
 	conn := &applicationConn{resetReportingConn: resetReportingConn{Conn: tcpConn}, tcpConn: tcpConn}
 	conn.reader = bufio.NewReaderSize(&conn.resetReportingConn, handshakeBufferSize)
 	cancelReset := context.AfterFunc(s.lifetime, func() { _ = tcpConn.Close() })
-	conn.releaseDescriptor = sync.OnceFunc(func() { s.descriptorSlots.Release(1) })
+	conn.releaseDescriptor = sync.OnceFunc(s.ReleaseDescriptor)
 	conn.releaseHandler = sync.OnceValue(func() bool {
 		s.handlerSlots.Release(1)
 		return cancelReset()

@@ -73,7 +73,7 @@ func (s *messageStream) Close() error { return s.encoder.Encode(streamMessage{Is
 
 // ShareSession takes ownership of listener, and serves the calls of RelaySharedStreams that have the same settings.
 func (s *Server) ShareSession(listener net.Listener, settings string) {
-	s.acceptConnections(listener, func(conn net.Conn) {
+	s.AcceptConnections(listener, func(conn net.Conn) {
 		s.handlers.Go(func() {
 			defer conn.Close()
 			defer context.AfterFunc(s.lifetime, func() { _ = conn.Close() })()

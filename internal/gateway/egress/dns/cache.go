@@ -40,14 +40,17 @@ type Answer struct {
 	Addresses []netip.Addr
 	TTL       time.Duration
 	Err       error
+	// IsNameError means that the name has no records of any type.
+	IsNameError bool
 }
 
 // LookupFunc blocks until it has the answer, or ctx ends.
 type LookupFunc func(ctx context.Context, question Question) Answer
 
 type cachedAnswer struct {
-	addresses []netip.Addr
-	expiry    time.Time
+	addresses   []netip.Addr
+	expiry      time.Time
+	isNameError bool
 }
 
 // queueKey separates the families, so that unanswered AAAA queries delay no A query.
@@ -104,7 +107,7 @@ func (c *Cache) findOrEnqueue(submitted request) (answer Answer, isPending bool)
 	cached, _ := c.answers.Get(submitted.question)
 	switch now, queue := time.Now(), c.queues[submitted.key]; {
 	case now.Before(cached.expiry):
-		return Answer{Addresses: cached.addresses, TTL: cached.expiry.Sub(now)}, false
+		return Answer{Addresses: cached.addresses, TTL: cached.expiry.Sub(now), IsNameError: cached.isNameError}, false
 	case c.pending[submitted.question] != nil:
 	case now.After(submitted.deadline):
 		return Answer{Err: context.DeadlineExceeded}, false
@@ -141,7 +144,7 @@ func (c *Cache) storeAnswer(key queueKey, question Question, answer Answer) []fu
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if answer.Err == nil {
-		c.answers.Put(question, cachedAnswer{answer.Addresses, time.Now().Add(answer.TTL)})
+		c.answers.Put(question, cachedAnswer{answer.Addresses, time.Now().Add(answer.TTL), answer.IsNameError})
 	}
 	callbacks, queue := c.pending[question], c.queues[key]
 	delete(c.pending, question)

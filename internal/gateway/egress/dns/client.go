@@ -140,7 +140,7 @@ func isSameName(first, second dnsmessage.Name) bool {
 
 // extractAnswer returns the addresses of the name in response's question, following CNAME records.
 func extractAnswer(response *dnsmessage.Message) Answer {
-	question, answer := response.Questions[0], Answer{TTL: maxTTL}
+	question, answer := response.Questions[0], Answer{TTL: maxTTL, IsNameError: response.RCode == dnsmessage.RCodeNameError}
 	for _, record := range response.Answers {
 		if !isSameName(record.Header.Name, question.Name) || record.Header.Type != question.Type && record.Header.Type != dnsmessage.TypeCNAME {
 			continue

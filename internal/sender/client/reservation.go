@@ -1,0 +1,46 @@
+package client
+
+import (
+	"net"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Reservation is a flow that is opened before its application's socket exists.
+type Reservation struct {
+	opener       *Opener
+	handleOpened func()
+	handleClosed func(error)
+	// flow is accessed only on the loop.
+	flow *sender.Flow
+}
+
+// ReserveFlow opens a flow to target. It calls handleOpened if the origin accepts, and then handleClosed
+// with nil or a *FlowError. Neither may block. After handleOpened, the caller must call Attach or Abort.
+func (o *Opener) ReserveFlow(target wire.Target, handleOpened func(), handleClosed func(error)) *Reservation {
+	r := &Reservation{opener: o, handleOpened: handleOpened, handleClosed: handleClosed}
+	if !o.loop.Post(func(now machine.Time) { r.flow = o.openFlow(now, target, r) }) {
+		handleClosed(&FlowError{Reason: wire.ReasonShutdown})
+	}
+	return r
+}
+
+// HandleFlowOpened implements transport.FlowObserver.
+func (r *Reservation) HandleFlowOpened(machine.Time, *transport.Flow) { r.handleOpened() }
+
+// HandleFlowClosed implements transport.FlowObserver.
+func (r *Reservation) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+	r.opener.logResult(result)
+	r.handleClosed(convertResult(result))
+}
+
+// Attach makes conn the flow's local end, and takes ownership of it.
+func (r *Reservation) Attach(conn *net.TCPConn) {
+	r.opener.adoptConn(conn, func(now machine.Time, socket machine.Socket) { r.flow.Attach(now, socket) }, r.Abort)
+}
+
+// Abort resets the flow.
+func (r *Reservation) Abort() { r.opener.loop.Post(func(now machine.Time) { r.flow.Abort(now) }) }

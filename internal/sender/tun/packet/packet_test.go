@@ -1,0 +1,48 @@
+package packet
+
+import (
+	"bytes"
+	"net/netip"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func drawAddress(t *rapid.T, size int) netip.AddrPort {
+	ip, _ := netip.AddrFromSlice(rapid.SliceOfN(rapid.Byte(), size, size).Draw(t, "ip"))
+	return netip.AddrPortFrom(ip, rapid.Uint16().Draw(t, "port"))
+}
+
+func hasValidChecksums(data []byte) bool {
+	p, isValid := Parse(data)
+	return isValid && p.sumSegment() == 0xffff && (!p.isIPv4() || addBytes(0, data[:ipv4HeaderSize]) == 0xffff)
+}
+
+func TestRewriteKeepsChecksumsValid(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		size, payload := rapid.SampledFrom([]int{4, 16}).Draw(t, "size"), rapid.SliceOf(rapid.Byte()).Draw(t, "payload")
+		data := appendPacket(nil, TCP, drawAddress(t, size).Addr(), drawAddress(t, size).Addr(), make([]byte, tcpHeaderSize), payload)
+		source, destination := drawAddress(t, size), drawAddress(t, size)
+		original, _ := Parse(data)
+		original.RewriteTCP(source, destination, false)
+		if p, _ := Parse(data); p.Source != source || p.Destination != destination || !hasValidChecksums(data) || !bytes.HasSuffix(data, payload) {
+			t.Fatalf("the rewritten packet is %x", data)
+		}
+		datagram := AppendUDP(nil, source, destination, payload)
+		if p, _ := Parse(datagram); p.Source != source || !bytes.Equal(p.GetPayload(), payload) || !hasValidChecksums(datagram) {
+			t.Fatalf("the datagram is %x", datagram)
+		}
+	})
+}
+
+func FuzzParse(f *testing.F) {
+	for _, ip := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Loopback()} {
+		f.Add(appendPacket(nil, TCP, ip, ip, make([]byte, tcpHeaderSize), nil))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		p, isValid := Parse(data)
+		if isValid && (!hasValidChecksums(p.BuildUnreachable(Prohibited)) || p.Protocol == TCP && !hasValidChecksums(p.BuildReset())) {
+			t.Fatal("an answer has an invalid checksum")
+		}
+	})
+}

@@ -1,0 +1,83 @@
+// Package rewrite turns the TCP connections that enter a TUN device into connections to a local
+// listener, by translating addresses and writing the packets back. The kernel thus implements TCP.
+package rewrite
+
+import (
+	"bytes"
+	"net/netip"
+	"sync"
+
+	"lirra.example/lirra/internal/sender/tun/packet"
+)
+
+// Endpoints identifies one direction of a connection.
+type Endpoints struct{ Source, Destination netip.AddrPort }
+
+// GetEndpoints returns the endpoints of p.
+func GetEndpoints(p packet.Packet) Endpoints { return Endpoints{p.Source, p.Destination} }
+
+func (e Endpoints) reverse() Endpoints { return Endpoints{e.Destination, e.Source} }
+
+// Mapping pairs a connection as the application sees it with the same as the listener sees it.
+type Mapping struct{ Original, Translated Endpoints }
+
+// Rewriter translates the packets of one device. It is safe for concurrent use.
+type Rewriter struct {
+	device       Device
+	mutex        sync.Mutex
+	translations map[Endpoints]Endpoints
+}
+
+// NewRewriter returns a rewriter without mappings.
+func NewRewriter(device Device) *Rewriter {
+	return &Rewriter{device: device, translations: map[Endpoints]Endpoints{}}
+}
+
+// AddMapping starts translating both directions, and passes the application's syn, unless it is empty, to the listener.
+func (r *Rewriter) AddMapping(mapping Mapping, syn []byte) {
+	r.mutex.Lock()
+	r.translations[mapping.Original], r.translations[mapping.Translated.reverse()] = mapping.Translated, mapping.Original.reverse()
+	r.mutex.Unlock()
+	if p, isValid := packet.Parse(bytes.Clone(syn)); isValid {
+		p.RewriteTCP(mapping.Translated.Source, mapping.Translated.Destination, false)
+		p.ComputeChecksum()
+		r.device.WritePacket(p.Bytes)
+	}
+}
+
+// RemoveMapping undoes AddMapping.
+func (r *Rewriter) RemoveMapping(mapping Mapping) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	delete(r.translations, mapping.Original)
+	delete(r.translations, mapping.Translated.reverse())
+}
+
+// findTranslation omits an application's SYN, which may start a new connection on the same endpoints.
+func (r *Rewriter) findTranslation(p packet.Packet) (translated Endpoints, found bool) {
+	if p.Protocol != packet.TCP || p.HasFlag(packet.FlagSYN) && !p.HasFlag(packet.FlagACK) {
+		return translated, false
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	translated, found = r.translations[GetEndpoints(p)]
+	return translated, found
+}
+
+// Run translates packets until reading the device fails. It lends all other packets to handleUnmapped.
+func (r *Rewriter) Run(handleUnmapped func(packet.Packet)) error {
+	headerSize := int(r.device.Framing)
+	for frame := make([]byte, headerSize+packet.MaxSize); ; {
+		size, err := r.device.File.Read(frame)
+		if err != nil {
+			return err
+		}
+		p, isValid := packet.Parse(frame[headerSize:max(size, headerSize)])
+		if translated, found := r.findTranslation(p); found {
+			p.RewriteTCP(translated.Source, translated.Destination, r.device.hasPartialChecksum(frame))
+			_, _ = r.device.File.Write(frame[:size]) // TCP retransmits a lost packet.
+		} else if isValid {
+			handleUnmapped(p)
+		}
+	}
+}

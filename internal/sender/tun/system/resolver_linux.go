@@ -1,0 +1,49 @@
+package system
+
+import (
+	"context"
+	"log/slog"
+	"net/netip"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"lirra.example/lirra/internal/sender/tun"
+)
+
+const resolvedPath = "/run/systemd/resolve/resolv.conf"
+
+// resolverPaths list the machine's DNS servers, and those behind the usual local caches.
+var resolverPaths = []string{"/etc/resolv.conf", resolvedPath, "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"}
+
+func isSystemResolver(ip netip.Addr) bool {
+	return slices.ContainsFunc(resolverPaths, func(path string) bool { return isListedIn(path, ip) })
+}
+
+func isListedIn(path string, ip netip.Addr) bool {
+	content, _ := os.ReadFile(path)
+	return slices.ContainsFunc(strings.Fields(string(content)), func(field string) bool {
+		listed, err := netip.ParseAddr(field)
+		return err == nil && listed.WithZone("") == ip
+	})
+}
+
+// configureResolved makes the device the DNS route of systemd-resolved, whose queries are bound to the
+// other interfaces and therefore rejected. The setting vanishes with the device. No file is changed.
+func configureResolved(logger *slog.Logger) {
+	// From another network namespace, the setting would apply to the host's interface with the same index.
+	ownNamespace, _ := os.Readlink("/proc/self/ns/net")
+	hostNamespace, namespaceError := os.Readlink("/proc/1/ns/net")
+	if _, err := os.Stat(resolvedPath); err != nil || namespaceError == nil && ownNamespace != hostNamespace {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+	defer cancel()
+	for _, setting := range [][2]string{{"dns", tun.IPv4Prefix.Addr().Next().String()}, {"domain", "~."}} {
+		if output, err := exec.CommandContext(ctx, "resolvectl", setting[0], deviceName, setting[1]).CombinedOutput(); err != nil {
+			logger.Warn("cannot configure systemd-resolved, so its queries fail", "error", err, "output", string(output))
+		}
+	}
+}

@@ -1,0 +1,34 @@
+//go:build !linux
+
+package system
+
+import (
+	"errors"
+	"log/slog"
+
+	"lirra.example/lirra/internal/sender/client"
+	"lirra.example/lirra/internal/sender/proxy"
+)
+
+var errUnsupported = errors.New("a TUN device is supported only on Linux")
+
+// Tunnel exists only on Linux.
+type Tunnel struct{}
+
+// OpenTunnel fails.
+func OpenTunnel(*slog.Logger) (*Tunnel, error) { return nil, errUnsupported }
+
+// StartStack fails.
+func (*Tunnel) StartStack(*client.Opener, *proxy.Server) error { return errUnsupported }
+
+// Close fails.
+func (*Tunnel) Close(bool) error { return errUnsupported }
+
+// ProtectSocket fails.
+func ProtectSocket(uintptr) error { return errUnsupported }
+
+// RestoreNetwork fails.
+func RestoreNetwork() error { return errUnsupported }
+
+// RunSupervisor fails.
+func RunSupervisor() error { return errUnsupported }
