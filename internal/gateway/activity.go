@@ -59,6 +59,14 @@ func (a *userActivity) addTraffic(now machine.Time, sample trafficSample, isBack
 	}
 }
 
+// getRate returns the recent rate of both directions together.
+func (a *userActivity) getRate(now machine.Time) wire.Rate {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.decaySums(now)
+	return wire.Rate((a.sentBytes + a.receivedBytes) / activityTimeConstant.Seconds())
+}
+
 func (a *userActivity) addError(now machine.Time, reason wire.Reason) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -19,6 +19,10 @@ const (
 	targetPressure = 0.5
 	// ampleSessionRate is the share at which a backlogged session is served well, however many there are.
 	ampleSessionRate = 4 * wire.Mbit
+	// lightShare is the part of an equal share of the load below which a user is a lightUser.
+	lightShare = 0.75
+	// Below uploadLoadShare of the capacity, uploads wait for their users' links and are no backlog of the cell.
+	uploadLoadShare = 0.75
 	// The gains of the controller, per update, for the excess backlog and for its change.
 	integralGain     = 0.03
 	proportionalGain = 2.5
@@ -26,6 +30,18 @@ const (
 	minOpenBurst     = 16
 	// onsetUpdateCount is the 4 s for which a burst, or the end of a pause, may exceed a pressure of 1 without refusals.
 	onsetUpdateCount = 16
+)
+
+// userClass orders the users of a saturated cell for admission.
+type userClass uint8
+
+const (
+	// lightUser has recently used less than its share, and is always admitted.
+	lightUser userClass = iota
+	// heavyUser gets the rate of new flows that light users leave.
+	heavyUser
+	// backloggedUser already waits for capacity, and is refused first.
+	backloggedUser
 )
 
 // overloadController limits the rate of new flows in a saturated cell to what
@@ -36,6 +52,8 @@ type overloadController struct {
 	// limit is zero unless the cell is saturated.
 	limit  machine.RateLimit
 	bucket machine.TokenBucket
+	// lightRate is the recent rate below which a user is a lightUser. It is zero while limit is.
+	lightRate wire.Rate
 	// pressure is the backlog relative to that of a saturated cell.
 	pressure float64
 	// excessCount counts the consecutive updates with a pressure above 1.
@@ -56,9 +74,13 @@ func (c *overloadController) isSaturated() bool {
 }
 
 // update adapts the limit. canShed is set while most other cells can take users from this one.
-func (c *overloadController) update(totals relaystate.Totals, backloggedCount int, canShed bool) {
+func (c *overloadController) update(totals relaystate.Totals, status Status, canShed bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	backloggedCount := status.backloggedCount
+	if float64(totals.Load) > uploadLoadShare*float64(totals.Capacity) {
+		backloggedCount += status.uploadingCount
+	}
 	pressure := float64(backloggedCount) / (minSaturatedSessionCount + saturatedSessionsPerRelay*float64(totals.RelayCount))
 	change := (pressure - c.pressure) / 4
 	c.pressure += change
@@ -77,7 +99,7 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 		c.onsetRate = c.admittedRate
 		rate = c.admittedRate * math.Exp(-proportionalGain*(min(c.pressure, 1.2)-targetPressure))
 	case rate == 0 || c.pressure < targetPressure/3 || c.pressure < 1 && c.attemptRate < c.meanAttemptRate/2:
-		c.limit = machine.RateLimit{}
+		c.limit, c.lightRate = machine.RateLimit{}, 0
 		return
 	default:
 		rate *= max(1-integralGain*(c.pressure-targetPressure)-proportionalGain*change, 0.5)
@@ -86,6 +108,7 @@ func (c *overloadController) update(totals relaystate.Totals, backloggedCount in
 	headroom := 1 - c.pressure
 	rate = max(min(rate, 2*c.admittedRate), minOpenRate, c.onsetRate*headroom*headroom*headroom)
 	c.limit = machine.RateLimit{PerSecond: rate, Burst: 2*rate + minOpenBurst}
+	c.lightRate = wire.Rate(lightShare * float64(totals.Load) / float64(max(status.activeSessionCount, 1)) / max(c.pressure, 1))
 }
 
 // getOnsetCount postpones refusals while moves to other cells may make them unnecessary.
@@ -102,14 +125,21 @@ func (c *overloadController) getPressure() float64 {
 	return c.pressure
 }
 
-// admit reports whether a new flow fits. A user who already waits for capacity is refused first.
-func (c *overloadController) admit(now machine.Time, isBacklogged bool) bool {
+func (c *overloadController) getLightRate() wire.Rate {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.lightRate
+}
+
+// admit reports whether a new flow of a user in class fits.
+func (c *overloadController) admit(now machine.Time, class userClass) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.attemptCount++
 	if c.limit.PerSecond > 0 {
 		c.bucket.ClampDeficit(now, c.limit)
-		if isBacklogged && now < c.bucket.GetAvailableTime(c.limit, c.limit.Burst/4) || !c.bucket.Take(now, c.limit, 1) {
+		isReserved := class == backloggedUser && now < c.bucket.GetAvailableTime(c.limit, c.limit.Burst/4)
+		if hasToken := !isReserved && c.bucket.Take(now, c.limit, 1); !hasToken && class != lightUser {
 			return false
 		}
 	}

@@ -22,14 +22,14 @@ func (m *cellModel) offerFlows(openRate int, duration time.Duration) (refusedCou
 	for range duration / relaystate.UpdateInterval {
 		m.now = m.now.Add(relaystate.UpdateInterval)
 		for range openRate / 4 {
-			if m.controller.admit(m.now, false) {
+			if m.controller.admit(m.now, heavyUser) {
 				m.backlog++
 			} else {
 				refusedCount++
 			}
 		}
 		m.backlog = max(m.backlog-100, 0)
-		m.controller.update(relaystate.Totals{Capacity: 1000 * wire.Mbit, Load: 900 * wire.Mbit, RelayCount: 1000}, m.backlog, m.canShed)
+		m.controller.update(relaystate.Totals{Capacity: 1000 * wire.Mbit, Load: 900 * wire.Mbit, RelayCount: 1000}, Status{backloggedCount: m.backlog, activeSessionCount: 3000}, m.canShed)
 	}
 	return refusedCount
 }

@@ -130,6 +130,9 @@ func (c *gatewayConnection) HandleMessage(now machine.Time, message wire.Message
 	if message.Kind == wire.MessageRedirect {
 		c.sender.handleRedirect(c, wire.RedirectCause(message.Value))
 	}
+	if message.Kind == wire.MessageGrantCredits {
+		c.session.AddOpenCredits(message.Value)
+	}
 	c.window.HandleMessage(now, message)
 }
 

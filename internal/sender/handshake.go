@@ -65,6 +65,9 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 		ID: outcome.Session, SendKey: new(outcome.Keys.Send), ReceiveKey: new(outcome.Keys.Receive), Host: sender.host,
 		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: c,
 	})
+	if c.sender.config.FastOpen {
+		c.session.EnableFastOpen(now)
+	}
 	c.session.SetInitialRTT(rtt)
 	c.window.SetSession(now, c.session)
 	sender.config.Logger.Info("session established", "gateway", c.gateway.Name)

@@ -46,6 +46,9 @@ func (s *Session) AddFlow(now machine.Time, flow *Flow) {
 		flow.startStallTimer(now)
 		flow.queueState(now)
 		s.Owner.Wake()
+		if flow.hasOpenCredit = s.useOpenCredit(now, flow); flow.hasOpenCredit {
+			flow.requestProcessing()
+		}
 	}
 }
 
@@ -100,7 +103,7 @@ func (s *Session) findOrCreateFlow(now machine.Time, id wire.FlowID) *Flow {
 
 func (s *Session) handleOpen(now machine.Time, open wire.Open) {
 	if flow := s.findOrCreateFlow(now, open.Flow); flow != nil && s.isGateway() && !flow.hasOpenArrived {
-		flow.hasOpenArrived = true
+		flow.hasOpenArrived, flow.hasOpenCredit = true, open.HasCredit && s.credits.take()
 		flow.setNetwork(open.Target.Network)
 		s.Acceptor.HandleOpen(now, flow, open.Target)
 	}

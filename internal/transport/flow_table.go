@@ -23,6 +23,10 @@ type flowTable struct {
 	memoryQueue flowQueue
 	pollAt      machine.Time
 
+	credits           openCredits
+	isFastOpenEnabled bool
+	nextFlowID        wire.FlowID
+
 	memory *MemoryAccount
 	// extraWindowBytes is the growth of all receive windows beyond their initial size.
 	extraWindowBytes int
@@ -68,3 +72,6 @@ func (s *Session) serviceFlows(now machine.Time) {
 		s.serviceQueue.pop().processEvents(now)
 	}
 }
+
+// GetDataExpectedTime returns the arrival of the last stream frame if it announced more data, or zero.
+func (s *Session) GetDataExpectedTime() machine.Time { return s.dataExpectedAt }

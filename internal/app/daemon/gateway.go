@@ -204,7 +204,7 @@ func (s *gatewayService) fillStatus(status *lifecycle.Status) {
 	manifest := s.store.Get()
 	snapshot := &GatewayStatus{
 		Status: s.gateway.GetStatus(), Name: s.entry.Name, ManifestSerial: manifest.GetLatestSerial(),
-		MaxFlowCount: s.config.Limits.MaxFlowCount, Cell: *s.summary.Load(),
+		MaxFlowCount: s.config.Limits.GetFlowLimit(), Cell: *s.summary.Load(),
 	}
 	for _, loop := range s.loops {
 		loop.Call(func(machine.Time) { snapshot.Loops = append(snapshot.Loops, loop.GetCounters()) })

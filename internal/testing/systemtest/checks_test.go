@@ -57,7 +57,7 @@ func (f *flow) checkDeliveredOffset(offset wire.Offset) {
 }
 
 func (a *application) isDelivered() bool {
-	return a.finTime != 0 && int(a.peer.socket.GetReceivedBytes()) == a.writtenBytes
+	return a.finTime != 0 && a.peer.socket != nil && int(a.peer.socket.GetReceivedBytes()) == a.writtenBytes
 }
 
 func (f *flow) checkResult() {

@@ -74,12 +74,13 @@ func (n *network) findBusiestRelay() *relayNode {
 
 type userNode struct {
 	node
-	label      hostile.User
-	credential identity.Credential
-	routes     []sender.Route
-	sender     *sender.Sender
-	directory  *deployment.DirectoryClient
-	log        strings.Builder
+	usesFastOpen bool
+	label        hostile.User
+	credential   identity.Credential
+	routes       []sender.Route
+	sender       *sender.Sender
+	directory    *deployment.DirectoryClient
+	log          strings.Builder
 	// unavailableUntil ends a pause of the sender or an outage of its link.
 	unavailableUntil machine.Time
 	// inboundDownUntil and outboundDownUntil end a partition of the link in one direction.
@@ -108,7 +109,7 @@ func (u *userNode) restartSender() {
 	u.directory = &deployment.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, User: u.credential.Certificate.User, Latency: 3 * u.link.Delay}
 	ports := nat.NewPortSet(u.host, u.host)
 	u.sender = sender.New(hostile.LabelUser(ports, u.label), sender.Config{
-		Ports: ports, Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Seed: deployment.DrawSeed(n.entropy),
+		Ports: ports, Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, FastOpen: u.usesFastOpen, Seed: deployment.DrawSeed(n.entropy),
 		Directory: u.directory, Logger: slog.New(slog.NewTextHandler(&u.log, nil)),
 	})
 	ports.SetMachine(u.sender)
