@@ -85,20 +85,6 @@ func newNetwork(t testing.TB, config networkConfig) *network {
 	return n
 }
 
-// runSeeds runs test as one parallel subtest per seed. In short mode it uses a tenth of defaultCount.
-func runSeeds(t *testing.T, defaultCount uint64, test func(t *testing.T, seed uint64)) {
-	t.Parallel()
-	if testing.Short() {
-		defaultCount = max(defaultCount/10, 1)
-	}
-	for index := range cmp.Or(*seedCount, defaultCount) {
-		t.Run(fmt.Sprint("seed=", *firstSeed+index), func(t *testing.T) {
-			t.Parallel()
-			test(t, *firstSeed+index)
-		})
-	}
-}
-
 func (n *network) placeNodes(kind role, count, regionCount int) (placements []deployment.Placement) {
 	for index := range count {
 		placements = append(placements, deployment.Placement{

@@ -1,7 +1,6 @@
 package systemtest
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -24,14 +23,6 @@ const (
 
 func TestRandomFaults(t *testing.T) {
 	runSeeds(t, 300, func(t *testing.T, seed uint64) { runRandomNetwork(t, seed) })
-}
-
-// These seeds once violated a promise: by late probes into a blackhole, or by a slow recovery from an address change during an outage.
-func TestRandomFaultRegressions(t *testing.T) {
-	t.Parallel()
-	for _, seed := range []uint64{900, 1001, 9843, 12453} {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { runRandomNetwork(t, seed) })
-	}
 }
 
 func TestSameSeedGivesSameTrace(t *testing.T) {

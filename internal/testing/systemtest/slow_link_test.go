@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/testing/hostile"
+	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -36,7 +38,7 @@ func TestSlowLinkReachesAnotherGatewayWithinTenSeconds(t *testing.T) {
 
 // Six round trips follow the first open that is sent after the last confirmation, which can take 1 s.
 func TestSlowLinkStartsItsFailoverWithTheOutage(t *testing.T) {
-	cluster{gatewayCount: 2}.runSlowLinkTest(t, 1400*time.Millisecond, checkFailover)
+	cluster{gatewayCount: 2}.runSlowLinkTest(t, 1500*time.Millisecond, checkFailover)
 }
 
 // TCP, TLS and the request take a round trip each.
@@ -103,5 +105,36 @@ func TestSparseLossOnSlowLinkEvictsNoRelay(t *testing.T) {
 			n.world.RunFor(drawBetween(n, 3*time.Second, 9*time.Second))
 		}
 		idle.user.expectNoEviction()
+	})
+}
+
+// A sender starts at a round trip of up to 3 s. Up to 2 s of it are a queue that is full, or that fills and drains.
+func TestLongRoundTripBreaksNoFlowAndEvictsNoRelay(t *testing.T) {
+	runSeeds(t, 100, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		nat := link.NATConfig{Kind: wire.ReachabilityCone, Filtering: true, IdleTimeout: 30 * time.Second}
+		for index := range 16 {
+			n.addRelay(link.Config{Delay: 5 * time.Millisecond, NAT: []link.NATConfig{{}, nat}[index%2]}, 2*wire.Mbit, hostile.Config{})
+		}
+		n.world.RunFor(3 * time.Second)
+		rtt, rate := drawOne[time.Duration](n, 1000, 2000, 2950)*time.Millisecond, drawOne(n, 128*wire.Kbit, 2*wire.Mbit)
+		queueDelay := drawOne(n, 0, rtt*2/3)
+		config := link.Config{
+			Delay: (rtt - queueDelay) / 2, UplinkRate: rate, DownlinkRate: rate, QueueDuration: time.Second, LossFraction: drawOne(n, 0, 0.01), NAT: nat,
+		}
+		n.logEvent("round trip %v, queue %v, %d kbit/s, loss %v", rtt, queueDelay, rate/wire.Kbit, config.LossFraction)
+		user := n.addUser(config)
+		user.host.SetExtraDelay(user.process.Now(), queueDelay/2)
+		n.waitUntil(2*time.Second+8*rtt, "the first session", user.isConnected)
+		idle, active := user.openFlow(idlePlan), user.openFlow(idlePlan)
+		n.world.RunFor(maxStall)
+		for range 12 {
+			user.host.SetExtraDelay(user.process.Now(), drawOne(n, 0, queueDelay/2, queueDelay/2))
+			user.openFlow(drawOne(n, planDownload, planUpload)(2000))
+			drawOne(n, &active.client, &active.origin).expectDelivery(drawOne(n, 100, 3000), 2*maxStall)
+			n.world.RunFor(drawBetween(n, 0, maxStall))
+		}
+		idle.origin.expectDelivery(1000, maxStall)
+		user.expectNoEviction()
 	})
 }

@@ -1,0 +1,41 @@
+package systemtest
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// regressionSeeds lists, by top-level test, the seeds that once failed. runSeeds adds them to the default ones.
+var regressionSeeds = map[string][]uint64{
+	"TestAllPathsRecoverAfterBufferedOutage":     {7000027},
+	"TestDegradedGatewayKeepsThePromises":        {1142, 1369},
+	"TestDegradedGatewayWithLowSizeThresholds":   {179, 180},
+	"TestHostileUserDoesNotDelayOthers":          {7000050},
+	"TestPauseOfBusiestRelay":                    {3009891},
+	"TestRandomFaults":                           {900, 1001, 9843, 12453},
+	"TestSlowLinkStartsItsFailoverWithTheOutage": {7100594},
+	"TestSparseLossOnSlowLinkEvictsNoRelay":      {7000181},
+}
+
+// runSeeds runs test as one parallel subtest per seed. In short mode it uses a tenth of defaultCount.
+func runSeeds(t *testing.T, defaultCount uint64, test func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	if testing.Short() {
+		defaultCount = max(defaultCount/10, 1)
+	}
+	var seeds []uint64
+	for index := range cmp.Or(*seedCount, defaultCount) {
+		seeds = append(seeds, *firstSeed+index)
+	}
+	if name, _, _ := strings.Cut(t.Name(), "/"); *seedCount == 0 {
+		seeds = append(seeds, regressionSeeds[name]...)
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
+}
