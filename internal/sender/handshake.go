@@ -39,7 +39,7 @@ func (c *gatewayConnection) advanceHandshake(now machine.Time) machine.Time {
 	if c.window.SendHandshake(now, c.handshakeTag, c.initiator.GetRequest(), handshakeCopyCount) == 0 {
 		return machine.Never
 	}
-	c.handshakeAt, c.handshakeSince = now.Add(max(c.handshakeInterval, c.getExpectedRTT(now))), cmp.Or(c.handshakeSince, now)
+	c.handshakeAt, c.handshakeSince = now.Add(max(c.handshakeInterval, c.sender.signalRTT.Get(now)*5/4)), cmp.Or(c.handshakeSince, now)
 	c.handshakeInterval = min(c.handshakeInterval*3/2, maxHandshakeInterval)
 	return c.handshakeAt
 }

@@ -127,7 +127,7 @@ func TestLongRoundTripBreaksNoFlowAndEvictsNoRelay(t *testing.T) {
 		user.host.SetExtraDelay(user.process.Now(), queueDelay/2)
 		n.waitUntil(2*time.Second+8*rtt, "the first session", user.isConnected)
 		idle, active := user.openFlow(idlePlan), user.openFlow(idlePlan)
-		n.world.RunFor(maxStall)
+		n.waitUntil(maxStall, "both opens", func() bool { return idle.client.socket != nil && active.client.socket != nil })
 		for range 12 {
 			user.host.SetExtraDelay(user.process.Now(), drawOne(n, 0, queueDelay/2, queueDelay/2))
 			user.openFlow(drawOne(n, planDownload, planUpload)(2000))
@@ -135,6 +135,9 @@ func TestLongRoundTripBreaksNoFlowAndEvictsNoRelay(t *testing.T) {
 			n.world.RunFor(drawBetween(n, 0, maxStall))
 		}
 		idle.origin.expectDelivery(1000, maxStall)
+		for _, f := range n.flows[2:] {
+			f.expectSuccess(2 * maxStall)
+		}
 		user.expectNoEviction()
 	})
 }
