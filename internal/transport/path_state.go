@@ -105,11 +105,14 @@ func (s *Session) checkLease(now machine.Time, path *Path) bool {
 	return true
 }
 
-// canSendData reports whether the scheduler may choose path. Data stops before the lease ends, as early as the round trip allows.
+// canSendData reports whether the scheduler may choose path.
 func (s *Session) canSendData(now machine.Time, path *Path) bool {
-	if path.state != pathActive || path.IsRetiring(now) {
-		return false
-	}
+	return path.state == pathActive && s.isLeaseFresh(now, path) && !path.IsRetiring(now)
+}
+
+// isLeaseFresh reports whether path's lease allows more than probes and small acknowledgments. Other packets
+// stop as early as the round trip permits, so that the relay's allowance refills before the lease ends.
+func (s *Session) isLeaseFresh(now machine.Time, path *Path) bool {
 	age := s.getLeaseAge(now, path)
 	if age < baseDataAge {
 		return true
@@ -121,7 +124,7 @@ func (s *Session) canSendData(now machine.Time, path *Path) bool {
 
 // canSendAsLastResort reports whether a path that carries no data may carry control frames, because the peer's packets arrive on it.
 func (s *Session) canSendAsLastResort(now machine.Time, path *Path) bool {
-	return s.monitor.outageSince == 0 && now.Sub(path.received.highestAt) <= time.Second && s.hasLease(now, path)
+	return s.monitor.outageSince == 0 && now.Sub(path.received.highestAt) <= time.Second && s.isLeaseFresh(now, path)
 }
 
 // applyAckResult updates path's state after an acknowledgment has resolved some of its packets.
