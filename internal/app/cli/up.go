@@ -87,6 +87,7 @@ func printInstructions(output io.Writer, settings localnet.ClusterConfig, cluste
 	}
 	fmt.Fprintf(output, "Lirra is ready (relays: %d, gateways: %d, directories: %d).\n\n", settings.RelayCount, settings.GatewayCount, settings.DirectoryCount)
 	fmt.Fprintf(output, "  SOCKS5 and HTTP proxy  %s\n", cluster.ProxyAddress)
+	fmt.Fprintf(output, "  Status page            http://%s/\n", cluster.ListNodes(localnet.RoleSender)[0].GetAdminAddress())
 	fmt.Fprintf(output, "  Fleet page             http://%s/\n", cluster.ListNodes(localnet.RoleDirectory)[0].GetAdminAddress())
 	fmt.Fprintf(output, "  Process IDs and ports  %s\n\n", filepath.Join(settings.StateDirectory, localnet.DescriptionFileName))
 	fmt.Fprintf(output, "Try in another terminal:\n\n  %s http://%s/\n  %[1]s -o %[3]s http://%[2]s/bytes/16MB\n", curl, origin, os.DevNull)

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 
 	"lirra.example/lirra/internal/app/lifecycle"
+	"lirra.example/lirra/internal/app/statuspage"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/client"
@@ -62,14 +63,16 @@ func (c *SenderConfig) StartService(ctx context.Context, node lifecycle.NodeConf
 		return nil, errors.Join(err, s.close(ctx))
 	}
 	loggedError := "starting"
-	logStateChange := func() {
-		if status := s.client.GetStatus(); status.LastError != loggedError {
+	var page statuspage.Page
+	recordStatus := func() {
+		status := s.client.GetStatus()
+		if page.RecordTraffic(status.Counters.Transport.ReceivedBytes, status.Counters.Transport.SentBytes); status.LastError != loggedError {
 			loggedError = status.LastError
 			node.Logger.Info("sender state changed", "connected", status.Connected, "cause", status.LastError)
 		}
 	}
-	return &lifecycle.Service{Address: s.server.GetAddress().String(), FillStatus: s.fillStatus, Run: func(ctx context.Context) error {
-		lifecycle.WaitForStop(ctx, s.client.Done(), logStateChange)
+	return &lifecycle.Service{Address: s.server.GetAddress().String(), FillStatus: s.fillStatus, Handlers: page.BuildHandlers(), Run: func(ctx context.Context) error {
+		lifecycle.WaitForStop(ctx, s.client.Done(), recordStatus)
 		return s.close(ctx)
 	}}, nil
 }

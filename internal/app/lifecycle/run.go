@@ -85,7 +85,7 @@ func Run(ctx context.Context, node NodeConfig, role RoleConfig) error {
 
 	startTime := time.Now()
 	getStatus := func() Status {
-		status := Status{Role: role.GetRole(), Version: node.Version, StartTime: startTime, ListenAddress: started.Address}
+		status := Status{Role: role.GetRole(), Version: node.Version, Time: time.Now(), StartTime: startTime, ListenAddress: started.Address}
 		status.DroppedLogRecords = logqueue.GetDroppedCount(node.Logger)
 		status.AddWarning(processFileError)
 		started.FillStatus(&status)

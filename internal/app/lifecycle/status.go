@@ -23,6 +23,7 @@ type Details interface {
 type Status struct {
 	Role           Role      `json:"role"`
 	Version        string    `json:"version"`
+	Time           time.Time `json:"time"`
 	StartTime      time.Time `json:"start_time"`
 	ListenAddress  string    `json:"listen_address"`
 	Ready          bool      `json:"ready"`

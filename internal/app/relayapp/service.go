@@ -6,6 +6,7 @@ import (
 	"runtime/debug"
 
 	"lirra.example/lirra/internal/app/lifecycle"
+	"lirra.example/lirra/internal/app/statuspage"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/volunteer"
 )
@@ -34,16 +35,21 @@ func (c *RelayConfig) StartService(_ context.Context, node lifecycle.NodeConfig)
 		return nil, err
 	}
 	var loggedState volunteer.State
-	logStateChange := func() {
-		if status := relay.GetStatus(); status.State != loggedState {
+	var page statuspage.Page
+	recordStatus := func() {
+		status := relay.GetStatus()
+		if page.RecordTraffic(status.ForwardedBytes); status.State != loggedState {
 			loggedState = status.State
 			node.Logger.Info("relay state changed", "state", status.State, "reachability", status.Reachability, "cause", status.LastError)
 		}
 	}
+	handlers := page.BuildHandlers()
+	handlers["POST "+PausePath] = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { relay.Pause() })
+	handlers["POST "+ResumePath] = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { relay.Resume() })
 	return &lifecycle.Service{
 		Address: relay.GetStatus().ListenAddress,
 		Run: func(ctx context.Context) error {
-			lifecycle.WaitForStop(ctx, relay.Done(), logStateChange)
+			lifecycle.WaitForStop(ctx, relay.Done(), recordStatus)
 			return relay.Close()
 		},
 		FillStatus: func(status *lifecycle.Status) {
@@ -53,9 +59,6 @@ func (c *RelayConfig) StartService(_ context.Context, node lifecycle.NodeConfig)
 			}
 			status.Warnings = append(status.Warnings, snapshot.Warnings...)
 		},
-		Handlers: map[string]http.Handler{
-			"POST " + PausePath:  http.HandlerFunc(func(http.ResponseWriter, *http.Request) { relay.Pause() }),
-			"POST " + ResumePath: http.HandlerFunc(func(http.ResponseWriter, *http.Request) { relay.Resume() }),
-		},
+		Handlers: handlers,
 	}, nil
 }

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
-	"os"
 	"os/exec"
 	"strings"
 	"testing"
@@ -125,12 +124,4 @@ func (h publicHost) startDiagnosticOrigin() {
 	})
 	h.startSTUNServer()
 	go func() { _ = http.Serve(listener, mux) }()
-}
-
-// loadPage returns the document that commandLine, which starts Chromium, shows for url.
-func (h *host) loadPage(commandLine, url string) string {
-	if os.Geteuid() == 0 {
-		commandLine += " --no-sandbox"
-	}
-	return h.runScript("%s --headless --disable-gpu --disable-dev-shm-usage --disable-background-networking --disable-component-update --user-data-dir=profile --dump-dom %s", commandLine, url)
 }
