@@ -25,6 +25,9 @@ const stepTimeout = time.Minute
 var programDirectory string
 
 func TestMain(m *testing.M) {
+	if os.Getenv(mobileGatewayVariable) != "" {
+		os.Exit(m.Run())
+	}
 	buildDirectory, err := os.MkdirTemp("", "lirra-e2e-")
 	if err != nil {
 		log.Fatal(err)

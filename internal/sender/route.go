@@ -54,6 +54,16 @@ func NormalizeRoute(route Route) (Route, error) {
 	}
 }
 
+// ParseRoute parses "DOMAIN=REGION".
+func ParseRoute(text string) (Route, error) {
+	domain, region, _ := strings.Cut(text, "=")
+	route, err := NormalizeRoute(Route{domain, region})
+	if err != nil {
+		return route, fmt.Errorf("%w; expected DOMAIN=REGION, such as example.com=eu", err)
+	}
+	return route, nil
+}
+
 // NormalizeRoutes applies NormalizeRoute to routes, and rejects two regions for one domain.
 func NormalizeRoutes(routes []Route) (normalized []Route, err error) {
 	regions := map[string]string{}

@@ -42,12 +42,12 @@ func TestExampleFileIsValidForEveryCommand(t *testing.T) {
 
 func TestParseRoute(t *testing.T) {
 	for _, text := range []string{"example.com=eu", "*.example.com = eu", ".example.com.=eu"} {
-		if route, err := parseRoute(text); err != nil || route != (sender.Route{Domain: "example.com", Region: "eu"}) {
+		if route, err := sender.ParseRoute(text); err != nil || route != (sender.Route{Domain: "example.com", Region: "eu"}) {
 			t.Errorf("%q gave %+v, %v", text, route, err)
 		}
 	}
 	for _, text := range []string{"example.com", "=eu", "*=eu", "https://example.com=eu"} {
-		if route, err := parseRoute(text); err == nil {
+		if route, err := sender.ParseRoute(text); err == nil {
 			t.Errorf("%q gave %+v, expected an error", text, route)
 		}
 	}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"os"
@@ -28,7 +27,7 @@ const (
 
 func addClientFlags(flags *pflag.FlagSet, settings *daemon.SenderConfig) {
 	flags.StringVar(&settings.Invitation, "invitation", "", "the secret invitation `STRING`; LIRRA_INVITATION keeps it out of the process list")
-	flags.Var(config.NewList(&settings.Routes, "DOMAIN=REGION", parseRoute), "route", "send a domain and its subdomains to a region's gateways; repeatable")
+	flags.Var(config.NewList(&settings.Routes, "DOMAIN=REGION", sender.ParseRoute), "route", "send a domain and its subdomains to a region's gateways; repeatable")
 	flags.StringVar(&settings.Region, "region", "", "`NAME` of the region whose gateways carry the flows that match no --route (default: the nearest)")
 	flags.Var(cmdline.NewAddressValue(&settings.UDPAddress, "[::]:0"), "udp-listen", "local UDP address for relays")
 }
@@ -88,15 +87,6 @@ func newConnectCommand(p *cmdline.Program) *cobra.Command {
 	addClientFlags(command.Flags(), &settings)
 	cmdline.AddStateDirectoryFlag(command.Flags(), &node.StateDirectory, string(lifecycle.RoleSender), "the manifest")
 	return command
-}
-
-func parseRoute(text string) (sender.Route, error) {
-	domain, region, _ := strings.Cut(text, "=")
-	route, err := sender.NormalizeRoute(sender.Route{Domain: domain, Region: region})
-	if err != nil {
-		return route, fmt.Errorf("%w; expected DOMAIN=REGION, such as example.com=eu", err)
-	}
-	return route, nil
 }
 
 func parseForward(text string) (forward daemon.Forward, err error) {
