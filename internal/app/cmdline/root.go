@@ -129,12 +129,12 @@ func (p *Program) applySettings(command *cobra.Command) error {
 	if err := config.ApplyEnvironment(command.Flags()); err != nil || p.configPath == "" {
 		return err
 	}
-	schema, table := config.Schema{}, ""
+	schema, table := config.Schema{}, command.Annotations[TableAnnotation]
 	for _, name := range p.features.IgnoredTables {
 		schema[name] = nil
 	}
 	for _, child := range command.Root().Commands() {
-		if child == command || child == command.Parent() {
+		if child == command.Parent() {
 			table = child.Annotations[TableAnnotation]
 		}
 		if child.Annotations[TableAnnotation] == child.Name() {

@@ -19,7 +19,11 @@ func (v *flagValue) Type() string   { return v.typeName }
 func (v *flagValue) String() string { return v.text }
 
 func (v *flagValue) Set(text string) error {
-	v.text = text
+	if v.isList && v.text != "" {
+		v.text += "," + text
+	} else {
+		v.text = text
+	}
 	return v.store(strings.TrimSpace(text))
 }
 
