@@ -41,6 +41,12 @@ func (c *Conn) Abort() { c.conn.Abort() }
 // GetDeliveredOffset returns how many written bytes the origin's TCP has acknowledged.
 func (c *Conn) GetDeliveredOffset() int64 { return c.conn.GetDeliveredOffset() }
 
+// WaitUntilOpen returns nil once the origin has accepted a connection of [Dialer.DialEarly].
+// Otherwise it returns a [*FlowError] or ctx's error.
+func (c *Conn) WaitUntilOpen(ctx context.Context) error {
+	return exportError(c.conn.WaitUntilOpen(ctx))
+}
+
 // WaitForDelivery returns nil once the origin's TCP has acknowledged every byte
 // written before the call. Otherwise it returns a [*FlowError] or ctx's error.
 func (c *Conn) WaitForDelivery(ctx context.Context) error {

@@ -1,4 +1,4 @@
-// Package lirra dials TCP connections through a Lirra network from inside a Go
+// Package lirra dials TCP and UDP connections through a Lirra network from inside a Go
 // program, without a separate proxy process.
 //
 // A connection delivers its bytes in order and exactly once, or reports a
@@ -6,11 +6,13 @@
 package lirra
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net"
 	"strconv"
+	"strings"
 	"time"
 
 	"lirra.example/lirra/internal/sender"
@@ -55,9 +57,14 @@ func NewDialer(ctx context.Context, config Config) (*Dialer, error) {
 	return &Dialer{started}, nil
 }
 
+var networkFamilies = map[string]wire.Family{
+	"tcp": wire.FamilyAny, "tcp4": wire.FamilyIPv4, "tcp6": wire.FamilyIPv6,
+	"udp": wire.FamilyAny, "udp4": wire.FamilyIPv4, "udp6": wire.FamilyIPv6,
+}
+
 // parseTarget accepts the networks and the service names that net.Dial does.
 func parseTarget(network, address string) (wire.Target, error) {
-	family, isKnown := map[string]wire.Family{"tcp": wire.FamilyAny, "tcp4": wire.FamilyIPv4, "tcp6": wire.FamilyIPv6}[network]
+	family, isKnown := networkFamilies[network]
 	if !isKnown {
 		return wire.Target{}, net.UnknownNetworkError(network)
 	}
@@ -71,18 +78,40 @@ func parseTarget(network, address string) (wire.Target, error) {
 	return target, err
 }
 
-// DialContext connects to address, "host:port", and returns a [*Conn] once the origin
-// has accepted. network is "tcp", "tcp4" or "tcp6". The gateway resolves the host. A refusal is a [*FlowError].
+// DialContext connects to address, "host:port". The gateway resolves the host. For the networks "tcp", "tcp4"
+// and "tcp6" it returns a [*Conn] once the origin has accepted. For "udp", "udp4" and "udp6" it returns
+// a connection that is also a net.PacketConn. A refusal is a [*FlowError].
 func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	target, err := parseTarget(network, address)
 	if err != nil {
 		return nil, err
+	}
+	if strings.HasPrefix(network, "udp") {
+		conn, err := d.client.DialUDP(ctx, target)
+		if err != nil {
+			return nil, exportError(err)
+		}
+		return conn, nil
 	}
 	conn, err := d.client.Dial(ctx, target)
 	if err != nil {
 		return nil, exportError(err)
 	}
 	return &Conn{conn}, nil
+}
+
+// DialEarly is DialContext for TCP without the wait for the origin, so the first bytes written travel with
+// the open and save a round trip. Read, Write and [Conn.WaitUntilOpen] report a refusal. If the gateway
+// fails before it answers, the connection breaks, whereas DialContext would try another gateway.
+func (d *Dialer) DialEarly(ctx context.Context, network, address string) (net.Conn, error) {
+	if !strings.HasPrefix(network, "tcp") {
+		return nil, net.UnknownNetworkError(network)
+	}
+	target, err := parseTarget(network, address)
+	if err = cmp.Or(err, ctx.Err()); err != nil {
+		return nil, err
+	}
+	return &Conn{d.client.StartConn(target, nil)}, nil
 }
 
 // Dial is DialContext without a context.

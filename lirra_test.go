@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -82,21 +83,26 @@ func TestOriginResetReportsDeliveredOffset(t *testing.T) {
 		checkFlowError(t, err, lirra.FlowError{Reason: lirra.ReasonConnectionReset, Opened: true, DeliveredOffset: 1000})
 	}
 	_ = dialer.Close()
-	if !strings.Contains(log.String(), "delivered_bytes=1000") || strings.Contains(log.String(), conn.RemoteAddr().String()) {
-		t.Errorf("log must report the broken flow without its origin:\n%s", &log)
+	if strings.Contains(log.String(), "broken") {
+		t.Errorf("a reset after full delivery is a normal ending, but the log has:\n%s", &log)
 	}
 }
 
 func TestCloseBreaksOpenFlows(t *testing.T) {
 	t.Parallel()
-	dialer, originErrors := startDialer(t, lirra.Config{}), make(chan error, 1)
+	var log bytes.Buffer
+	dialer, originErrors := startDialer(t, lirra.Config{Logger: slog.New(slog.NewTextHandler(&log, nil))}), make(chan error, 1)
 	conn := dialOrigin(t, dialer, func(origin *net.TCPConn) {
 		_, err := io.ReadAll(origin)
 		originErrors <- err
 	})
+	clienttest.RequireValue(conn.Write(make([]byte, 1000)))
 	clienttest.RequireValue(0, dialer.Close())
+	if !strings.Contains(log.String(), "delivered_bytes=1000") || strings.Contains(log.String(), conn.RemoteAddr().String()) {
+		t.Errorf("log must report the broken flow without its origin:\n%s", &log)
+	}
 	_, err := conn.Read(make([]byte, 1))
-	checkFlowError(t, err, lirra.FlowError{Reason: lirra.ReasonShutdown, Opened: true})
+	checkFlowError(t, err, lirra.FlowError{Reason: lirra.ReasonShutdown, Opened: true, DeliveredOffset: 1000})
 	if err := <-originErrors; err == nil || !strings.Contains(err.Error(), "reset") {
 		t.Errorf("origin read ended with %v, expected a reset", err)
 	}
@@ -109,7 +115,7 @@ func TestDialErrors(t *testing.T) {
 	dialer := startDialer(t, lirra.Config{})
 	_, err := dialer.Dial("tcp", "unknown.test:80")
 	checkFlowError(t, err, lirra.FlowError{Reason: lirra.ReasonNameNotResolved})
-	for _, test := range [][3]string{{"udp", "unknown.test:80", "unknown network"}, {"tcp", "unknown.test", "missing port"}} {
+	for _, test := range [][3]string{{"unix", "unknown.test:80", "unknown network"}, {"tcp", "unknown.test", "missing port"}} {
 		if conn, err := dialer.Dial(test[0], test[1]); conn != nil || !strings.Contains(err.Error(), test[2]) {
 			t.Errorf("Dial(%q, %q) returned %v, expected %q", test[0], test[1], err, test[2])
 		}
@@ -195,5 +201,37 @@ func TestErrorsMatchThoseOfPackageNet(t *testing.T) {
 		if !holds {
 			t.Errorf("the %s error differs from that of package net", name)
 		}
+	}
+}
+
+func TestDialEarly(t *testing.T) {
+	t.Parallel()
+	dialer := startDialer(t, lirra.Config{})
+	exchange := func(address string) ([]byte, error) {
+		conn := clienttest.RequireValue(dialer.DialEarly(t.Context(), "tcp", address)).(*lirra.Conn)
+		_, _ = conn.Write([]byte("data"))
+		_ = conn.CloseWrite()
+		return io.ReadAll(conn)
+	}
+	if reply, err := exchange(clienttest.StartOrigin(t, clienttest.EchoBytes).String()); err != nil || string(reply) != "data" {
+		t.Errorf("echo is %q, error %v", reply, err)
+	}
+	_, err := exchange("unknown.test:http")
+	checkFlowError(t, err, lirra.FlowError{Reason: lirra.ReasonNameNotResolved})
+}
+
+func TestDialerSupportsFamiliesAndUDP(t *testing.T) {
+	t.Parallel()
+	dialer, address := startDialer(t, lirra.Config{}), fmt.Sprint(clienttest.OriginName, ":", clienttest.StartOrigin(t, clienttest.EchoBytes).Port())
+	clienttest.RequireValue(dialer.Dial("tcp4", address))
+	if _, err := dialer.Dial("tcp6", address); err == nil {
+		t.Error("tcp6 connected to a name that has only an IPv4 address")
+	}
+	origin := clienttest.RequireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(clienttest.LoopbackAddress)))
+	defer origin.Close()
+	_ = origin.SetDeadline(time.Now().Add(clienttest.Timeout))
+	clienttest.RequireValue(clienttest.RequireValue(dialer.Dial("udp", origin.LocalAddr().String())).Write([]byte("data")))
+	if size, err := origin.Read(make([]byte, 10)); size != len("data") {
+		t.Errorf("the origin received %d bytes, error %v", size, err)
 	}
 }

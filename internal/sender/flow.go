@@ -65,7 +65,7 @@ func (a *openAttempt) HandleFlowClosed(now machine.Time, result transport.FlowRe
 		sender.counters.Transport.RefusedFlows-- // A withdrawn attempt is not a refusal.
 		return
 	}
-	if result.Opened && result.Reason != wire.ReasonNone {
+	if result.IsBroken() {
 		if len(sender.brokenFlows) == maxBrokenFlowCount {
 			sender.brokenFlows = slices.Delete(sender.brokenFlows, 0, 1)
 		}

@@ -53,7 +53,7 @@ func formatTime(timestamp machine.Time) string {
 
 func addTransport(t cmdline.Table, counters transport.Counters) {
 	t.AddRow("Traffic", describeTraffic(counters))
-	t.AddField("Flows", "%d opened, %d finished, %d refused, %d broken", counters.OpenedFlows, counters.FinishedFlows, counters.RefusedFlows, counters.BrokenFlows)
+	t.AddField("Flows", "%d opened, %d finished, %d reset, %d refused, %d broken", counters.OpenedFlows, counters.FinishedFlows, counters.ResetFlows, counters.RefusedFlows, counters.BrokenFlows)
 }
 
 func addSender(t cmdline.Table, status *daemon.SenderStatus) {

@@ -33,13 +33,18 @@ type Conn struct {
 	hasWrittenEOF, isAborted atomic.Bool
 
 	// These fields are accessed only on the loop.
-	flow   *sender.Flow
-	socket lingeringSocket
+	flow       *sender.Flow
+	socket     lingeringSocket
+	isAttached bool
 }
 
-// StartConn opens a flow and returns its connection without waiting for the origin.
-// earlyData, of at most MaxEarlyDataSize bytes, is the start of the stream.
+// StartConn opens a flow and returns its connection without waiting for the origin. earlyData, of at most
+// MaxEarlyDataSize bytes, is the start of the stream. For TCP, it and further writes travel without waiting too.
 func (o *Opener) StartConn(target wire.Target, earlyData []byte) *Conn {
+	return o.startConn(target, earlyData, target.Network == wire.NetworkTCP)
+}
+
+func (o *Opener) startConn(target wire.Target, earlyData []byte, sendsEarly bool) *Conn {
 	c := &Conn{opener: o, target: target, opened: make(chan struct{}), closed: make(chan struct{})}
 	c.socket.conn = c
 	c.socket.PipeSocket, c.PipeConn = netio.NewPipe(o.loop.Post)
@@ -50,6 +55,8 @@ func (o *Opener) StartConn(target wire.Target, earlyData []byte) *Conn {
 		c.flow = o.openFlow(now, target, connObserver{c})
 		if !o.deliveries.addConn(c) {
 			c.flow.Fail(now, wire.ReasonShutdown)
+		} else if sendsEarly {
+			c.attachSocket(now)
 		}
 	})
 	if !isPosted {
@@ -57,6 +64,13 @@ func (o *Opener) StartConn(target wire.Target, earlyData []byte) *Conn {
 		c.socket.Reset()
 	}
 	return c
+}
+
+func (c *Conn) attachSocket(now machine.Time) {
+	if !c.isAttached {
+		c.isAttached = true
+		c.flow.Attach(now, &c.socket)
+	}
 }
 
 func (c *Conn) setResult(result transport.FlowResult) {
@@ -67,8 +81,8 @@ func (c *Conn) setResult(result transport.FlowResult) {
 
 type connObserver struct{ conn *Conn }
 
-func (o connObserver) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
-	flow.Attach(now, &o.conn.socket)
+func (o connObserver) HandleFlowOpened(now machine.Time, _ *transport.Flow) {
+	o.conn.attachSocket(now)
 	close(o.conn.opened)
 }
 
@@ -76,7 +90,7 @@ func (o connObserver) HandleFlowClosed(_ machine.Time, result transport.FlowResu
 	c := o.conn
 	c.opener.logResult(result)
 	c.setResult(result)
-	if !result.Opened {
+	if !c.isAttached {
 		c.socket.Reset()
 	}
 	c.opener.deliveries.removeConn(c)

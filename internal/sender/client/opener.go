@@ -34,12 +34,8 @@ func (o *Opener) openFlow(now machine.Time, target wire.Target, observer transpo
 
 // logResult reports a broken flow. An application that has closed its socket can learn of the failure only there.
 func (o *Opener) logResult(result transport.FlowResult) {
-	if result.Opened && result.Reason != wire.ReasonNone {
-		level := slog.LevelWarn
-		if result.Reason == wire.ReasonAborted || result.Reason == wire.ReasonConnectionReset {
-			level = slog.LevelInfo
-		}
-		o.logger.Log(context.Background(), level, "flow broken", "reason", result.Reason.String(), "delivered_bytes", uint64(result.DeliveredOffset))
+	if result.IsBroken() {
+		o.logger.Warn("flow broken", "reason", result.Reason.String(), "delivered_bytes", uint64(result.DeliveredOffset))
 	}
 }
 
@@ -48,7 +44,9 @@ func convertResult(result transport.FlowResult) error {
 	if result.Reason == wire.ReasonNone {
 		return nil
 	}
-	return &FlowError{Reason: result.Reason, Opened: result.Opened, DeliveredOffset: int64(result.DeliveredOffset)}
+	// Without the gateway's refusal, early data may have reached the origin.
+	mayHaveOpened := result.Opened || result.ReadOffset > 0 && !result.IsResetByGateway
+	return &FlowError{Reason: result.Reason, Opened: mayHaveOpened, DeliveredOffset: int64(result.DeliveredOffset)}
 }
 
 // Dial returns a connection once the origin has accepted. Its error is a *FlowError or ctx's.
@@ -56,7 +54,7 @@ func (o *Opener) Dial(ctx context.Context, target wire.Target) (*Conn, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	conn := o.StartConn(target, nil)
+	conn := o.startConn(target, nil, false)
 	if err := conn.WaitUntilOpen(ctx); err != nil {
 		conn.Abort()
 		return nil, err

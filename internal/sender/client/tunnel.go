@@ -18,10 +18,10 @@ const DiscardTimeout = time.Second
 type Tunnel struct {
 	Conn   *net.TCPConn
 	Target wire.Target
-	// EarlyData holds the bytes of the stream that have already been read from Conn.
+	// EarlyData holds the bytes of the stream that have been read from Conn with a proxy request. They travel with the open.
 	EarlyData []byte
 	// EncodeReply returns the proxy's reply for the outcome of the open, which is nil
-	// or a *FlowError. Without it, nothing is sent and a refusal resets Conn.
+	// or a *FlowError. Without it, Conn is read at once, and a refusal resets Conn.
 	EncodeReply func(outcome error) []byte
 	// Release is called once, when Conn's descriptor is closed.
 	Release func()
@@ -31,7 +31,13 @@ type Tunnel struct {
 // The flow is opened only once the loop has the socket, so no success precedes that resource.
 func (o *Opener) OpenTunnel(tunnel Tunnel) {
 	o.adoptConn(tunnel.Conn, func(now machine.Time, socket machine.Socket) {
-		o.openFlow(now, tunnel.Target, &tunnelObserver{opener: o, socket: socket, earlyData: tunnel.EarlyData, encodeReply: tunnel.EncodeReply, release: tunnel.Release})
+		observer := &tunnelObserver{opener: o, encodeReply: tunnel.EncodeReply, release: tunnel.Release}
+		if flow := o.openFlow(now, tunnel.Target, observer); tunnel.EncodeReply == nil {
+			flow.Attach(now, socket)
+		} else {
+			observer.socket = socket
+			flow.SetEarlyData(tunnel.EarlyData)
+		}
 	}, tunnel.Release)
 }
 
@@ -56,7 +62,6 @@ type tunnelObserver struct {
 	opener *Opener
 	// socket is nil once the flow owns it.
 	socket      machine.Socket
-	earlyData   []byte
 	encodeReply func(error) []byte
 	release     func()
 }
@@ -69,10 +74,10 @@ func (t *tunnelObserver) sendReply(outcome error) bool {
 }
 
 func (t *tunnelObserver) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
-	isReplied := t.encodeReply == nil || t.sendReply(nil)
-	if len(t.earlyData) > 0 {
-		t.socket = &prefixedSocket{Socket: t.socket, loop: t.opener.loop, prefix: t.earlyData}
+	if t.socket == nil {
+		return
 	}
+	isReplied := t.sendReply(nil)
 	flow.Attach(now, t.socket)
 	if t.socket = nil; !isReplied {
 		flow.Abort(now)

@@ -13,11 +13,7 @@ import (
 // It closes output only after the origin's last byte, and returns nil only once both
 // directions are delivered in full. After an error, a Read of input may still be pending.
 func RelayStreams(ctx context.Context, opener *client.Opener, target wire.Target, input io.Reader, output io.WriteCloser) error {
-	conn, err := opener.Dial(ctx, target)
-	if err != nil {
-		return err
-	}
-	return copyStreams(ctx, conn, input, output)
+	return copyStreams(ctx, opener.StartConn(target, nil), input, output)
 }
 
 // streamFlow is the part of client.Conn that copyStreams needs.
