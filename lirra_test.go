@@ -163,10 +163,13 @@ func TestDialerCloseDeliversWrittenBytes(t *testing.T) {
 
 func TestShutdownReportsUndeliveredBytes(t *testing.T) {
 	t.Parallel()
-	dialer := startDialer(t, lirra.Config{})
-	conn := dialOrigin(t, dialer, func(*net.TCPConn) { <-t.Context().Done() })
-	_ = conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
-	_, _ = conn.Write(make([]byte, 64<<20))
+	var dialer *lirra.Dialer
+	var conn *lirra.Conn
+	t.Run("with the network", func(t *testing.T) {
+		dialer = clienttest.RequireValue(lirra.NewDialer(t.Context(), lirra.Config{Invitation: clienttest.StartNetwork(t)}))
+		conn = dialOrigin(t, dialer, clienttest.EchoBytes)
+	})
+	clienttest.RequireValue(conn.Write(make([]byte, 100)))
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	err := errors.Join(conn.Close(), dialer.Shutdown(ctx))

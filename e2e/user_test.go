@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 )
@@ -128,4 +129,18 @@ func TestConnectSharesTheSendersSession(t *testing.T) {
 	user.waitForOutput(statusScript, readyField)
 	user.runScript(`seq 60 | xargs -P 30 -I {} sh -c "printf 'GET / HTTP/1.0\r\n\r\n' | lirra connect %s 80 | grep Hello"`, d.origin.ip)
 	user.waitForOutput("curl -s 127.0.0.1:7480/metrics", "\nlirra_sender_opened_flows_total 60\n")
+}
+
+func TestFastOpenReportsAFailedConnectAsAReset(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	d.startPublicRelays(2)
+	user := d.addPublicHost().host
+	d.startSender(user, "--fast-open")
+	requireSuccess(t, d.downloadPayload(user, "100kB"))
+	conn, reply := user.sendSOCKSRequest(socksConnect, d.origin.getAddress(81))
+	if reply[1] != socksSucceeded {
+		t.Fatalf("reply code %d, expected success before the connect", reply[1])
+	}
+	requireReadError(t, []net.Conn{conn}, syscall.ECONNRESET)
+	requireText(t, user.runScript("curl -si --proxy %s %s", defaultProxyAddress, d.origin.getAddress(81)), "502", "connection refused")
 }

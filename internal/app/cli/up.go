@@ -20,6 +20,7 @@ import (
 
 func newUpCommand(p *cmdline.Program) *cobra.Command {
 	var settings localnet.ClusterConfig
+	var usesFastOpen bool
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole network on this machine",
@@ -30,7 +31,7 @@ state directory lists all nodes. A node that exits is not restarted.`,
 		Example:     "  lirra up --relays 32 --relay-rate 2Mbit",
 		Args:        cmdline.RejectArguments,
 		Annotations: map[string]string{cmdline.TableAnnotation: "up"},
-		RunE:        func(command *cobra.Command, _ []string) error { return runCluster(p, command, settings) },
+		RunE:        func(command *cobra.Command, _ []string) error { return runCluster(p, command, settings, usesFastOpen) },
 	}
 	flags := command.Flags()
 	cmdline.AddStateDirectoryFlag(flags, &settings.StateDirectory, "up", "keys, logs and cluster.json")
@@ -40,10 +41,11 @@ state directory lists all nodes. A node that exits is not restarted.`,
 	flags.Var(config.NewValue((*int64)(&settings.RelayRate), "RATE", "2Mbit", relayapp.ParseRate), "relay-rate", "each relay's rate limit, or unlimited")
 	flags.Var(config.NewCount(&settings.GatewayCount, 1, 1, 100), "gateways", "number of gateways")
 	flags.Var(config.NewCount(&settings.DirectoryCount, 1, 1, 100), "directories", "number of directories")
+	addFastOpenFlag(flags, &usesFastOpen)
 	return command
 }
 
-func runCluster(p *cmdline.Program, command *cobra.Command, settings localnet.ClusterConfig) (err error) {
+func runCluster(p *cmdline.Program, command *cobra.Command, settings localnet.ClusterConfig, usesFastOpen bool) (err error) {
 	if settings.Executable, err = os.Executable(); err != nil {
 		return err
 	}
@@ -51,6 +53,7 @@ func runCluster(p *cmdline.Program, command *cobra.Command, settings localnet.Cl
 	for role := range describers {
 		settings.Flags[role] = p.ListLogFlags()
 	}
+	settings.Flags[localnet.RoleSender] = append(p.ListLogFlags(), fmt.Sprint("--fast-open=", usesFastOpen))
 	origin, err := localnet.StartOrigin()
 	if err != nil {
 		return err

@@ -31,6 +31,7 @@ type SenderConfig struct {
 	Proxy      proxy.Config
 	// UDPAddress is the local address for relays. Zero selects a free port on all interfaces.
 	UDPAddress netip.AddrPort
+	FastOpen   bool
 	UsesTUN    bool
 }
 
@@ -78,7 +79,7 @@ func (c *SenderConfig) StartService(ctx context.Context, node lifecycle.NodeConf
 }
 
 func (s *senderService) start(ctx context.Context, node lifecycle.NodeConfig, config *SenderConfig) (err error) {
-	clientConfig := client.Config{RetriesManifest: true}
+	clientConfig := client.Config{RetriesManifest: true, FastOpen: config.FastOpen}
 	if config.UsesTUN {
 		if s.tunnel, err = system.OpenTunnel(node.Logger); err != nil {
 			return fmt.Errorf("--tun: %w", err)

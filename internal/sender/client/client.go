@@ -34,6 +34,7 @@ type Config struct {
 	ListenAddress netip.AddrPort
 	Routes        []sender.Route
 	Region        string
+	FastOpen      bool
 	// RetriesManifest lets Start succeed if the first download of the manifest fails. Flows are refused until a later one succeeds.
 	RetriesManifest bool
 	// ProtectSocket, unless nil, exempts each of the sender's own sockets from a tunnel.
@@ -97,7 +98,8 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	}
 	lifetime, stop := context.WithCancel(context.Background())
 	senderConfig := sender.Config{
-		Credential: invitation.Credential, Manifest: cmp.Or(store.Get(), &identity.Manifest{}), Routes: config.Routes, Region: config.Region, Logger: logqueue.WrapLogger(config.Logger),
+		Credential: invitation.Credential, Manifest: cmp.Or(store.Get(), &identity.Manifest{}), Routes: config.Routes, Region: config.Region, FastOpen: config.FastOpen,
+		Logger:    logqueue.WrapLogger(config.Logger),
 		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, fetcher.Dial),
 	}
 	senderConfig.Ports = nat.NewPortSet(endpoint, endpoint)

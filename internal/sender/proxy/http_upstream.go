@@ -185,6 +185,9 @@ func (u *upstream) runCopier() {
 	case errors.Is(u.copyError, os.ErrDeadlineExceeded):
 	case errors.Is(u.copyError, io.EOF), errors.Is(u.copyError, errUnsolicited):
 		_ = u.application.CloseWrite()
+	case isConnectFailure(u.copyError):
+		_, _ = u.application.Write(encodeHTTPFailure(u.copyError))
+		_ = u.application.CloseWrite()
 	default:
 		u.application.waitUntilAcknowledged()
 		u.abort()

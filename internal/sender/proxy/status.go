@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"net/http"
+	"slices"
 
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/wire"
@@ -34,4 +35,13 @@ func classifyFailure(err error) (socksCode, int) {
 	default:
 		return socksGeneralFailure, http.StatusBadGateway
 	}
+}
+
+// isConnectFailure reports whether the origin has not accepted the flow. With fast open, that is known only after the open.
+func isConnectFailure(err error) bool {
+	flowError, found := errors.AsType[*client.FlowError](err)
+	return found && slices.Contains([]wire.Reason{
+		wire.ReasonConnectionRefused, wire.ReasonHostUnreachable, wire.ReasonNetworkUnreachable,
+		wire.ReasonNameNotResolved, wire.ReasonConnectTimeout, wire.ReasonEgressDenied,
+	}, flowError.Reason)
 }
