@@ -46,6 +46,7 @@ The real link of `varying-rate` alternates every 4 s, and the fleet's draws its 
 
 Loopback has one IPv6 address. Translating emulated IPv6 to IPv4 sockets needs no privilege, but the real gateways would see IPv4 sources, so their IPv6 code would not run.
 `run` therefore executes itself again in a new network namespace, with a local route for the prefix.
+NAT traversal needs the same: its probes go to random ports of loopback addresses, where any program that listens on all addresses would receive them.
 
 ## Regions when hosts share an address
 

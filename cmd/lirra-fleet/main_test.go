@@ -6,9 +6,11 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -198,6 +200,15 @@ func listProcesses(isMatch func(procfs.ProcStat) bool) map[int]procfs.Proc {
 	return matches
 }
 
+// listChildren descends into the only child of a runner that has moved to its own network namespace.
+func listChildren(pid int) map[int]procfs.Proc {
+	children := listProcesses(func(stat procfs.ProcStat) bool { return stat.PPID == pid })
+	if len(children) == 1 {
+		return listChildren(slices.Collect(maps.Keys(children))[0])
+	}
+	return children
+}
+
 func TestNoProcessOutlivesFailedRun(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct {
@@ -210,7 +221,7 @@ func TestNoProcessOutlivesFailedRun(t *testing.T) {
 		targetPID, workerPID := started.Process.Pid, 0
 		var children map[int]procfs.Proc
 		waitUntil(t, "all processes run", func() bool {
-			children = listProcesses(func(stat procfs.ProcStat) bool { return stat.PPID == started.Process.Pid })
+			children = listChildren(started.Process.Pid)
 			for pid, child := range children {
 				if arguments, _ := child.CmdLine(); len(arguments) == 2 && arguments[1] == "worker" {
 					workerPID = pid

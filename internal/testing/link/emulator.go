@@ -40,7 +40,7 @@ type Emulator struct {
 	// SocketLimit, unless zero, is the socket count beyond which a host with many
 	// mappings replaces its least recently used one, as a NAT with a full table
 	// does. Otherwise senders that try many relays exhaust descriptors or ports.
-	// Host.OpenPort fails while half as many additional ports are open.
+	// Host.OpenPort fails while three quarters as many additional ports are open.
 	SocketLimit int
 
 	network                     Network

@@ -90,9 +90,9 @@ func TestExtraPortsGetUniformMappings(t *testing.T) {
 
 func TestExtraPortsAreLimited(t *testing.T) {
 	f := newFixture(t, link.Config{})
-	for index := range 60 {
-		if _, err := f.host.OpenPort(f.HandleDatagram); (err == nil) != (index < 50) {
-			t.Fatalf("port %d: error = %v, expected one only beyond half of the socket limit", index, err)
+	for index := range 80 {
+		if _, err := f.host.OpenPort(f.HandleDatagram); (err == nil) != (index < 75) {
+			t.Fatalf("port %d: error = %v, expected one only beyond three quarters of the socket limit", index, err)
 		}
 	}
 }

@@ -28,7 +28,7 @@ func (p *localPort) initialize(host *Host) {
 
 // OpenPort implements machine.PortOpener. The port shares the host's link.
 func (h *Host) OpenPort(receive func(now machine.Time, source netip.AddrPort, datagram []byte)) (machine.Port, error) {
-	if e := h.emulator; e.SocketLimit > 0 && e.extraPortCount >= e.SocketLimit/2 {
+	if e := h.emulator; e.SocketLimit > 0 && e.extraPortCount >= e.SocketLimit*3/4 {
 		h.refusedPorts++
 		return nil, syscall.EMFILE
 	}

@@ -157,6 +157,9 @@ func (f *FlowMonitor) CheckDelivered(endTime machine.Time, deliveredBytes int64,
 		readBytes -= f.proxy.lateBytes
 	}
 	difference := max(deliveredBytes-readBytes, 0)
+	if deliveredBytes < TagSize {
+		difference = 0 // The origin cannot attribute the bytes of an incomplete tag.
+	}
 	if endedCleanly {
 		difference = max(difference, f.Upload.sentBytes-deliveredBytes, deliveredBytes-f.Upload.sentBytes)
 	}

@@ -63,7 +63,7 @@ func (e *Exchange) CheckDelivered(now machine.Time, deliveredBytes int64, endedC
 // SampleDelivered is CheckDelivered for an open flow. It records only an overcount, and nothing with a Proxy, whose reports are late.
 func (e *Exchange) SampleDelivered(now machine.Time, deliveredBytes int64) {
 	isAhead := func() bool {
-		return deliveredBytes > e.Monitor.Upload.GetReceivedBytes() && !e.Monitor.IsResetByOrigin()
+		return deliveredBytes > max(e.Monitor.Upload.GetReceivedBytes(), checker.TagSize-1) && !e.Monitor.IsResetByOrigin()
 	}
 	if e.server.usesProxy() || !isAhead() {
 		return

@@ -75,9 +75,8 @@ func (a *directoryAccess) Send(destination netip.AddrPort, datagram []byte) {
 	}
 }
 
-// getTraversalPorts returns nil on real sockets, where the probes of a traversal would reach other programs' ports.
 func (a *directoryAccess) getTraversalPorts() *nat.PortSet {
-	if !a.user.population.config.IsSimulated {
+	if !a.user.population.config.Senders.TraversesNATs {
 		return nil
 	}
 	return a.ports

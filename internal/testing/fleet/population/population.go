@@ -31,10 +31,18 @@ const (
 	memoryBytesPerUser = 4 << 20
 )
 
+// SenderOptions are the settings of every sender.
+type SenderOptions struct {
+	UsesFastOpen bool
+	// TraversesNATs needs a network of the run's own, because a traversal probes random ports.
+	TraversesNATs bool
+}
+
 // Config describes one event loop's part of a run.
 type Config struct {
 	Scenario  *scenario.Scenario
 	Policy    policy.Policy
+	Senders   SenderOptions
 	Partition Partition
 	// StartTime is second 0 of the scenario.
 	StartTime machine.Time
@@ -110,7 +118,7 @@ func Start(config Config) *Population {
 	}
 	generatorEndpoint := config.Network.NewEndpoint()
 	p.generator = workload.New(generatorEndpoint, workload.Config{
-		Scenario: s, Start: config.StartTime, Now: config.Network.Now,
+		Scenario: s, Start: config.StartTime, Now: config.Network.Now, UsesFastOpen: config.Senders.UsesFastOpen,
 		Recorder: config.Recorder, Origin: config.Origin, OriginAddress: config.OriginAddress,
 	})
 	warmUpS := config.WarmUp.Seconds()

@@ -8,17 +8,27 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
-	"strings"
+	"slices"
 	"syscall"
 
+	"github.com/vishvananda/netlink"
+	"golang.org/x/sys/unix"
+
+	"lirra.example/lirra/internal/testing/fleet/scenario"
 	"lirra.example/lirra/internal/testing/link"
 )
 
-// IPv6 has only one loopback address. A run with IPv6 on one machine therefore takes place
-// in a new network namespace, in which all of link.IPv6Prefix is local.
-
 // parentNamespaceVariable names the network namespace of the process that called repeatInOwnNamespace.
 const parentNamespaceVariable = "FLEET_PARENT_NAMESPACE"
+
+var errNoNamespace = errors.New("cannot create a network namespace")
+
+// needsOwnNamespace reports whether a run on one machine has IPv6, which has only one loopback
+// address, or NAT traversal, whose probes would reach the ports of other programs.
+func needsOwnNamespace(s *scenario.Scenario) bool {
+	hasSymmetricNAT := func(class scenario.UserClass) bool { return class.NATShares.Symmetric > 0 }
+	return s.HasIPv6() || s.Run.NATFiltering && slices.ContainsFunc(s.UserClasses, hasSymmetricNAT)
+}
 
 func readNamespaceID() string {
 	id, _ := os.Readlink("/proc/self/ns/net") // An empty ID fails repeatInOwnNamespace.
@@ -34,7 +44,7 @@ func isInOwnNamespace() bool {
 func repeatInOwnNamespace(ctx context.Context, options *Options) (int, error) {
 	executable, err := os.Executable()
 	if err != nil || readNamespaceID() == "" {
-		return ExitInvalid, errors.Join(errors.New("ipv6_share needs /proc and network namespaces"), err)
+		return ExitInvalid, errors.Join(fmt.Errorf("%w without /proc", errNoNamespace), err)
 	}
 	command := exec.CommandContext(ctx, executable, os.Args[1:]...)
 	command.Env = append(os.Environ(), parentNamespaceVariable+"="+readNamespaceID())
@@ -46,22 +56,30 @@ func repeatInOwnNamespace(ctx context.Context, options *Options) (int, error) {
 		attributes.UidMappings = []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}
 		attributes.GidMappings = []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}}
 	}
-	if err := command.Run(); command.ProcessState == nil || !command.ProcessState.Exited() {
-		return ExitInvalid, fmt.Errorf("run in a new network namespace, which ipv6_share needs: %w", err)
+	if err := command.Start(); err != nil {
+		return ExitInvalid, fmt.Errorf("%w: %w", errNoNamespace, err)
+	}
+	if err := command.Wait(); !command.ProcessState.Exited() {
+		return ExitInvalid, fmt.Errorf("run in a new network namespace: %w", err)
 	}
 	return command.ProcessState.ExitCode(), nil
 }
 
 // configureOwnNamespace returns the address from which a socket that listens on all addresses sends.
-func configureOwnNamespace(ctx context.Context) (netip.Addr, error) {
+func configureOwnNamespace(hasIPv6 bool) (netip.Addr, error) {
 	address := netip.AddrFrom4([4]byte{127, 0, 0, 1})
-	command := exec.CommandContext(ctx, "sh", "-c", `PATH=$PATH:/usr/sbin:/sbin ip -batch -`)
-	command.Stdin = strings.NewReader(fmt.Sprintf("link set lo up\naddress add %v dev lo nodad\nroute add local %v dev lo\n",
-		link.GetIPv6Address(address), link.IPv6Prefix))
-	if output, err := command.CombinedOutput(); err != nil {
-		return address, fmt.Errorf("configure IPv6 with ip, from iproute2: %w: %s", err, output)
+	loopback, err := netlink.LinkByName("lo")
+	if err == nil {
+		err = netlink.LinkSetUp(loopback)
 	}
-	return address, os.WriteFile("/proc/sys/net/ipv6/ip_nonlocal_bind", []byte("1"), 0)
+	if err != nil || !hasIPv6 {
+		return address, err
+	}
+	prefix := &net.IPNet{IP: link.IPv6Prefix.Addr().AsSlice(), Mask: net.CIDRMask(link.IPv6Prefix.Bits(), 8*net.IPv6len)}
+	return address, errors.Join(
+		netlink.AddrAdd(loopback, &netlink.Addr{IPNet: netlink.NewIPNet(link.GetIPv6Address(address).AsSlice()), Flags: unix.IFA_F_NODAD}),
+		netlink.RouteAdd(&netlink.Route{LinkIndex: loopback.Attrs().Index, Dst: prefix, Type: unix.RTN_LOCAL, Table: unix.RT_TABLE_LOCAL}),
+		os.WriteFile("/proc/sys/net/ipv6/ip_nonlocal_bind", []byte("1"), 0))
 }
 
 // checkIPv6Address verifies that a machine of a run on several has the IPv6 address that belongs to its IPv4 address.

@@ -31,6 +31,7 @@ type Options struct {
 	// GatewayCount and DirectoryCount are derived from the scenario if they are zero.
 	GatewayCount, DirectoryCount int
 	WarmUp                       time.Duration
+	UsesFastOpen                 bool
 	// Stdout receives the table of criteria, and Stderr the progress and warnings.
 	Stdout, Stderr io.Writer
 }

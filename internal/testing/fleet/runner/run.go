@@ -84,18 +84,21 @@ func Run(ctx context.Context, options RunOptions) (int, error) {
 	if err != nil {
 		return ExitInvalid, err
 	}
-	needsNamespace := s.HasIPv6() && options.HostsPath == ""
-	if needsNamespace && !isInOwnNamespace() {
-		return repeatInOwnNamespace(ctx, &options.Options)
+	if options.HostsPath == "" && needsOwnNamespace(s) && !isInOwnNamespace() {
+		exitStatus, err := repeatInOwnNamespace(ctx, &options.Options)
+		if s.HasIPv6() || !errors.Is(err, errNoNamespace) {
+			return exitStatus, err
+		}
+		options.printMessage("warning: the senders run without NAT traversal: %v", err)
 	}
 	privateAddress, reservation, err := reservePrivateAddress()
 	if err != nil {
 		return ExitInvalid, err
 	}
 	defer func() { _ = reservation.Close() }()
-	if needsNamespace {
-		if privateAddress, err = configureOwnNamespace(ctx); err != nil {
-			return ExitInvalid, err
+	if isInOwnNamespace() {
+		if privateAddress, err = configureOwnNamespace(s.HasIPv6()); err != nil {
+			return ExitInvalid, fmt.Errorf("configure the network namespace: %w", err)
 		}
 	}
 	r := &machineRun{
@@ -227,6 +230,7 @@ func (r *machineRun) startWorkers(ctx context.Context) error {
 			Scenario: r.scenario, Policy: r.Policy, Partition: r.partition.GetPart(workerIndex, workerCount), StartTime: r.StartTime, WarmUp: r.WarmUp,
 			Manifest: r.operator.network.Manifest, RootKey: r.operator.network.RootKey, OperatorRegions: r.layout.regions,
 			MachineAddress: r.layout.hosts[r.HostIndex].Address, SharesAddress: r.HostsPath != "",
+			Senders: population.SenderOptions{UsesFastOpen: r.UsesFastOpen, TraversesNATs: isInOwnNamespace()},
 		}
 		assignment.SocketLimit = getSocketLimit(assignment.SharesAddress, workerCount)
 		if r.UsesOriginProxy {

@@ -15,6 +15,7 @@ import (
 type Assignment struct {
 	Scenario  *scenario.Scenario
 	Policy    string
+	Senders   population.SenderOptions
 	Partition population.Partition
 	// StartTime is second 0 of the scenario.
 	StartTime       time.Time

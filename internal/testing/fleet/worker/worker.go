@@ -93,7 +93,7 @@ func (w *worker) startPopulation() error {
 		Scenario: w.Scenario, Policy: selectedPolicy, Partition: w.Partition, StartTime: w.startTime, WarmUp: w.WarmUp,
 		Network: network, Addresses: addresses, Manifest: w.Manifest, RootKey: w.RootKey, SocketLimit: w.SocketLimit,
 		Recorder: w.recorder, Origin: server, OriginAddress: cmp.Or(w.OriginProxyAddress, listener.GetLocalAddress()),
-		NewDirectory: w.newDirectory, StartProxy: w.startProxy, OperatorRegions: w.OperatorRegions,
+		NewDirectory: w.newDirectory, StartProxy: w.startProxy, OperatorRegions: w.OperatorRegions, Senders: w.Senders,
 	})
 	return nil
 }

@@ -28,6 +28,8 @@ type Config struct {
 	// Recorder and Origin belong to the generator's loop.
 	Recorder *checker.Recorder
 	Origin   *origin.Server
+	// UsesFastOpen lets applications send while the destination's connect is in progress.
+	UsesFastOpen bool
 	// OriginAddress is where gateways reach Origin.
 	OriginAddress netip.AddrPort
 }

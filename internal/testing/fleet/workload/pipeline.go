@@ -82,6 +82,7 @@ func (s *Socket) closeUpload() {
 
 // sendUpload announces a response to the origin, one round of window at a time, and makes its request readable.
 func (s *Socket) sendUpload(now machine.Time, announced origin.Request, window slowStart) {
+	announced.Delay, s.connectDelay = announced.Delay+s.connectDelay, 0
 	for {
 		round := origin.Request{
 			EndOffset: announced.EndOffset, EndsWithEOF: announced.EndsWithEOF, Delay: announced.Delay, ResponseBytes: window.takeRound(announced.ResponseBytes),

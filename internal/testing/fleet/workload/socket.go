@@ -45,6 +45,8 @@ type Socket struct {
 
 	// readyTime ends the emulated connect to the destination. It is Never before the accept.
 	readyTime machine.Time
+	// connectDelay is added to the first response's delay if the application does not wait for that connect.
+	connectDelay time.Duration
 	// drainTime is when a rate-limited reader has emptied its buffer, and
 	// resumeTime when it accepts bytes again after the buffer was full.
 	drainTime, resumeTime machine.Time
@@ -75,7 +77,9 @@ func (s *Socket) isAccepted() bool { return s.readyTime != machine.Never }
 // HandleOpened tells the application that it is connected.
 func (s *Socket) HandleOpened(now machine.Time) {
 	if !s.isReleased {
-		s.readyTime = now.Add(s.flow.destination.RTT)
+		if s.readyTime = now.Add(s.flow.destination.RTT); s.flow.user.generator.config.UsesFastOpen {
+			s.readyTime, s.connectDelay = now, s.flow.destination.RTT
+		}
 		s.monitor.RecordAccept(now)
 		s.flow.requestUpdate()
 	}
