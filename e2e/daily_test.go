@@ -145,3 +145,44 @@ func TestOfflineNodesFollowTheRotationOfTheRootKeyAndEveryDirectoryKey(t *testin
 		requireSuccess(t, d.downloadPayload(d.startInvitedSender(invitation).host, "10kB"))
 	}
 }
+
+func TestGatewayFollowsChangesOfItsEntryWithoutARestart(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	d.startPublicRelays(2)
+	gateway, user := d.gateways[0], d.addPublicHost().host
+	d.startSender(user, "")
+	flow := d.openEndlessFlow(user)
+	d.operator.runScript("lirra network update-gateway gateway-0 --region us")
+	d.publishManifest()
+	gateway.waitForOutput(statusScript, `"manifest_serial":4`)
+	_, err := io.CopyN(io.Discard, flow, 8_000_000)
+	requireSuccess(t, err)
+
+	for _, publishesRemoval := range []bool{false, true} {
+		if d.operator.runScript("lirra network remove-gateway gateway-0"); publishesRemoval {
+			d.publishManifest()
+			gateway.waitForOutput(statusScript, `"draining":true`)
+		}
+		d.operator.runScript("lirra network add-gateway gateway-0 --address '%s' --key %s", gateway.getAddress(gatewayPort), gateway.runScript("lirra gateway key"))
+		d.publishManifest()
+		newUser := d.addPublicHost().host
+		d.startSender(newUser, "")
+		waitUntil(t, func() error { return errors.Join(d.downloadPayload(newUser, "10kB"), d.downloadPayload(user, "10kB")) })
+	}
+}
+
+func TestGatewayWithAReadOnlyDiskStartsAndAppliesARevocation(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	gateway, user := d.gateways[0], d.addPublicHost().host
+	gateway.stopGracefully()
+	gateway.runScript("rm .config/lirra/gateway/process.lock")
+	gateway.commandLine = fmt.Sprintf("unshare --mount sh -ec 'mount --bind -o ro .config .config; exec %s'", gateway.commandLine)
+	gateway.startNode()
+	d.startPublicRelays(2)
+	d.startSender(user, "")
+	flow := d.openEndlessFlow(user)
+	d.operator.runScript("lirra network revoke %s", user.namespace)
+	d.publishManifest()
+	requireReset(t, flow)
+	requireText(t, gateway.runScript(statusScript), readyField, "manifest.json", "read-only file system")
+}

@@ -30,4 +30,4 @@ Real processes behind emulated links, on a busy machine, one run each:
 | 1.2 s round trip | 10 of 10 requests, p99 2.47 s; TCP 2.41 s |
 | Start behind a full 2 s queue | 10 of 10 requests, p99 4.06 s; TCP 4.04 s |
 | 0.3 s round trip, 64 kbit/s, one of three replicas paused | First start ready in 4.1 s |
-| 3 s round trip, 64 kbit/s, one of three replicas paused | The manifest arrives after 10 s; first start ready in 31 s |
+| 3 s round trip, 64 kbit/s, one of three replicas paused | The manifest arrives after 10 s; first start ready in 31 s; 6 of 6 requests |

@@ -29,8 +29,9 @@ Two processes with one key replaced each other's tables. "The first one wins" wo
 listed one. Relays reach only the listed address, so a second process prevails only if it has more relays. A closed connection frees the key at once, so a restart after a
 crash is not delayed.
 
-A gateway that was removed and added again kept its old ID and served nobody. It now restarts within its process, which resets its flows; `update-gateway` changes a
-region or address without that. A removed gateway drains, because it no longer receives revocations.
+A gateway that was removed and added again ran under its old ID and served nobody. The first fix, in `de4e264`, restarted it within its process under the new ID. That
+passed the fault script but reset all flows, and in an end-to-end test a new user had no service for 60 s: the relays registered again before they had the new manifest.
+A key now keeps its ID. The restart remains for a changed port, and for a gateway that has drained because it was removed and so receives no revocations.
 
 ## Fleet page
 

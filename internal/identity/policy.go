@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"crypto/ed25519"
 	"net/netip"
 	"slices"
 	"strings"
@@ -16,6 +17,8 @@ type Policy struct {
 	History []byte `json:"history,omitempty"`
 	// ManifestDigest binds the policy to one manifest. Signing sets it.
 	ManifestDigest []byte `json:"manifest_digest"`
+	// RemovedGateways holds the signing keys of former gateways, which get their IDs back if they are added again.
+	RemovedGateways map[wire.GatewayID]ed25519.PublicKey `json:"removed_gateways,omitempty"`
 
 	Revocations RevocationList `json:"revocations,omitempty"`
 	Restrictions

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -87,6 +88,7 @@ func (m *Manifest) BuildSuccessor() Manifest {
 	next.Gateways, next.Directories, next.Issuers = slices.Clone(m.Gateways), slices.Clone(m.Directories), slices.Clone(m.Issuers)
 	next.Policy.Revocations, next.RevokedUsers = m.ListRevocations(), nil
 	next.Policy.Normalize()
+	next.Policy.RemovedGateways = maps.Collect(maps.All(m.Policy.RemovedGateways))
 	history := binary.BigEndian.AppendUint64(slices.Clip(m.Policy.History), m.policyHash)
 	next.Policy.Serial, next.Policy.History = m.GetLatestSerial()+1, history[max(len(history)-maxHistoryLength*versionHashSize, 0):]
 	return next

@@ -2,6 +2,7 @@ package operator
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"net/netip"
 	"strings"
@@ -65,6 +66,16 @@ func TestGatewayIDsAreNotReused(t *testing.T) {
 	requireSuccess(t, network.AddGateway(generateNode(t, "gateway", 2)))
 	if network.GetManifest().FindGateway(previous) != nil {
 		t.Errorf("the new gateway has the removed gateway's ID %d", previous)
+	}
+}
+
+func TestGatewayKeyKeepsItsID(t *testing.T) {
+	network, node := createNetwork(t), generateNode(t, "gateway", 2)
+	requireSuccess(t, network.AddGateway(node))
+	previous := network.GetManifest().Gateways[0].ID
+	requireSuccess(t, errors.Join(network.RemoveGateway("gateway"), network.AddGateway(node)))
+	if id := network.GetManifest().Gateways[0].ID; id != previous {
+		t.Errorf("the gateway has ID %d, expected %d", id, previous)
 	}
 }
 

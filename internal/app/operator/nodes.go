@@ -103,11 +103,19 @@ func (f nodeFields) checkConflicts(manifest *identity.Manifest) error {
 	return nil
 }
 
-// AddGateway adds a gateway. Its ID is the new serial, so no ID is ever reused.
+// AddGateway adds a gateway. Its ID is the new serial, unless its key had one before:
+// a relay with an old manifest would register there under that ID, and refuse the users of another.
 func (n *Network) AddGateway(node Node) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
 		manifest.Gateways = append(manifest.Gateways, identity.GatewayEntry{ID: wire.GatewayID(manifest.Serial), Name: node.Name})
-		return node.updateEntry(manifest, "gateway", listGatewayFields(manifest))
+		added, err := &manifest.Gateways[len(manifest.Gateways)-1], node.updateEntry(manifest, "gateway", listGatewayFields(manifest))
+		for id, key := range manifest.Policy.RemovedGateways {
+			if key.Equal(added.SigningKey) {
+				added.ID = id
+				delete(manifest.Policy.RemovedGateways, id)
+			}
+		}
+		return err
 	})
 }
 
@@ -136,6 +144,11 @@ func (n *Network) UpdateDirectory(node Node) error {
 // RemoveGateway removes the gateway called name.
 func (n *Network) RemoveGateway(name string) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
+		for _, entry := range manifest.Gateways {
+			if entry.Name == name {
+				manifest.Policy.RemovedGateways[entry.ID] = entry.SigningKey
+			}
+		}
 		return removeEntry(&manifest.Gateways, "gateway", name, func(entry identity.GatewayEntry) bool { return entry.Name == name })
 	})
 }
