@@ -198,23 +198,19 @@ func TestAnnouncementMovesTheWaitToTheSender(t *testing.T) {
 }
 
 func TestConfirmedLateDuplicateIsNoProgress(t *testing.T) {
-	for _, isOriginalDelivered := range []bool{false, true} {
-		pair := newIdlePair(t)
-		sender, path := pair.getSenderPath()
-		flow, start := sender.flows[0], pair.now
-		flow.socket = &messageSocket{byteCount: 10}
-		flow.HandleSocketEvents(pair.now, machine.Readable)
-		if sender.Advance(pair.now); isOriginalDelivered {
-			pair.deliver(&pair.sender, &pair.gateway, nil)
-			pair.gateway.session.serviceFlows(pair.now)
-		}
-		pair.sender.dropSentPackets()
-		pair.now = pair.now.Add(5 * time.Second)
-		sender.discardOlderThan(pair.now, path, machine.Never)
-		pair.runSteps(100, nil)
-		if flow.send.hasPendingBytes() || (flow.progressAt == start) != isOriginalDelivered {
-			t.Errorf("isOriginalDelivered = %t: hasPendingBytes = %t, and the timer moved by %v", isOriginalDelivered, flow.send.hasPendingBytes(), flow.progressAt.Sub(start))
-		}
+	pair := newIdlePair(t)
+	sender, path := pair.getSenderPath()
+	flow, deliveredAt := sender.flows[0], pair.now
+	flow.socket = &messageSocket{byteCount: 10}
+	flow.HandleSocketEvents(pair.now, machine.Readable)
+	sender.Advance(pair.now)
+	pair.deliver(&pair.sender, &pair.gateway, nil)
+	pair.gateway.session.Advance(pair.now)
+	pair.now = pair.now.Add(5 * time.Second)
+	sender.discardOlderThan(pair.now, path, machine.Never)
+	pair.runSteps(100, nil)
+	if timeout := flow.progressAt.Add(stallTimeout).Sub(deliveredAt); flow.send.hasPendingBytes() || timeout > receiveStallTimeout {
+		t.Errorf("hasPendingBytes = %t, and the timer expires %v after the delivery", flow.send.hasPendingBytes(), timeout)
 	}
 }
 

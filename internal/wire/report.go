@@ -23,11 +23,8 @@ func NewAge(duration time.Duration) Age {
 // GetDuration reverses NewAge.
 func (a Age) GetDuration() time.Duration { return time.Duration(a) * AgeUnit }
 
-// The flags that share a byte with an acknowledgment's block count.
-const (
-	ackHasPathReport = 0x80
-	ackHasDuplicate  = 0x40
-)
+// ackHasPathReport shares a byte with an acknowledgment's block count.
+const ackHasPathReport = 0x80
 
 // AckHeader starts an acknowledgment frame. BlockCount AckBlocks follow it, and then any PathReport.
 type AckHeader struct {
@@ -36,33 +33,21 @@ type AckHeader struct {
 	HasPathReport bool
 	// WatermarkAge bounds the wait of all bytes, FINs and resets of which the frame's receiver may not know.
 	WatermarkAge Age
-	// DuplicateAge is the age of the last stream frame that repeated bytes which had long been written, or MaxAge.
-	DuplicateAge Age
 }
 
-// Append encodes h after buffer. BlockCount and HasPathReport do not affect the size.
+// Append encodes h after buffer. The size is fixed.
 func (h AckHeader) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(FrameAck)), uint32(h.Time))
 	if h.HasPathReport {
 		h.BlockCount |= ackHasPathReport
 	}
-	if h.DuplicateAge == MaxAge {
-		return append(buffer, h.BlockCount, byte(h.WatermarkAge))
-	}
-	return append(buffer, h.BlockCount|ackHasDuplicate, byte(h.WatermarkAge), byte(h.DuplicateAge))
+	return append(buffer, h.BlockCount, byte(h.WatermarkAge))
 }
 
 // ReadAckHeader decodes an AckHeader after the frame's type byte.
 func (r *Reader) ReadAckHeader() AckHeader {
 	sendTime, flags := Ticks(r.ReadUint(4)), uint8(r.ReadUint(1))
-	header := AckHeader{
-		Time: sendTime, BlockCount: flags &^ (ackHasPathReport | ackHasDuplicate), HasPathReport: flags&ackHasPathReport != 0,
-		WatermarkAge: Age(r.ReadUint(1)), DuplicateAge: MaxAge,
-	}
-	if flags&ackHasDuplicate != 0 {
-		header.DuplicateAge = Age(r.ReadUint(1))
-	}
-	return header
+	return AckHeader{Time: sendTime, BlockCount: flags &^ ackHasPathReport, HasPathReport: flags&ackHasPathReport != 0, WatermarkAge: Age(r.ReadUint(1))}
 }
 
 // PathAge is the age of a path's oldest unvalidated packet.
