@@ -225,3 +225,15 @@ func TestOutageFollowsTheRoundTripAndLeavesTimeForTheLinkTest(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseDuringALinkOutageIsExcludedOnce(t *testing.T) {
+	start := machine.Time(time.Hour)
+	l := liveness{state: sessionProbing, watermark: start.Add(-6 * time.Second), resumedAt: start.Add(5 * time.Second)}
+	l.excludeInterval(l.getTimerStart(), start, l.resumedAt)
+	end := l.resumedAt.Add(linkSilenceTimeout)
+	l.applyInput(end, inputSilence, start)
+	l.applyInput(end, inputStale, start)
+	if age, expected := end.Sub(l.getTimerStart()), 6*time.Second+linkReturnDelay; age != expected {
+		t.Errorf("the timer has run for %v, expected %v", age, expected)
+	}
+}

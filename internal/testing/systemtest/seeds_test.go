@@ -11,6 +11,8 @@ import (
 var regressionSeeds = map[string][]uint64{
 	"TestAllPathsRecoverAfterBufferedOutage":     {7000027},
 	"TestDegradedGatewayKeepsThePromises":        {1142, 1369},
+	"TestDegradedGatewayWithBlackholes":          {2910, 2989},
+	"TestDegradedGatewayWithLocalOutages":        {1081, 2952, 5303},
 	"TestDegradedGatewayWithLowSizeThresholds":   {179, 180},
 	"TestHostileUserDoesNotDelayOthers":          {7000050},
 	"TestPauseOfBusiestRelay":                    {3009891},
