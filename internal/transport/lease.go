@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/prefetch"
 	"lirra.example/lirra/internal/transport/congestion"
 	"lirra.example/lirra/internal/wire"
 )
@@ -32,14 +33,14 @@ const (
 
 // pathLease holds the unvalidated packets of a path, other than those in flight.
 type pathLease struct {
-	loss unresolvedLoss
 	// peerSince is the send time of the peer's oldest unvalidated packet, or earlier.
 	peerSince machine.Time
 	// inheritedSince is the start of the lease of the relay's previous path, until a full-size echo arrives. Otherwise it is zero.
 	inheritedSince machine.Time
-	// lastLargeAt is the send time of the last packet above smallPacketSize.
-	lastLargeAt    machine.Time
 	isListedByPeer bool
+	loss           unresolvedLoss
+	// lastLargeAt is the send time of the last packet above smallPacketSize.
+	lastLargeAt machine.Time
 }
 
 // unresolvedLoss summarizes lost packets. A later confirmed packet may have overtaken them, and passed
@@ -112,10 +113,18 @@ type closingPath struct {
 	unvalidatedSince machine.Time
 }
 
+func (t *pathTable) prefetchLeases() {
+	for _, path := range t.paths {
+		prefetch.LoadField(&path.trackedSince, 0)
+		prefetch.LoadField(&path.lease.loss.since, 0)
+	}
+}
+
 // buildPathReport returns the report for an acknowledgment that is sent now. It is valid until the next call.
 func (s *Session) buildPathReport(now machine.Time) *wire.PathReport {
 	report, unlistedSince := &s.Resources.pathReport, now
 	report.Listed = report.Listed[:0]
+	s.prefetchLeases()
 	addPath := func(id wire.PathID, since machine.Time) {
 		if now.Sub(since) < listedAge {
 			unlistedSince = min(unlistedSince, since)

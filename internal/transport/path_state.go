@@ -86,7 +86,7 @@ func (s *Session) getLeaseAge(now machine.Time, path *Path) time.Duration {
 func (s *Session) hasLease(now machine.Time, path *Path) bool {
 	isValid := s.getLeaseAge(now, path) < leaseDuration
 	if !isValid && path.state == pathActive {
-		s.monitor.timerAt = now
+		s.monitor.timerAt, s.peer.needsPathScan = now, true
 	}
 	return isValid
 }

@@ -23,7 +23,7 @@ type SharedRelay interface {
 
 	IsSilent(now machine.Time) bool
 	IsAdmitted(now machine.Time) bool
-	GetVerdict(now machine.Time) wire.Verdict
+	GetCloseReason(now machine.Time) wire.PathCloseReason
 
 	MarkActive(now machine.Time)
 	// RecordOutcome counts a data packet that waited for backlog at the relay's pacer.

@@ -47,7 +47,7 @@ func (c *delayedCell) accuseRelay(index int) bool {
 	for user := range wire.UserID(minAccuserCount) {
 		c.relays[index].Accuse(c.now, &User{ID: user})
 	}
-	return c.relays[index].GetVerdict(c.now) == wire.VerdictExcluded
+	return c.relays[index].GetCloseReason(c.now) == wire.PathExcluded
 }
 
 func TestCellCongestionExcusesOnlyForwardingRelays(t *testing.T) {

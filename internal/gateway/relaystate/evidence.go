@@ -64,7 +64,7 @@ func (r *Relay) Accuse(now machine.Time, user *User) {
 func (r *Relay) exclude(now machine.Time) {
 	duration := initialExclusion << min(r.evidence.exclusionCount, maxExclusionDoublings)
 	r.evidence = evidence{exclusionCount: r.evidence.exclusionCount}
-	if r.GetVerdict(now) == wire.VerdictNone && r.cell.exclusionQuota.Add(-1) >= 0 {
+	if r.GetCloseReason(now) == wire.PathOpen && r.cell.exclusionQuota.Add(-1) >= 0 {
 		r.evidence.exclusionCount++
 		r.excludedUntil.Store(int64(now.Add(duration)))
 		// An exclusion must not refill the time for which silence excuses the relay.
@@ -91,7 +91,7 @@ func (r *Relay) ReportConfirmation() {
 }
 
 // isSuspect reports whether data has stopped arriving for several users. Other sessions
-// then need not lose a window each before the accusations arrive. It is no verdict, so a pause does not excuse it.
+// then need not lose a window each before the accusations arrive. It is no reason, so a pause does not excuse it.
 func (r *Relay) isSuspect() bool { return r.timeoutCount.Load() >= minAccuserCount }
 
 func (r *Relay) clearTimeouts() {

@@ -124,7 +124,7 @@ func TestTimeoutsOfSeveralUsersStopDataUntilAConfirmation(t *testing.T) {
 		for _, index := range timeoutUserIndexes {
 			c.attachments[index].ReportTimeout(c.now)
 		}
-		if isAdmitted := c.attachments[3].IsAdmitted(c.now); isAdmitted != expected || c.relays[0].GetVerdict(c.now) != wire.VerdictNone {
+		if isAdmitted := c.attachments[3].IsAdmitted(c.now); isAdmitted != expected || c.relays[0].GetCloseReason(c.now) != wire.PathOpen {
 			t.Errorf("IsAdmitted = %t after timeouts of users %v, expected %t and no verdict", isAdmitted, timeoutUserIndexes, expected)
 		}
 	}
@@ -145,7 +145,7 @@ func TestSilenceDoesNotExcuseARelayAfterItsExclusion(t *testing.T) {
 		for _, user := range c.users {
 			relay.Accuse(c.now, user)
 		}
-		if verdict := relay.GetVerdict(c.now); verdict != wire.VerdictExcluded {
+		if verdict := relay.GetCloseReason(c.now); verdict != wire.PathExcluded {
 			t.Fatalf("verdict = %v, expected an exclusion", verdict)
 		}
 	}
@@ -176,7 +176,7 @@ func TestSilentRelayLosesWeightButIsNotExcluded(t *testing.T) {
 	if c.runFor(time.Second, func() {}); relay.GetSnapshot(c.now).Weight <= 0 {
 		t.Error("the resumed relay has no weight")
 	}
-	if c.RemoveRelay(relay); relay.GetVerdict(c.now) != wire.VerdictDetached || c.Update(c.now).RelayCount != len(c.relays)-1 {
+	if c.RemoveRelay(relay); relay.GetCloseReason(c.now) != wire.PathDetached || c.Update(c.now).RelayCount != len(c.relays)-1 {
 		t.Error("the removed relay is still usable")
 	}
 }

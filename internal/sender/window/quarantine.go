@@ -31,7 +31,7 @@ type relayRecord struct {
 	evictedAt     machine.Time
 	gateway       wire.GatewayID
 	doublingCount uint8
-	verdict       wire.Verdict
+	reason        wire.PathCloseReason
 	wasAbsent     bool
 }
 
@@ -82,19 +82,19 @@ func (t *RelayTable) expireRecords(now machine.Time) {
 }
 
 // addEviction starts the quarantine of relay, which is twice as long as its previous one.
-func (t *RelayTable) addEviction(now machine.Time, gateway wire.GatewayID, relay wire.RelayID, verdict wire.Verdict, wasAbsent bool) {
+func (t *RelayTable) addEviction(now machine.Time, gateway wire.GatewayID, relay wire.RelayID, reason wire.PathCloseReason, wasAbsent bool) {
 	record := t.getRecord(now, relay)
 	if record.evictedAt != 0 {
 		record.doublingCount = min(record.doublingCount+1, maxQuarantineDoublings)
 	}
-	record.evictedAt, record.gateway, record.verdict, record.wasAbsent = now, gateway, verdict, wasAbsent
+	record.evictedAt, record.gateway, record.reason, record.wasAbsent = now, gateway, reason, wasAbsent
 }
 
 // isQuarantined excepts a relay that only detached or was silent while the window has no others,
 // and one that detached to join this cell. Such a relay still gets no data before its revalidation.
 func (w *Window) isQuarantined(now machine.Time, relay wire.RelayID) bool {
 	switch record := w.Relays.findRecord(relay); {
-	case record == nil, record.verdict == wire.VerdictDetached && (record.gateway != w.gateway || w.GetReconnectDuration(now) >= reconnectLookupDelay):
+	case record == nil, record.reason == wire.PathDetached && (record.gateway != w.gateway || w.GetReconnectDuration(now) >= reconnectLookupDelay):
 		return false
 	case record.wasAbsent && w.lacksCandidates(now):
 		return record.isQuarantined(now, shortQuarantine)

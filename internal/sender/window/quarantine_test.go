@@ -15,9 +15,9 @@ func TestQuarantineForgetsOnlyRelaysThatDoNotReturn(t *testing.T) {
 	now := machine.Time(time.Hour)
 	for relay := wire.RelayID(1); relay < 1000; relay++ {
 		now = now.Add(time.Minute)
-		table.addEviction(now, 1, relay, wire.VerdictDead, true)
+		table.addEviction(now, 1, relay, wire.PathDead, true)
 		if !table.getRecord(now, returningRelay).isQuarantined(now.Add(-2*time.Minute), initialQuarantine) {
-			table.addEviction(now, 1, returningRelay, wire.VerdictBlackhole, false)
+			table.addEviction(now, 1, returningRelay, wire.PathBlackhole, false)
 		}
 	}
 	if count := table.findRecord(returningRelay).doublingCount; len(table.records) > maxExpectedCount || count != maxQuarantineDoublings {
@@ -48,7 +48,7 @@ func TestTableKeepsOnlyTheIDsOfExpiredRecords(t *testing.T) {
 
 func TestQuarantineFollowsARelayToAnotherCell(t *testing.T) {
 	now := machine.Time(time.Hour)
-	for verdict, expected := range map[wire.Verdict]bool{wire.VerdictBlackhole: true, wire.VerdictDead: true, wire.VerdictDetached: false} {
+	for verdict, expected := range map[wire.PathCloseReason]bool{wire.PathBlackhole: true, wire.PathDead: true, wire.PathDetached: false} {
 		w := New(Config{Policy: Adaptive{}, Relays: &RelayTable{}}, 2)
 		w.Relays.addEviction(now, 1, 7, verdict, false)
 		if actual := w.isQuarantined(now.Add(time.Second), 7); actual != expected {

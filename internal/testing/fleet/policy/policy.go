@@ -80,7 +80,7 @@ func (relayAck) PrepareLookup(request discovery.LookupRequest) discovery.LookupR
 
 func (relayAck) Review(observation window.Observation) window.Decision {
 	if observation.ReceiptAge > receiptTimeout {
-		return window.Decision{Verdict: wire.VerdictDead}
+		return window.Decision{Verdict: wire.PathDead}
 	}
 	if observation.ReceiptAge < receiptTimeout/2 {
 		// The receipt counts as a confirmation, at both ends.
@@ -116,10 +116,10 @@ func (c *colluder) Review(observation window.Observation) window.Decision {
 	switch {
 	case !c.isGroupMember(observation.Candidate.ID):
 		if c.falseReports.Take(observation.Time, falseReportLimit, 1) {
-			decision.Verdict = wire.VerdictBlackhole
+			decision.Verdict = wire.PathBlackhole
 		}
-	case decision.Verdict != wire.VerdictNone:
-		decision.Verdict = wire.VerdictRetired
+	case decision.Verdict != wire.PathOpen:
+		decision.Verdict = wire.PathRetired
 	}
 	return decision
 }

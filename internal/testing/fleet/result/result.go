@@ -123,8 +123,8 @@ func (r *Result) GetExitStatus() int {
 	}
 }
 
-// GetVerdict returns "passed", "failed" or "invalid".
-func (r *Result) GetVerdict() string {
+// GetCloseReason returns "passed", "failed" or "invalid".
+func (r *Result) GetCloseReason() string {
 	return [...]string{"passed", "failed", "invalid"}[r.GetExitStatus()]
 }
 

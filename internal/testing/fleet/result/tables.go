@@ -49,7 +49,7 @@ func (r *Result) BuildCriteriaTable() Table {
 			scope += ", " + criterion.Cells + " cells"
 		}
 		table.addRow(criterion.Metric, scope, criterion.Statistic, fmt.Sprintf("%v-%v", criterion.WindowS[0], criterion.WindowS[1]),
-			criterion.FormatValue(), criterion.Operator+" "+Number(criterion.Limit).String(), criterion.Basis, criterion.GetVerdict())
+			criterion.FormatValue(), criterion.Operator+" "+Number(criterion.Limit).String(), criterion.Basis, criterion.GetCloseReason())
 	}
 	return table
 }
@@ -124,7 +124,7 @@ func (r *Result) ListHeadlines() []string {
 	)
 }
 
-// WriteTable writes the tables, the main figures and the verdict for a terminal.
+// WriteTable writes the tables, the main figures and the reason for a terminal.
 func (r *Result) WriteTable(writer io.Writer) error {
 	var lines []string
 	for _, table := range append(r.BuildDetailTables(), r.BuildCriteriaTable()) {
@@ -138,7 +138,7 @@ func (r *Result) WriteTable(writer io.Writer) error {
 		lines = append(lines, "Invalid: "+reason)
 	}
 	aligned := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	if _, err := fmt.Fprintf(aligned, "%s\nResult: %s\n", strings.Join(lines, "\n"), r.GetVerdict()); err != nil {
+	if _, err := fmt.Fprintf(aligned, "%s\nResult: %s\n", strings.Join(lines, "\n"), r.GetCloseReason()); err != nil {
 		return err
 	}
 	return aligned.Flush()
