@@ -62,7 +62,7 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 		return true
 	}
 	c.session = transport.NewSenderSession(now, transport.Config{
-		ID: outcome.Session, SendKey: new(outcome.Keys.Send), ReceiveKey: new(outcome.Keys.Receive), Host: sender.host,
+		ID: outcome.Session, SendKey: outcome.Keys.Cipher.NewSecret(outcome.Keys.Send), ReceiveKey: outcome.Keys.Cipher.NewSecret(outcome.Keys.Receive), Host: sender.host,
 		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: c,
 	})
 	if c.sender.config.FastOpen {

@@ -34,6 +34,7 @@ func newState(key identity.KeyPair, gateway []byte, seed [32]byte) (*noise.Hands
 type Initiator struct {
 	credential identity.Credential
 	gateway    wire.PublicKey
+	cipher     Cipher
 	seed       [32]byte
 	request    []byte
 	state      *noise.HandshakeState
@@ -41,7 +42,12 @@ type Initiator struct {
 
 // NewInitiator starts a handshake with the gateway that owns the given key.
 func NewInitiator(credential identity.Credential, gateway wire.PublicKey, random io.Reader) (*Initiator, error) {
-	initiator := &Initiator{credential: credential, gateway: gateway}
+	return GetPreferredCipher().NewInitiator(credential, gateway, random)
+}
+
+// NewInitiator starts a handshake that requests c.
+func (c Cipher) NewInitiator(credential identity.Credential, gateway wire.PublicKey, random io.Reader) (*Initiator, error) {
+	initiator := &Initiator{cipher: c, credential: credential, gateway: gateway}
 	if _, err := io.ReadFull(random, initiator.seed[:]); err != nil {
 		return nil, fmt.Errorf("generate ephemeral key: %w", err)
 	}
@@ -54,7 +60,7 @@ func (i *Initiator) start() (err error) {
 		return err
 	}
 	payload := i.credential.Certificate.Append([]byte{wire.ProtocolVersion})
-	i.request, _, _, err = i.state.WriteMessage(nil, payload)
+	i.request, _, _, err = i.state.WriteMessage(nil, wire.AppendUintOption(payload, optionCipher, uint64(i.cipher)))
 	return err
 }
 
@@ -88,6 +94,7 @@ func (i *Initiator) Finish(response []byte) (Outcome, error) {
 		return Outcome{}, reader.Err()
 	}
 	outcome.Keys = exportKeys(state, send, receive)
+	outcome.Keys.Cipher = readCipher(&reader)
 	return outcome, nil
 }
 
@@ -122,11 +129,13 @@ func Respond(now time.Time, key identity.KeyPair, manifest *identity.Manifest, r
 	} else if manifest.VerifyCertificate(&certificate, wire.PublicKey(state.PeerStatic()), now) != nil {
 		acceptance.Reason = wire.ReasonUnauthorized
 	}
-	response, receive, send, err := state.WriteMessage(nil, wire.AppendUint([]byte{wire.ProtocolVersion, byte(acceptance.Reason)}, uint64(session), 4))
+	answer, cipher := wire.AppendUint([]byte{wire.ProtocolVersion, byte(acceptance.Reason)}, uint64(session), 4), readCipher(&reader)
+	response, receive, send, err := state.WriteMessage(nil, wire.AppendUintOption(answer, optionCipher, uint64(cipher)))
 	if err != nil {
 		return Acceptance{}, fmt.Errorf("write handshake response: %w", err)
 	}
 	acceptance.Response = response
 	acceptance.Keys = exportKeys(state, send, receive)
+	acceptance.Keys.Cipher = cipher
 	return acceptance, nil
 }

@@ -20,7 +20,10 @@ const packetKeySize = 16
 type Secret [2 * packetKeySize]byte
 
 // Keys protects the packets of one session.
-type Keys struct{ Send, Receive Secret }
+type Keys struct {
+	Send, Receive Secret
+	Cipher        Cipher
+}
 
 // exportKeys returns the keys of a completed handshake, and erases its ephemeral key and cipher states.
 func exportKeys(state *noise.HandshakeState, send, receive *noise.CipherState) Keys {
@@ -49,9 +52,7 @@ func erasePointee(pointer any) {
 func (s *Secret) DeriveCipher(epoch wire.KeyEpoch) cipher.AEAD {
 	key := s[:packetKeySize]
 	if epoch != (wire.KeyEpoch{}) {
-		mac := hmac.New(sha256.New, s[packetKeySize:])
-		mac.Write(wire.AppendUint(wire.AppendUint([]byte("lirra packet key"), uint64(epoch.Path), 4), uint64(epoch.Packet), 4))
-		key = mac.Sum(nil)[:packetKeySize]
+		key = deriveKey(s[packetKeySize:], epoch)[:packetKeySize]
 		defer clear(key)
 	}
 	var aead cipher.AEAD
@@ -65,4 +66,10 @@ func (s *Secret) DeriveCipher(epoch wire.KeyEpoch) cipher.AEAD {
 	}
 	erasePointee(block) // aead has its own copy of the key schedule.
 	return aead
+}
+
+func deriveKey(secret []byte, epoch wire.KeyEpoch) []byte {
+	mac := hmac.New(sha256.New, secret)
+	mac.Write(wire.AppendUint(wire.AppendUint([]byte("lirra packet key"), uint64(epoch.Path), 4), uint64(epoch.Packet), 4))
+	return mac.Sum(nil)
 }
