@@ -66,10 +66,17 @@ func (d *deployment) publishManifest() {
 	online.runScript("lirra network publish --manifest new-manifest.json")
 }
 
+func (d *deployment) listAddresses(node *operatorNode, port uint16) string {
+	if d.dualStackPorts[port] {
+		return fmt.Sprintf("%s,[%s]:%d", node.getAddress(port), d.addIPv6Link(node.host), port)
+	}
+	return node.getAddress(port).String()
+}
+
 func (d *deployment) addDirectory() *operatorNode {
 	node := &operatorNode{publicHost: d.addPublicHost(), commandLine: "lirra directory --manifest manifest.json"}
 	d.operator.runScript("lirra network add-directory directory-%d --address '%s' --key %s",
-		len(d.directories), node.getAddress(directoryPort), node.runScript("lirra directory key"))
+		len(d.directories), d.listAddresses(node, directoryPort), node.runScript("lirra directory key"))
 	d.directories = append(d.directories, node)
 	node.writeFile("manifest.json", d.operator.readFile(manifestPath))
 	node.startNode()
@@ -81,7 +88,7 @@ func (d *deployment) addGateway(region, flags string) *operatorNode {
 	node := &operatorNode{publicHost: d.addPublicHost()}
 	node.commandLine = fmt.Sprintf("lirra gateway --network %s --loops 2 --egress-allow %s %s", d.getNetworkString(), d.origin.ip, flags)
 	d.operator.runScript("lirra network add-gateway gateway-%d --region %s --address '%s' --key %s",
-		len(d.gateways), region, node.getAddress(gatewayPort), node.runScript("lirra gateway key"))
+		len(d.gateways), region, d.listAddresses(node, gatewayPort), node.runScript("lirra gateway key"))
 	d.gateways = append(d.gateways, node)
 	d.publishManifest()
 	node.startNode()

@@ -42,9 +42,7 @@ func TestRelayBehindSymmetricNATServesPublicSender(t *testing.T) {
 
 func TestIPv6OnEveryHop(t *testing.T) {
 	network := newTopology(t)
-	if _, err := network.router.tryScript("test -d /proc/sys/net/ipv6"); err != nil {
-		t.Skip("the kernel has no IPv6")
-	}
+	network.requireIPv6()
 	network.usesIPv6 = true
 	d := newDeployment(network, "eu")
 	d.startPublicRelays(2)
@@ -70,14 +68,7 @@ func TestFlowSurvivesChangeOfNetwork(t *testing.T) {
 }
 
 // blockUDP makes a firewall on h drop all UDP datagrams from other hosts and to them.
-func (h *host) blockUDP() {
-	h.writeFile("rules.nft", `table inet firewall {
-		chain input { type filter hook input priority filter; iifname "wan" meta l4proto udp drop; }
-		chain output { type filter hook output priority filter; oifname "wan" meta l4proto udp drop; }
-	}
-	`)
-	h.runScript("nft -f rules.nft")
-}
+func (h *host) blockUDP() { h.filterWAN("meta l4proto udp drop", "meta l4proto udp drop") }
 
 func TestSenderFallsBackToTCPWhereUDPIsBlocked(t *testing.T) {
 	d := newDeployment(newTopology(t), "eu")

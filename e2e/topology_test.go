@@ -33,6 +33,8 @@ type topology struct {
 	linkCount int
 	// nameServer, unless zero, is that of the hosts that are created next.
 	nameServer netip.Addr
+	// dualStackPorts selects, by their port, the operator's nodes that also get an IPv6 address.
+	dualStackPorts map[uint16]bool
 }
 
 // publicHost is a host that is linked to the topology's router.
@@ -103,7 +105,7 @@ func (n *topology) addPrivateHost(rule natRule) *host {
 	return created
 }
 
-func (n *topology) linkToHomeRouter(child *host, rule natRule) {
+func (n *topology) linkToHomeRouter(child *host, rule natRule) publicHost {
 	router := n.addPublicHost()
 	// Without the input rule, a peer's early datagram would occupy the port that the mapping needs.
 	router.writeFile("rules.nft", fmt.Sprintf(`table ip home {
@@ -114,6 +116,7 @@ func (n *topology) linkToHomeRouter(child *host, rule natRule) {
 	`, rule))
 	router.runScript("nft -f rules.nft")
 	n.linkHost(router.host, child, netip.MustParsePrefix(fmt.Sprintf("192.168.%d.0/24", n.linkCount)))
+	return router
 }
 
 // callInNamespace runs action on a thread in h's namespace. The sockets that it creates stay there.

@@ -47,14 +47,16 @@ type Config struct {
 	DataCapPeriod Period
 	// MaxSenderCount limits the simultaneous users. Zero derives a limit from the rate.
 	MaxSenderCount int
-	// EnablePortMapping lets a relay behind NAT ask the router for one UDP port
-	// mapping, which makes it reachable for users behind symmetric NAT. It is off
-	// by default because it changes the router's configuration; turn it on with
-	// the owner's consent (journal/relay-registration.md).
+	// EnablePortMapping lets a relay behind NAT ask the router to map its port, which makes
+	// it reachable for users behind symmetric NAT. `lirra relay` turns it on. Here it is off by
+	// default, because an application should change the router's configuration only with
+	// the owner's consent (journal/reachability.md).
 	EnablePortMapping bool
 	// Version is reported to the operator, and compared with the releases that the
 	// operator announces. The default is this module's version in the running program.
 	Version string
+	// InheritedSettings selects the fields that keep the values of the previous Start, if there was one.
+	InheritedSettings Settings
 	// StartPaused delays the registration until Resume.
 	StartPaused bool
 	// Logger may be nil.

@@ -1,13 +1,16 @@
 package volunteer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/relay/usage"
+	"lirra.example/lirra/internal/wire"
 )
 
 const (
@@ -16,7 +19,34 @@ const (
 	// The ledger is also updated when 1/allowanceDivisor of the allowance is used,
 	// so that the write to disk completes before the rest is.
 	allowanceDivisor = 4
+	// A reservation covers the peak traffic of reservedWriteCount writes, each of at least minWriteDuration.
+	reservedWriteCount = 8
+	minWriteDuration   = 500 * time.Millisecond
+	// minPeakRate applies to a relay without a rate limit until it has had more traffic.
+	minPeakRate = 8 * wire.Mbit
+	// Once a write has taken slowWriteDuration, the relay pauses if its allowance would not last for minAllowanceDuration.
+	slowWriteDuration    = 250 * time.Millisecond
+	minAllowanceDuration = relay.LeaveDuration / 2
 )
+
+var errSlowDisk = errors.New("paused until the disk has stored the usage count")
+
+// demandEstimate predicts the traffic during a write of the ledger.
+type demandEstimate struct {
+	peakRate          wire.Rate
+	peakWriteDuration time.Duration
+	counter           uint64
+	sampleTime        time.Time
+}
+
+// update returns the bytes to reserve. Each forwarded byte counts twice, so the traffic can reach twice rateLimit.
+func (e *demandEstimate) update(now time.Time, counter uint64, rateLimit wire.Rate) uint64 {
+	if !e.sampleTime.IsZero() {
+		e.peakRate = max(e.peakRate-e.peakRate/16, wire.ComputeRate(int64(counter-e.counter), now.Sub(e.sampleTime)))
+	}
+	e.counter, e.sampleTime = counter, now
+	return uint64(float64(cmp.Or(2*rateLimit, max(e.peakRate, minPeakRate))) * reservedWriteCount * max(e.peakWriteDuration, minWriteDuration).Seconds())
+}
 
 // dataCap is the event loop's copy of the ledger's last result.
 type dataCap struct {
@@ -27,26 +57,42 @@ type dataCap struct {
 	// updateThreshold is the traffic at which the next update is requested.
 	updateThreshold uint64
 	updateRequests  chan struct{}
+	// requestTime, unless zero, is when the traffic reached updateThreshold, and requestCounter the traffic then.
+	requestTime    machine.Time
+	requestCounter uint64
 }
 
 func (c *dataCap) isBlocking() bool { return c.allowance.Exhausted || c.err != nil }
 
-// meteredMachine requests ledger updates as the relay's traffic grows.
+// isDiskBehind reports whether the traffic is about to use up the allowance before the pending write extends it.
+func (c *dataCap) isDiskBehind(now machine.Time, counter uint64) bool {
+	elapsed := now.Sub(cmp.Or(c.requestTime, now))
+	return elapsed >= slowWriteDuration &&
+		counter+uint64(wire.ComputeRate(int64(counter-c.requestCounter), elapsed).GetByteCount(minAllowanceDuration)) > c.allowance.CounterLimit
+}
+
+// meteredMachine enforces the data cap as the relay's traffic grows.
 type meteredMachine struct {
 	*relay.Relay
-	dataCap *dataCap
+	owner *Relay
 }
 
 func (m meteredMachine) Advance(now machine.Time) machine.Time {
-	deadline := m.Relay.Advance(now)
-	if m.GetTrafficBytes() > m.dataCap.updateThreshold {
-		m.dataCap.updateThreshold = math.MaxUint64
+	c, counter := &m.owner.dataCap, m.GetTrafficBytes()
+	if counter > c.updateThreshold {
+		c.updateThreshold, c.requestTime, c.requestCounter = math.MaxUint64, now, counter
 		select {
-		case m.dataCap.updateRequests <- struct{}{}:
+		case c.updateRequests <- struct{}{}:
 		default:
 		}
 	}
-	return deadline
+	if !c.isBlocking() && c.isDiskBehind(now, counter) {
+		// A pause tells the senders to use other relays. Dropping their datagrams would make this one a blackhole.
+		c.err = errSlowDisk
+		m.owner.config.Logger.Warn("pausing until the disk has stored the usage count")
+		m.owner.applyPause(now)
+	}
+	return m.Relay.Advance(now)
 }
 
 // startDataCap makes the first reservation and returns the machine to run.
@@ -56,8 +102,9 @@ func (r *Relay) startDataCap(ctx context.Context) machine.Machine {
 	}
 	r.dataCap.updateRequests = make(chan struct{}, 1)
 	r.updateLedger(0)(r.joinTime)
+	r.dataCap.updateRequests <- struct{}{} // The first write has shown how far ahead this disk needs to reserve.
 	r.tasks.Go(func() { r.enforceDataCap(ctx) })
-	return meteredMachine{r.core, &r.dataCap}
+	return meteredMachine{r.core, r}
 }
 
 func (r *Relay) enforceDataCap(ctx context.Context) {
@@ -77,7 +124,10 @@ func (r *Relay) enforceDataCap(ctx context.Context) {
 
 // updateLedger may block on the disk. The returned callback applies the result on the event loop.
 func (r *Relay) updateLedger(counter uint64) func(now machine.Time) {
-	allowance, err := r.state.ledger.Update(time.Now(), counter)
+	startTime, demand := time.Now(), &r.state.demand
+	r.state.ledger.SetDemand(demand.update(startTime, counter, wire.Rate(r.config.RateBytesPerSecond)))
+	allowance, err := r.state.ledger.Update(startTime, counter)
+	demand.peakWriteDuration = max(demand.peakWriteDuration, time.Since(startTime))
 	return func(now machine.Time) {
 		c := &r.dataCap
 		if err != nil && c.err == nil {
@@ -86,7 +136,7 @@ func (r *Relay) updateLedger(counter uint64) func(now machine.Time) {
 		if allowance.Exhausted && !c.allowance.Exhausted {
 			r.config.Logger.Info("data cap reached", "reset_time", allowance.ResetTime)
 		}
-		c.allowance, c.err, c.counter = allowance, err, counter
+		c.allowance, c.err, c.counter, c.requestTime = allowance, err, counter, 0
 		if c.updateThreshold = counter + (allowance.CounterLimit-counter)/allowanceDivisor; c.isBlocking() {
 			c.updateThreshold = math.MaxUint64
 		}

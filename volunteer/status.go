@@ -50,6 +50,9 @@ type Status struct {
 	ListenAddress string `json:"listen_address"`
 	// PublicAddress is the relay's address as the gateway sees it.
 	PublicAddress string `json:"public_address,omitempty"`
+	// IPv6Address and IPv6Reachability are empty unless the relay is listed in IPv6.
+	IPv6Address      string `json:"ipv6_address,omitempty"`
+	IPv6Reachability string `json:"ipv6_reachability,omitempty"`
 	// PortMapping is the router's answer, or empty if it was not asked.
 	PortMapping string `json:"port_mapping,omitempty"`
 	// Warnings holds what the owner should know although the relay works, such as a required upgrade.
@@ -89,7 +92,7 @@ func (r *Relay) GetStatus() Status {
 func (r *Relay) buildStatus(now machine.Time) Status {
 	core := r.core.GetStatus(now)
 	status := Status{
-		Warnings:           r.listManifestWarnings(),
+		Warnings:           append(r.listManifestWarnings(), r.state.settings.listWarnings()...),
 		RelayID:            core.ID.String(),
 		Registered:         core.Registered,
 		Gateway:            core.GatewayName,
@@ -110,13 +113,19 @@ func (r *Relay) buildStatus(now machine.Time) Status {
 	if core.ObservedAddress.IsValid() {
 		status.PublicAddress = core.ObservedAddress.String()
 	}
+	if endpoint := core.IPv6Endpoint; endpoint.Address.IsValid() {
+		status.IPv6Address, status.IPv6Reachability = endpoint.Address.String(), endpoint.Reachability.String()
+	}
+	if core.HasTemporaryKey {
+		status.Warnings = append(status.Warnings, "another running relay has the same identity, so this one uses a temporary one: delete the copied "+keyFileName+" on one host")
+	}
 	if r.state.ledger != nil {
 		status.DataUsedBytes = int64(r.dataCap.allowance.UsedBytes + core.Counters.TrafficBytes - r.dataCap.counter)
 	}
 	if r.dataCap.err != nil {
 		core.LastError = r.dataCap.err.Error()
 	} else if r.state.manifests.Get() == nil && now.Sub(r.joinTime) >= connectTimeout {
-		core.LastError = "no directory has delivered the manifest"
+		core.LastError = r.describeMissingManifest()
 	}
 	status.State, status.LastError = computeState(core, r.dataCap.allowance.Exhausted && !r.isPaused, now.Sub(r.joinTime)), core.LastError
 	return status
@@ -134,7 +143,7 @@ func computeState(core relay.Status, isCapped bool, sinceJoin time.Duration) Sta
 		return StateConnecting
 	case !core.Registered:
 		return StateNoNetwork
-	case core.Reachability == wire.ReachabilitySymmetric || core.UnansweredIntroductionCount > maxUnansweredIntroductionCount:
+	case core.Reachability == wire.ReachabilitySymmetric && !core.IPv6Endpoint.Address.IsValid() || core.UnansweredIntroductionCount > maxUnansweredIntroductionCount:
 		return StateNotReachable
 	default:
 		return StateNoDemand

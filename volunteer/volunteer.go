@@ -18,7 +18,9 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -35,9 +37,11 @@ import (
 
 // Relay is a running relay. Its methods are safe for concurrent use.
 type Relay struct {
-	config Config
-	state  *stateDirectory
-	loop   *netio.Loop
+	config              Config
+	state               *stateDirectory
+	loop                *netio.Loop
+	nat64               *netio.NAT64
+	hasReachedDirectory atomic.Bool
 	// stop ends the event loop and all tasks.
 	stop  context.CancelFunc
 	tasks sync.WaitGroup
@@ -51,6 +55,7 @@ type Relay struct {
 	isPaused    bool
 	joinTime    machine.Time
 	portMapping string
+	mappings    []*portmap.Mapping
 }
 
 // Start loads or creates the relay's identity, binds its UDP port and joins the
@@ -60,22 +65,23 @@ func Start(config Config) (*Relay, error) {
 		return nil, err
 	}
 	config.applyDefaults()
-	state, err := openStateDirectory(config)
+	state, err := openStateDirectory(&config)
 	if err != nil {
 		return nil, err
 	}
-	loop, err := netio.NewLoop(netio.LoopConfig{})
+	nat64 := &netio.NAT64{}
+	loop, err := netio.NewLoop(netio.LoopConfig{NAT64: nat64})
 	if err != nil {
 		return nil, errors.Join(err, state.close())
 	}
-	endpoint, err := loop.ListenUDP(config.ListenAddress, netio.ListenConfig{})
+	endpoint, err := listenUDP(loop, config.ListenAddress, state.settings.stored.MappedPort)
 	if err != nil {
 		loop.Close()
 		return nil, errors.Join(fmt.Errorf("start relay: %w", err), state.close())
 	}
 	config.ListenAddress = endpoint.GetLocalAddress()
 	ctx, stop := context.WithCancel(context.Background())
-	r := &Relay{config: config, state: state, loop: loop, stop: stop, done: make(chan struct{}), isPaused: config.StartPaused, joinTime: netio.Now()}
+	r := &Relay{config: config, state: state, loop: loop, nat64: nat64, stop: stop, done: make(chan struct{}), isPaused: config.StartPaused, joinTime: netio.Now()}
 	ports := nat.NewPortSet(endpoint, endpoint)
 	ports.ReturnsToFirstPort = true
 	wrapper := fallback.NewRelayWrapper(ports)
@@ -92,6 +98,16 @@ func Start(config Config) (*Relay, error) {
 	return r, nil
 }
 
+// listenUDP replaces port 0 by preferredPort if that is free.
+func listenUDP(loop *netio.Loop, address netip.AddrPort, preferredPort uint16) (*netio.Endpoint, error) {
+	if address.Port() == 0 {
+		if endpoint, err := loop.ListenUDP(netip.AddrPortFrom(address.Addr(), preferredPort), netio.ListenConfig{}); err == nil {
+			return endpoint, nil
+		}
+	}
+	return loop.ListenUDP(address, netio.ListenConfig{})
+}
+
 func (r *Relay) buildCoreConfig(ctx context.Context) relay.Config {
 	config := relay.Config{
 		Key:            r.state.key,
@@ -105,7 +121,7 @@ func (r *Relay) buildCoreConfig(ctx context.Context) relay.Config {
 	fetches := rate.Sometimes{Interval: 5 * time.Second}
 	config.OnUnknownGateway = func() { fetches.Do(func() { r.tasks.Go(func() { r.fetchManifest(ctx) }) }) }
 	if r.config.EnablePortMapping && !r.config.ListenAddress.Addr().IsLoopback() {
-		config.OnFiltered = func() { r.tasks.Go(func() { r.maintainPortMapping(ctx) }) }
+		config.OnFiltered = func() { r.requestPortMappings(ctx) }
 	}
 	return config
 }
@@ -170,20 +186,3 @@ func (r *Relay) Close() error {
 
 // Done is closed once the relay has stopped, after Close or after a fatal error that Close returns.
 func (r *Relay) Done() <-chan struct{} { return r.done }
-
-// maintainPortMapping has the gateway test the relay again after every change of the mapping.
-func (r *Relay) maintainPortMapping(ctx context.Context) {
-	report := func(result portmap.Result) {
-		r.config.Logger.Info("port mapping", "result", result.String())
-		r.loop.Post(func(now machine.Time) {
-			r.portMapping = result.String()
-			r.core.SetMappedPort(now, result.ExternalPort)
-		})
-	}
-	router, err := portmap.FindDefaultRouter()
-	if err != nil {
-		report(portmap.Result{Err: err})
-	} else if err := portmap.MaintainMapping(ctx, router, r.config.ListenAddress.Port(), report); err != nil {
-		r.config.Logger.Warn("the port mapping remains on the router", "error", err)
-	}
-}

@@ -1,15 +1,18 @@
 package volunteer
 
 import (
+	"errors"
 	"log/slog"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/wire"
 )
@@ -144,4 +147,64 @@ func TestIdleStatesAreDistinguished(t *testing.T) {
 			t.Errorf("%+v: state = %q", c, state)
 		}
 	}
+}
+
+func TestSettingsPersistUntilTheyAreGivenAgain(t *testing.T) {
+	base := startNetwork(t).config
+	for index, step := range []struct {
+		inherited                     Settings
+		rate, dataCap                 int64
+		expectedRate, expectedDataCap int64
+	}{
+		{SettingRate, 50_000, 1e9, 50_000, 1e9},
+		{SettingRate | SettingDataCap, 0, 0, 50_000, 1e9},
+		{SettingDataCap, 0, 0, 0, 1e9},
+		{SettingRate, 70_000, 0, 0, 0},
+	} {
+		config := base
+		config.InheritedSettings, config.RateBytesPerSecond, config.DataCapBytes = step.inherited, step.rate, step.dataCap
+		r := startRelay(t, config)
+		if status := r.GetStatus(); status.RateBytesPerSecond != step.expectedRate || status.DataCapBytes != step.expectedDataCap {
+			t.Errorf("start %d has a rate of %d and a data cap of %d, expected %+v", index, status.RateBytesPerSecond, status.DataCapBytes, step)
+		}
+		closeRelay(t, r)
+	}
+	for _, content := range []string{"{", `{"version":2}`, `{"version":1,"rate_bytes_per_second":-5}`} {
+		base.InheritedSettings = SettingRate
+		path := filepath.Join(base.StateDirectory, settingsFileName)
+		if _, err := Start(requireValue(base, os.WriteFile(path, []byte(content), 0o600))); err == nil || !strings.Contains(err.Error(), path) {
+			t.Errorf("the settings %s give the error %v, expected one that names the file", content, err)
+		}
+	}
+}
+
+func TestManifestDownloadCountsTowardTheDataCap(t *testing.T) {
+	config := startNetwork(t).config
+	config.DataCapBytes, config.StartPaused = 1e6, true
+	r := startRelay(t, config)
+	if err := r.buildManifestFetcher().Fetch(t.Context()); err != nil || r.GetStatus().DataUsedBytes < int64(len(r.state.manifests.GetSigned())) {
+		t.Errorf("%d bytes are counted after a download with error %v", r.GetStatus().DataUsedBytes, err)
+	}
+	r.addTraffic(1e6)
+	if err := r.buildManifestFetcher().Fetch(t.Context()); !errors.Is(err, errDataCapReached) {
+		t.Errorf("a download above the data cap returned %v", err)
+	}
+}
+
+func TestRelayPausesVisiblyWhileTheDiskIsBehind(t *testing.T) {
+	config := startNetwork(t).config
+	config.DataCapBytes = 1e8
+	r := startRelay(t, config)
+	waitForState(t, r, StateNoDemand)
+	// No result of a write can reach the event loop during this call.
+	r.callOnLoop(func(now machine.Time) {
+		r.core.AddTraffic(r.dataCap.allowance.CounterLimit + 1)
+		meteredMachine{r.core, r}.Advance(now)
+		r.dataCap.requestTime = r.dataCap.requestTime.Add(-slowWriteDuration)
+		meteredMachine{r.core, r}.Advance(now)
+		if status := r.buildStatus(now); status.State != StatePaused || !strings.Contains(status.LastError, "disk") {
+			t.Errorf("status = %+v, expected a pause that names the disk", status)
+		}
+	})
+	waitForState(t, r, StateNoDemand)
 }

@@ -207,6 +207,8 @@ func getWeight(entry *entryWeights, request LookupRequest, selected subset) floa
 	switch {
 	case request.Uniform:
 		return factor
+	case selected == subsetTraversable:
+		return factor * min(float64(entry.measured), maxTraversalWeight)
 	case request.Advertised:
 		return factor * float64(entry.advertised)
 	default:

@@ -121,7 +121,7 @@ func (e *Endpoint) Send(destination netip.AddrPort, datagram []byte) {
 		e.loop.counters.DroppedDatagrams++
 		return
 	}
-	e.socket.send(destination, datagram)
+	e.socket.send(e.loop.config.NAT64.translateDestination(destination), datagram)
 }
 
 // Wake implements machine.Host.
@@ -147,7 +147,7 @@ func (e *Endpoint) Offload(work func(), done func(now machine.Time)) {
 func (e *Endpoint) deliverDatagram(source netip.AddrPort, datagram []byte) {
 	if e.machine != nil {
 		e.loop.counters.ReceivedDatagrams++
-		e.machine.HandleDatagram(e.loop.now, source, datagram)
+		e.machine.HandleDatagram(e.loop.now, e.loop.config.NAT64.translateSource(source), datagram)
 		e.Wake()
 	}
 }

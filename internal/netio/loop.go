@@ -36,6 +36,8 @@ type LoopConfig struct {
 	// matters more, as on a gateway: journal/gateway-cpu.md has the gain. The portable
 	// implementation ignores it.
 	CoalesceInterval time.Duration
+	// NAT64, unless nil, translates the addresses of UDP peers and of DialTCP.
+	NAT64 *NAT64
 	// ReadWindowBytes bounds the sum of the TCP receive windows beyond 32 KiB each, by default
 	// to 1 GiB. The portable implementation ignores it.
 	ReadWindowBytes int64

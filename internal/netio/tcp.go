@@ -45,6 +45,7 @@ func (l *Loop) DialTCP(address netip.AddrPort, source netip.Addr, timeout time.D
 	done func(now machine.Time, socket machine.Socket, err error),
 ) (cancel func()) {
 	dial := &tcpDial{loop: l, done: done}
+	address = l.config.NAT64.translateDestination(address)
 	if address, source = unmapAddress(address), source.Unmap(); source.IsUnspecified() {
 		source = netip.Addr{}
 	}

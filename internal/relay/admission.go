@@ -23,6 +23,7 @@ const (
 	replyLinkSize       = 48
 	minRepliesPerSecond = 10
 	maxRepliesPerSecond = 8000
+	minPaddedBurst      = 8
 	replyBucketCount    = 16
 )
 
@@ -40,18 +41,18 @@ func computeSenderLimit(config Config) int {
 // replyBudget limits signals, which bypass the shaper's queue, in total and per
 // hash of the destination IP address.
 type replyBudget struct {
-	total machine.TokenBucket
-	byIP  [replyBucketCount]machine.TokenBucket
+	total, padded machine.TokenBucket
+	byIP          [replyBucketCount]machine.TokenBucket
 }
 
 // admission holds the rate limits on senders' requests. Verified addresses have
 // their own budget, which a flood with spoofed sources cannot exhaust.
 type admission struct {
-	totalLimit, ipLimit         machine.RateLimit
-	unverified, verified        replyBudget
-	introductions               machine.TokenBucket
-	pendingIntroductionCount    int
-	unansweredIntroductionCount int
+	totalLimit, ipLimit, paddedLimit machine.RateLimit
+	unverified, verified             replyBudget
+	introductions                    machine.TokenBucket
+	pendingIntroductionCount         int
+	unansweredIntroductionCount      int
 }
 
 func (a *admission) setLimits(rate wire.Rate, senderLimit int) {
@@ -62,6 +63,7 @@ func (a *admission) setLimits(rate wire.Rate, senderLimit int) {
 	burst := min(2*perSecond, 4*float64(max(senderLimit, baseSenderLimit)))
 	a.totalLimit = machine.RateLimit{PerSecond: perSecond, Burst: burst}
 	a.ipLimit = machine.RateLimit{PerSecond: perSecond / 2, Burst: burst / 2}
+	a.paddedLimit = machine.RateLimit{PerSecond: perSecond * replyLinkSize / wire.MaxDatagramSize, Burst: max(burst/8, minPaddedBurst)}
 }
 
 // takeReplyToken reports whether budget allows one more signal to destination.

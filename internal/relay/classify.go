@@ -147,12 +147,15 @@ func (r *Relay) handleSecondAddress(now machine.Time, address netip.AddrPort) {
 	}
 }
 
-func (r *Relay) handleClassified(link *gatewayLink, claim relaywire.Claim) {
+func (r *Relay) handleClassified(now machine.Time, link *gatewayLink, claim relaywire.Claim) {
 	c := &link.classifications[claim.Family]
+	previous := c.listed
 	c.listed, c.isListed = claim.GetEndpoint(), true
-	if onFiltered := r.config.OnFiltered; onFiltered != nil && c.family == wire.IPv4 && c.isFiltered() {
-		r.config.OnFiltered = nil
-		onFiltered()
+	if c.family == wire.IPv6 {
+		link.attested = attestedEndpoint{requestTime: now.Add(attestationInterval)}
+	}
+	if r.config.OnFiltered != nil && c.family == wire.IPv4 && c.isFiltered() && c.listed != previous {
+		r.config.OnFiltered()
 	}
 }
 
@@ -161,6 +164,9 @@ func (r *Relay) advanceClassifications(now machine.Time) machine.Time {
 	link, deadline := r.getNewestLink(), machine.Never
 	if link == nil || now.Sub(link.lastHeardTime) >= replyOverdueTimeout+r.rtt.duration {
 		return deadline
+	}
+	if !link.classifications[wire.IPv6].gatewayAddress.IsValid() {
+		r.requestAttestation(now, link)
 	}
 	for family := range link.classifications {
 		if c := &link.classifications[family]; c.gatewayAddress.IsValid() {

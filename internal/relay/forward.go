@@ -11,6 +11,8 @@ import (
 const (
 	// ipv6Overhead is the size of the IPv6 and UDP headers.
 	ipv6Overhead = 48
+	// tcpOverhead adds half an acknowledgment to the headers of a segment. Package fallback gives its peers a zone.
+	tcpOverhead = 80
 	// minShapingRate bounds the gateway's shaping rate, so that heartbeats always fit.
 	minShapingRate = 64 * wire.Kbit
 	// minDrainInterval makes a fast relay send batches instead of waking per packet.
@@ -19,10 +21,14 @@ const (
 
 // getLinkSize returns the size of datagram with its IP and UDP headers.
 func getLinkSize(peer netip.AddrPort, datagram []byte) int {
-	if peer.Addr().Is4() {
+	switch {
+	case peer.Addr().Is4():
 		return len(datagram) + wire.IPOverhead
+	case peer.Addr().Zone() != "":
+		return len(datagram) + tcpOverhead
+	default:
+		return len(datagram) + ipv6Overhead
 	}
-	return len(datagram) + ipv6Overhead
 }
 
 // forwardDatagram reports whether datagram came from one end of an attachment.

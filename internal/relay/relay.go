@@ -35,8 +35,8 @@ type Config struct {
 	MaxSenderCount int
 	// Version is reported to the operator.
 	Version string
-	// OnFiltered, unless nil, is called once, when the gateway's unsolicited IPv4 probes
-	// first fail to arrive. The caller can then request a port mapping for SetMappedPort.
+	// OnFiltered, unless nil, is called when the gateway lists a new IPv4 endpoint at which its
+	// probes do not arrive. The caller can then request a port mapping for SetMappedPort.
 	OnFiltered func()
 	// OnUnknownGateway, unless nil, is called when the gateway redirects the relay to one that the manifest lacks.
 	OnUnknownGateway func()
@@ -118,6 +118,8 @@ func (r *Relay) HandleDatagram(now machine.Time, source netip.AddrPort, datagram
 	var isAccepted bool
 	switch {
 	case len(datagram) == 0:
+	case wire.Type(datagram[0]) == wire.TypeAttestation:
+		isAccepted = r.forwardAttestation(now, datagram)
 	case nat.IsKeepalive(datagram):
 		isAccepted = true
 	case wire.Type(datagram[0]).IsForwarded():
@@ -185,3 +187,9 @@ func (r *Relay) SetManifest(manifest *identity.Manifest) {
 // SetTrafficLimit makes the relay drop forwarded datagrams and ignore senders'
 // requests while Counters.TrafficBytes exceeds totalBytes.
 func (r *Relay) SetTrafficLimit(totalBytes uint64) { r.trafficLimit = totalBytes }
+
+// AddTraffic counts bytes that the relay's owner exchanges outside of host.
+func (r *Relay) AddTraffic(byteCount uint64) {
+	r.counters.TrafficBytes += byteCount
+	r.host.Wake()
+}

@@ -45,56 +45,67 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 	if isVerified {
 		budget, r.admission.unansweredIntroductionCount = &r.admission.verified, 0
 	}
-	if !r.takeReplyToken(now, budget, source) {
+	// A full-size request tests the path MTU, and gets a full-size answer.
+	answerSize := 0
+	if len(datagram) == wire.MaxDatagramSize {
+		answerSize = len(datagram)
+	}
+	if !r.takeReplyToken(now, budget, source) || answerSize > 0 && !budget.padded.Take(now, r.admission.paddedLimit, 1) {
 		return true
 	}
-	switch {
-	case r.isPaused || existing != nil && existing.isClosing():
-		r.sendSignal(now, source, buildDetached(request.Token, wire.DetachLeaving))
-	case request.Type == wire.TypeAddressRequest:
-		r.sendSignal(now, source, wire.Signal{Type: wire.TypeAddressResponse, Token: request.Token, ObservedAddress: source})
-	case existing == nil && request.Type == wire.TypeAttach:
-		r.admitSender(now, source, request, isVerified)
-	case existing == nil:
-		r.sendSignal(now, source, buildDetached(request.Token, wire.DetachUnknown))
-	case !isVerified:
-		r.sendChallenge(now, source, request.Token)
-	case request.Type == wire.TypeAttach:
-		existing.lastSenderTime = now
-		r.attachments.move(existing, source)
-		r.sendAttached(now, existing)
-	default:
-		existing.lastSenderTime = now
-		r.sendSignal(now, source, wire.Signal{Type: wire.TypeReceipt, Token: request.Token, ReceivedBytes: existing.receivedBytes})
+	if answer := r.answerRequest(now, source, request, isVerified); answer.Type != 0 {
+		r.sendUnqueued(now, source, wire.AppendPadding(answer.Append(r.host.GetSendBuffer()), answerSize))
 	}
 	return true
 }
 
+// answerRequest applies a sender's request and returns the answer, or the zero Signal.
+func (r *Relay) answerRequest(now machine.Time, source netip.AddrPort, request wire.Signal, isVerified bool) wire.Signal {
+	switch existing := r.attachments.byToken[request.Token]; {
+	case r.isPaused || existing != nil && existing.isClosing():
+		return buildDetached(request.Token, wire.DetachLeaving)
+	case request.Type == wire.TypeAddressRequest:
+		return wire.Signal{Type: wire.TypeAddressResponse, Token: request.Token, ObservedAddress: source}
+	case existing == nil && request.Type == wire.TypeAttach:
+		return r.admitSender(now, source, request, isVerified)
+	case existing == nil:
+		return buildDetached(request.Token, wire.DetachUnknown)
+	case !isVerified:
+		return r.buildChallenge(now, source, request.Token)
+	case request.Type == wire.TypeAttach:
+		existing.lastSenderTime = now
+		r.attachments.move(existing, source)
+		return buildAttached(existing)
+	default:
+		existing.lastSenderTime = now
+		return wire.Signal{Type: wire.TypeReceipt, Token: request.Token, ReceivedBytes: existing.receivedBytes}
+	}
+}
+
 // admitSender answers an Attach with an unknown token.
-func (r *Relay) admitSender(now machine.Time, source netip.AddrPort, request wire.Signal, isVerified bool) {
+func (r *Relay) admitSender(now machine.Time, source netip.AddrPort, request wire.Signal, isVerified bool) wire.Signal {
 	if r.standby != nil && request.Gateway == r.standby.gateway.ID {
 		if !isVerified {
-			r.sendChallenge(now, source, request.Token)
-			return
+			return r.buildChallenge(now, source, request.Token)
 		}
 		r.moveToStandby(now)
 	}
 	switch {
 	case r.link == nil:
-		// The sender retransmits, and the registration may complete before then.
+		return wire.Signal{} // The sender retransmits, and the registration may complete before then.
 	case request.Gateway != r.link.gateway.ID:
-		r.sendSignal(now, source, buildDetached(request.Token, wire.DetachWrongGateway))
+		return buildDetached(request.Token, wire.DetachWrongGateway)
 	case !isVerified && !r.attachments.isFull():
-		r.sendChallenge(now, source, request.Token)
+		return r.buildChallenge(now, source, request.Token)
 	case !isVerified || !r.reserveSlot(now, source):
 		r.counters.RefusedAttachCount++
-		r.sendSignal(now, source, buildDetached(request.Token, wire.DetachFull))
+		return buildDetached(request.Token, wire.DetachFull)
 	default:
 		if r.attachments.getCount() == 0 {
 			r.link.isHeartbeatRequested = true
 		}
 		r.activity.lastDataTime = now
-		r.sendAttached(now, r.attachments.add(now, request.Token, source, r.link.address))
+		return buildAttached(r.attachments.add(now, request.Token, source, r.link.address))
 	}
 }
 
@@ -111,13 +122,12 @@ func buildDetached(token wire.AttachToken, cause wire.DetachCause) wire.Signal {
 	return wire.Signal{Type: wire.TypeDetached, Token: token, Cause: cause}
 }
 
-func (r *Relay) sendChallenge(now machine.Time, sender netip.AddrPort, token wire.AttachToken) {
-	r.sendSignal(now, sender, wire.Signal{Type: wire.TypeChallenge, Token: token, Cookie: r.computeCookie(now, sender, token)})
+func (r *Relay) buildChallenge(now machine.Time, sender netip.AddrPort, token wire.AttachToken) wire.Signal {
+	return wire.Signal{Type: wire.TypeChallenge, Token: token, Cookie: r.computeCookie(now, sender, token)}
 }
 
-func (r *Relay) sendAttached(now machine.Time, a *attachment) {
-	sender := a.toSender.destination
-	r.sendSignal(now, sender, wire.Signal{Type: wire.TypeAttached, Token: a.token, Attachment: a.id, ObservedAddress: sender})
+func buildAttached(a *attachment) wire.Signal {
+	return wire.Signal{Type: wire.TypeAttached, Token: a.token, Attachment: a.id, ObservedAddress: a.toSender.destination}
 }
 
 func (r *Relay) sendSignal(now machine.Time, destination netip.AddrPort, signal wire.Signal) {
@@ -160,7 +170,7 @@ func (r *Relay) handleIntroduction(now machine.Time, sealed []byte) {
 			r.startTraversal(verified)
 		case existing == nil || existing.toSender.destination != opened.Sender:
 			r.admission.unansweredIntroductionCount++
-			r.sendChallenge(now, opened.Sender, opened.Token)
+			r.sendSignal(now, opened.Sender, r.buildChallenge(now, opened.Sender, opened.Token))
 		}
 	})
 }

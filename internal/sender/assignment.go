@@ -49,6 +49,7 @@ func (e *exit) lookUp(request discovery.LookupRequest, done func(machine.Time, d
 	request.Preference, request.Avoided, request.NeedsLandmarks = *e.getPreference(), slices.Clone(e.assignment.avoided), e.region == "" && s.needsLandmarks()
 	s.config.Directory.Lookup(request, func(now machine.Time, response discovery.LookupResponse, err error) {
 		e.assignment.lastError = err
+		s.estimateRTTWithoutUDP(now, err)
 		s.startMeasurement(now, response.Landmarks)
 		if a := &e.assignment; err == nil && (request.Gateway == 0 || e.searchStart == 0) {
 			a.standby, a.standbyAt, a.refreshAt = response.Standby, now, now.Add(s.addJitter(standbyLifetime*4/5))

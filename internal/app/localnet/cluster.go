@@ -165,7 +165,7 @@ func (c *Cluster) startOperatorNodes(ctx context.Context) error {
 
 // startRelays returns once the directories offer every relay, because the sender caches its first lookup.
 func (c *Cluster) startRelays(ctx context.Context) error {
-	relays, err := c.addNodes(RoleRelay, c.config.RelayCount, fmt.Sprintf("--rate=%dB/s", c.config.RelayRate))
+	relays, err := c.addNodes(RoleRelay, c.config.RelayCount, fmt.Sprintf("--rate=%dB/s", c.config.RelayRate), "--port-mapping=false")
 	if err != nil {
 		return err
 	}

@@ -23,10 +23,18 @@ var Features = cmdline.Features{
 	IgnoredTables: []string{"sender", "gateway", "directory", "network", "up"},
 }
 
+// storedFlags keep their values from the previous start unless they are given again.
+var storedFlags = map[string]volunteer.Settings{
+	"rate": volunteer.SettingRate, "data-cap": volunteer.SettingDataCap, "data-cap-period": volunteer.SettingDataCapPeriod,
+	"max-users": volunteer.SettingMaxSenderCount, "port-mapping": volunteer.SettingPortMapping,
+}
+
 // NewCommand returns the command `relay`.
 func NewCommand(p *cmdline.Program) *cobra.Command {
 	command := &cobra.Command{
-		Short:   "Run a volunteer relay, which forwards encrypted datagrams to a gateway",
+		Short: "Run a volunteer relay, which forwards encrypted datagrams to a gateway",
+		Long: "Run a volunteer relay, which forwards encrypted datagrams to a gateway.\n\n" +
+			"The limits and --port-mapping keep their values from the previous start. To remove a limit, set it to 'unlimited'.",
 		Example: `  lirra relay --network lirra-network-2-... --rate 2Mbit --data-cap "50 GB"`,
 	}
 	settings := &RelayConfig{}
@@ -37,7 +45,16 @@ func NewCommand(p *cmdline.Program) *cobra.Command {
 	flags.Var(config.NewValue(&settings.DataCapBytes, "SIZE", "unlimited", config.ParseSize), "data-cap", "limit on the sent plus received bytes per period, such as 50GB")
 	flags.Var(config.NewValue(&settings.DataCapPeriod, "PERIOD", "monthly", volunteer.ParsePeriod), "data-cap-period", "daily or monthly")
 	flags.Var(config.NewCount(&settings.MaxSenderCount, 0, 0, relay.MaxSenderLimit), "max-users", "limit on simultaneous users (default: derived from --rate)")
-	config.AddBoolean(flags, &settings.EnablePortMapping, "port-mapping", false, "ask the router for a port by NAT-PMP or UPnP, so that all users can reach the relay")
+	config.AddBoolean(flags, &settings.EnablePortMapping, "port-mapping", true, "ask the router for a port by PCP, NAT-PMP or UPnP, so that all users can reach the relay")
+	run := command.RunE
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		for name, setting := range storedFlags {
+			if !flags.Changed(name) {
+				settings.InheritedSettings |= setting
+			}
+		}
+		return run(command, arguments)
+	}
 	command.AddCommand(
 		newRelayControlCommand(p, "pause", "Make the running relay leave the network until 'resume' or a restart", PausePath),
 		newRelayControlCommand(p, "resume", "Make the running relay join the network again", ResumePath),

@@ -36,12 +36,15 @@ func addRelay(t cmdline.Table, status *volunteer.Status) {
 		t.AddRow("Last error", status.LastError)
 	}
 	if status.State == volunteer.StateNotReachable {
-		t.AddRow("Advice", "set --port-mapping, or forward the UDP port on the router")
+		t.AddRow("Advice", "enable PCP, NAT-PMP or UPnP on the router and leave --port-mapping on, or forward the UDP port")
 	}
 	t.AddRow("Relay ID", status.RelayID)
 	t.AddRow("Gateway", status.Gateway)
 	t.AddRow("Public address", status.PublicAddress)
 	t.AddRow("Reachability", status.Reachability)
+	if status.IPv6Address != "" && status.IPv6Address != status.PublicAddress {
+		t.AddField("IPv6", "%s (%s)", status.IPv6Address, status.IPv6Reachability)
+	}
 	t.AddRow("Port mapping", status.PortMapping)
 	t.AddRow("Relayed", config.FormatSize(status.ForwardedBytes))
 	t.AddField("Users", "%d attached, %d served", status.ActiveUserCount, status.ServedUserCount)

@@ -6,12 +6,20 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/relaywire"
 )
 
-// observationLifetime covers a relay's retransmissions of a claim on a slow link.
-const observationLifetime = time.Minute
+const (
+	// observationLifetime covers a relay's retransmissions of a claim on a slow link.
+	observationLifetime = time.Minute
+	// maxClockDifference is far above any plausible one between a gateway and a directory.
+	maxClockDifference = 24 * time.Hour
+)
+
+// attestationCheckLimit bounds the CPU time of the signature checks at about 3% of the event loop.
+var attestationCheckLimit = machine.RateLimit{PerSecond: 400, Burst: 400}
 
 // handleObservationRequest tells a relay its address, and probes that address from a port to which the
 // relay has never sent. It keeps no state, and both answers together are smaller than the request.
@@ -48,11 +56,28 @@ func (r *Registry) handleClaim(now machine.Time, relay *Relay, claim relaywire.C
 	if claim.Address.IsValid() && !isProven || !relay.requests.Take(now, requestLimit, 1) {
 		return false
 	}
+	r.setEndpoint(relay, claim)
+	return true
+}
+
+// handleAttestedClaim lists, as filtered, an address at which a directory has observed the relay.
+func (r *Registry) handleAttestedClaim(now machine.Time, relay *Relay, encoded []byte) bool {
+	attestation, err := nat.ParseAttestation(encoded)
+	if err != nil || attestation.Relay != relay.ID || now.Sub(attestation.Time).Abs() > maxClockDifference ||
+		!relay.requests.Take(now, requestLimit, 1) || !r.attestationChecks.Take(now, attestationCheckLimit, 1) || attestation.FindSigner(r.config.Manifest) == nil {
+		return false
+	}
+	r.setEndpoint(relay, relaywire.Claim{
+		Family: wire.GetIPVersion(attestation.Address), Reachability: wire.ReachabilityCone, Observation: relaywire.Observation{Address: attestation.Address},
+	})
+	return true
+}
+
+func (r *Registry) setEndpoint(relay *Relay, claim relaywire.Claim) {
 	relay.endpoints[claim.Family] = claim.GetEndpoint()
 	first, _ := relay.listEndpoints()
 	relay.reachability.Store(uint32(first.Reachability))
 	r.sendMessage(relay, relaywire.Message{Kind: relaywire.KindClassified, Claim: claim})
-	return true
 }
 
 // listEndpoints returns the IPv4 endpoint first if there is one. Either result may be zero.

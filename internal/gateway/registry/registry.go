@@ -111,6 +111,7 @@ type Registry struct {
 
 	helloLimiter, handshakeLimiter, observationLimiter, unregisteredLimiter sourceLimiter
 
+	attestationChecks           machine.TokenBucket
 	pauses                      machine.PauseCursor
 	tickTime, verdictResumeTime machine.Time
 	fleet                       fleetView

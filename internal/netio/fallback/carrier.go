@@ -27,13 +27,13 @@ const (
 type carrier struct {
 	machine.Host
 	inner machine.Machine
-	// isSender is set if inner is a sender, which learns of its admission from input.
-	isSender bool
+	// recordInput is set only if inner is a sender, which learns of its admission from input.
+	recordInput func(relay netip.AddrPort, datagram []byte)
 
 	byPeer map[netip.AddrPort]*connection
 	// connections lists the values of byPeer in a deterministic order, and ready those with pending I/O.
-	connections, ready []*connection
-	sweepTime          machine.Time
+	connections, ready       []*connection
+	sweepTime, lastInputTime machine.Time
 }
 
 // SetMachine binds the wrapped machine, whose host must be this wrapper.
@@ -67,12 +67,13 @@ func (c *carrier) markReady(current *connection) {
 }
 
 func (c *carrier) deliverDatagram(now machine.Time, source *connection, datagram []byte) {
-	if c.isSender && wire.Type(datagram[0]) == wire.TypeAttached {
-		if signal, err := wire.ParseSignal(datagram); err == nil {
+	if c.recordInput != nil {
+		c.recordInput(source.peer, datagram)
+		if signal, err := wire.ParseSignal(datagram); err == nil && signal.Type == wire.TypeAttached {
 			source.isAttached, source.token = true, signal.Token
 		}
 	}
-	source.request = nil
+	source.request, c.lastInputTime = nil, now
 	source.stopDial()
 	if source.isAttached {
 		source.expiryTime = now.Add(idleTimeout)

@@ -35,7 +35,7 @@ func (m *recordingMachine) HandleDatagram(_ machine.Time, source netip.AddrPort,
 	m.sources, m.datagrams = append(m.sources, source), append(m.datagrams, bytes.Clone(datagram))
 	responseTypes := map[wire.Type]wire.Type{wire.TypeAttach: wire.TypeAttached, wire.TypeReceiptRequest: wire.TypeChallenge}
 	if request, err := wire.ParseSignal(datagram); err == nil && request.Type.IsRequest() {
-		m.host.Send(source, wire.Signal{Type: responseTypes[request.Type], Token: request.Token, ObservedAddress: source}.Append(nil))
+		m.host.Send(source, wire.AppendPadding(wire.Signal{Type: responseTypes[request.Type], Token: request.Token, ObservedAddress: source}.Append(nil), len(datagram)))
 	}
 }
 

@@ -14,8 +14,9 @@ const (
 	// activationDelay is how long a sender transmits without a UDP answer from any relay before it tries TCP.
 	activationDelay = 1500 * time.Millisecond
 	// maxCountedInterval caps what the time between two requests adds to that delay, so that it takes at least three.
-	maxCountedInterval       = activationDelay / 2
-	dialTimeout              = 3 * time.Second
+	maxCountedInterval = activationDelay / 2
+	// dialTimeout covers a lost SYN at a round trip of 3 s. The kernel repeats the SYN after 1 and 3 s.
+	dialTimeout              = 5 * time.Second
 	maxSenderConnectionCount = 128
 	// dialInterval is the time after which an answer is overdue, and the least time between two dials of one relay.
 	dialInterval     = time.Second
@@ -41,16 +42,36 @@ type SenderWrapper struct {
 	unansweredDuration time.Duration
 	// isReported is set from the first established connection until the next UDP answer.
 	isReported bool
+	// Until hasReceivedUDP, requests to directories count too. On a slow link TCP is then active from the first attach on.
+	hasReceivedUDP bool
+
+	size  sizeCheck
+	loss  lossMeter
+	trial protocolTrial
 }
 
 // NewSenderWrapper wraps host. Create the sender on the wrapper, then call SetMachine.
 func NewSenderWrapper(host machine.Host, dialer Dialer, logger *slog.Logger) *SenderWrapper {
-	return &SenderWrapper{carrier: carrier{Host: host, isSender: true}, dialer: dialer, logger: logger}
+	w := &SenderWrapper{dialer: dialer, logger: logger}
+	w.carrier = carrier{Host: host, recordInput: w.recordInput}
+	return w
+}
+
+// recordInput counts a relay's datagram over either protocol.
+func (w *SenderWrapper) recordInput(relay netip.AddrPort, datagram []byte) {
+	w.trial.byteCount += int64(len(datagram))
+	w.loss.recordReceived(w.now, relay, datagram)
 }
 
 // HandleDatagram implements machine.Machine.
 func (w *SenderWrapper) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
+	if !w.hasReceivedUDP {
+		w.hasReceivedUDP, w.unansweredDuration = true, 0
+	}
 	if w.now = now; isCarried(datagram) {
+		w.recordInput(source, datagram)
+	}
+	if isCarried(datagram) && w.size.acceptsAnswer(now, datagram) && !w.prefersTCP() {
 		if w.isReported {
 			w.logger.Info("a relay answers over UDP again; returning to UDP")
 			for _, current := range w.connections {
@@ -68,51 +89,78 @@ func (w *SenderWrapper) HandleDatagram(now machine.Time, source netip.AddrPort, 
 // Advance implements machine.Machine.
 func (w *SenderWrapper) Advance(now machine.Time) machine.Time {
 	w.now = now
+	w.advanceTrial(now)
 	deadline := w.carrier.Advance(now)
-	return min(deadline, w.dialOverdueRelays())
+	return min(deadline, w.advanceRecheck(now), w.dialOverdueRelays())
 }
 
 // probeUDP requests a receipt over UDP, with exponential backoff. The relay challenges the
 // unknown address, which ends the connection, and the sender's answer moves the attachment.
 func (w *SenderWrapper) probeUDP(current *connection) {
-	if w.now >= current.probeTime {
+	if w.now >= current.probeTime && !w.prefersTCP() {
 		current.probeInterval = min(max(2*current.probeInterval, minProbeInterval), maxProbeInterval)
 		current.probeTime = w.now.Add(current.probeInterval)
-		w.Host.Send(current.peer, wire.Signal{Type: wire.TypeReceiptRequest, Token: current.token}.Append(w.GetSendBuffer()))
+		w.Host.Send(current.peer, w.size.padRequest(buildReceiptRequest(current.token)))
 	}
 }
 
 // Send implements machine.Host.
 func (w *SenderWrapper) Send(destination netip.AddrPort, datagram []byte) {
-	if isCarried(datagram) {
-		// A relay answers only requests itself. Forwarded datagrams also go unanswered when the gateway fails.
-		datagramType := wire.Type(datagram[0])
-		if datagramType.IsRequest() {
-			w.recordRequest(destination, datagram)
+	if !isCarried(datagram) {
+		if !w.hasReceivedUDP {
+			w.countUnansweredRequest()
 		}
-		current := w.byPeer[destination]
-		if current != nil && (current.isAttached || !datagramType.IsForwarded()) {
-			current.enqueueDatagram(datagram)
-		}
-		if current != nil && current.isAttached {
-			w.probeUDP(current)
-			return
-		}
+		w.Host.Send(destination, datagram)
+		return
 	}
-	w.Host.Send(destination, datagram)
+	w.trial.byteCount += int64(len(datagram))
+	if wire.Type(datagram[0]) == wire.TypeDetach {
+		w.recordDetach(destination, datagram)
+	}
+	w.loss.recordSent(destination, datagram)
+	// A relay answers only requests itself. Forwarded datagrams also go unanswered when the gateway fails.
+	datagramType := wire.Type(datagram[0])
+	if datagramType.IsRequest() {
+		w.recordRequest(destination, datagram)
+	}
+	current := w.byPeer[destination]
+	if current != nil && (current.isAttached || !datagramType.IsForwarded()) {
+		current.enqueueDatagram(datagram)
+	}
+	switch {
+	case current != nil && current.isAttached:
+		w.probeUDP(current)
+	case datagramType.IsForwarded():
+		w.Host.Send(destination, datagram)
+	case datagramType != wire.TypeAttach || !w.prefersTCP():
+		w.Host.Send(destination, w.size.prepareSignal(datagram))
+	}
+}
+
+func (w *SenderWrapper) recordDetach(relay netip.AddrPort, detach []byte) {
+	if a := w.loss.findAttachment(relay); a != nil && hasToken(detach, a.token) {
+		w.size.isSuspect = w.size.isSuspect || w.now.Sub(a.receiveTime) < activityTimeout
+		w.loss.removeAttachment(relay)
+	}
+}
+
+func (w *SenderWrapper) countUnansweredRequest() {
+	w.unansweredDuration += min(w.now.Sub(w.lastSendTime), maxCountedInterval)
+	w.lastSendTime = w.now
 }
 
 // recordRequest keeps request for dialOverdueRelays if the relay is, or must now be, reached over TCP.
 func (w *SenderWrapper) recordRequest(relay netip.AddrPort, request []byte) {
-	w.unansweredDuration += min(w.now.Sub(w.lastSendTime), maxCountedInterval)
-	w.lastSendTime = w.now
+	if w.size.expectsAnswer(request) && !w.prefersTCP() {
+		w.countUnansweredRequest()
+	}
 	current := w.byPeer[relay]
 	switch {
 	case current != nil && current.socket != nil:
 		if current.request == nil {
 			current.dialTime = w.now.Add(dialInterval)
 		}
-	case w.unansweredDuration <= activationDelay || current == nil && len(w.connections) == maxSenderConnectionCount:
+	case w.unansweredDuration <= activationDelay && !w.prefersTCP() || current == nil && len(w.connections) == maxSenderConnectionCount:
 		return
 	case current == nil:
 		current = w.addConnection(w.now, relay)
@@ -149,7 +197,7 @@ func (w *SenderWrapper) dialRelay(current *connection) {
 		if w.Wake(); err != nil {
 			return
 		}
-		if !w.isReported {
+		if !w.isReported && !w.prefersTCP() {
 			w.isReported = true
 			w.logger.Warn("no relay answers over UDP; using TCP")
 		}

@@ -2,7 +2,7 @@ package portmap
 
 import (
 	"context"
-	"fmt"
+	"strings"
 	"time"
 
 	natpmp "github.com/jackpal/go-nat-pmp"
@@ -10,25 +10,26 @@ import (
 
 type natpmpClient struct {
 	client                     *natpmp.Client
+	protocol                   string
 	internalPort, externalPort uint16
 }
 
-func newNATPMPClient(router Router, port uint16) *natpmpClient {
-	return &natpmpClient{natpmp.NewClientWithTimeout(router.Address.AsSlice(), requestTimeout), port, port}
+func newNATPMPClient(router Router, request Request) *natpmpClient {
+	return &natpmpClient{natpmp.NewClientWithTimeout(router.Address.AsSlice(), requestTimeout), strings.ToLower(string(request.Protocol)), request.Port, request.Port}
 }
 
-func (c *natpmpClient) addMapping(context.Context) (Result, time.Duration) {
-	granted, err := c.client.AddPortMappingWithDuration("udp", int(c.internalPort), int(c.externalPort), leaseDuration)
+func (*natpmpClient) getName() string { return "NAT-PMP" }
+
+func (c *natpmpClient) addMapping(context.Context) (grant, error) {
+	granted, err := c.client.AddPortMappingWithDuration(c.protocol, int(c.internalPort), int(c.externalPort), leaseDuration)
 	if err != nil {
-		return Result{Err: err}, 0
+		return grant{}, err
 	}
 	c.externalPort = granted.MappedExternalPort
-	return Result{Protocol: "NAT-PMP", ExternalPort: c.externalPort}, min(time.Duration(granted.PortMappingLifetimeInSeconds)*time.Second, leaseDuration)
+	return grant{c.externalPort, time.Duration(granted.PortMappingLifetimeInSeconds) * time.Second, time.Duration(granted.SecondsSinceStartOfEpoc) * time.Second}, nil
 }
 
 func (c *natpmpClient) deleteMapping(context.Context) error {
-	if _, err := c.client.AddPortMapping("udp", int(c.internalPort), 0, 0); err != nil {
-		return fmt.Errorf("delete NAT-PMP mapping of port %d: %w", c.internalPort, err)
-	}
-	return nil
+	_, err := c.client.AddPortMapping(c.protocol, int(c.internalPort), 0, 0)
+	return err
 }

@@ -1,11 +1,13 @@
-// Package portmap keeps one UDP port mapping on the local router, with NAT-PMP
+// Package portmap keeps a port mapping on the local router, with PCP, NAT-PMP
 // or UPnP. A router's answer proves nothing: the gateway's probe verifies the mapping.
 package portmap
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"strings"
 	"time"
 
 	"github.com/jackpal/gateway"
@@ -14,11 +16,11 @@ import (
 const (
 	// leaseDuration bounds how long a mapping outlives a killed process.
 	leaseDuration = 20 * time.Minute
-	// retryInterval exceeds the lifetime of NAT state, so that the gateway can
-	// verify a mapping that succeeds late.
-	retryInterval  = 10 * time.Minute
-	requestTimeout = 2 * time.Second
-	ssdpPort       = 1900
+	// The delay after consecutive failures doubles between these bounds.
+	minRetryInterval = 20 * time.Second
+	maxRetryInterval = 10 * time.Minute
+	requestTimeout   = 2 * time.Second
+	ssdpPort         = 1900
 )
 
 // Router holds the addresses to which requests go.
@@ -53,54 +55,118 @@ func (r Result) String() string {
 	return fmt.Sprintf("%s, external port %d", r.Protocol, r.ExternalPort)
 }
 
-// client maps one internal port. addMapping also renews, and returns the granted lease.
+// Protocol is the transport protocol of a mapping.
+type Protocol string
+
+// The protocols.
+const (
+	UDP Protocol = "UDP"
+	TCP Protocol = "TCP"
+)
+
+// Request describes a mapping.
+type Request struct {
+	Protocol Protocol
+	// Port is the local port, and the preferred external one.
+	Port uint16
+	// Nonce must be secret and the same after a restart: a PCP router renews a mapping only for its nonce.
+	Nonce [12]byte
+}
+
+// grant is a router's answer.
+type grant struct {
+	externalPort uint16
+	lease        time.Duration
+	// epoch is the time since the router last lost its mappings. UPnP has none.
+	epoch time.Duration
+}
+
+// client speaks one mapping protocol. addMapping also renews.
 type client interface {
-	addMapping(ctx context.Context) (Result, time.Duration)
+	getName() string
+	addMapping(ctx context.Context) (grant, error)
 	deleteMapping(ctx context.Context) error
 }
 
-// MaintainMapping maps port and renews the lease until ctx ends, then deletes the
-// mapping. It calls report after the first attempt and after every change.
-func MaintainMapping(ctx context.Context, router Router, port uint16, report func(Result)) error {
-	var active client
-	var previous Result
-	for {
-		var result Result
-		var lease time.Duration
-		if active != nil {
-			// An interrupted renewal would lose track of the mapping.
-			result, lease = active.addMapping(context.WithoutCancel(ctx))
-		}
-		if active == nil || result.Err != nil {
-			active, result, lease = createMapping(ctx, router, port)
-		}
-		if previous == (Result{}) || result.ExternalPort != previous.ExternalPort {
-			report(result)
-		}
-		previous = result
-		delay := retryInterval
-		if active != nil {
-			delay = max(lease/2, time.Second)
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			if active == nil {
-				return nil
-			}
-			return active.deleteMapping(context.WithoutCancel(ctx))
-		}
+// Mapping maintains one port mapping.
+type Mapping struct {
+	request    Request
+	findRouter func() (Router, error)
+	refreshes  chan struct{}
+	// active is nil unless router has granted the mapping.
+	active client
+	router Router
+}
+
+// NewMapping returns a Mapping that calls findRouter before each request, because the host may have moved.
+func NewMapping(request Request, findRouter func() (Router, error)) *Mapping {
+	return &Mapping{request: request, findRouter: findRouter, refreshes: make(chan struct{}, 1)}
+}
+
+// Refresh makes Maintain repeat its request now. It is safe for concurrent use and does not block.
+func (m *Mapping) Refresh() {
+	select {
+	case m.refreshes <- struct{}{}:
+	default:
 	}
 }
 
-func createMapping(ctx context.Context, router Router, port uint16) (client, Result, time.Duration) {
-	var failures [2]error
-	for index, candidate := range [...]client{newNATPMPClient(router, port), &upnpClient{router: router, port: port}} {
-		result, lease := candidate.addMapping(ctx)
-		if result.Err == nil {
-			return candidate, result, lease
+// Maintain maps the port and renews the lease until ctx ends, then deletes the mapping. It calls
+// report after the first attempt, after every change, and when the router has lost its state.
+func (m *Mapping) Maintain(ctx context.Context, report func(Result)) error {
+	var previous grant
+	for retryInterval, isFirst := minRetryInterval, true; ctx.Err() == nil; isFirst = false {
+		granted, err := m.requestMapping(ctx)
+		result, delay := Result{Err: err}, retryInterval
+		if retryInterval = min(2*retryInterval, maxRetryInterval); err == nil {
+			result = Result{Protocol: m.active.getName(), ExternalPort: granted.externalPort}
+			delay, retryInterval = max(min(granted.lease, leaseDuration)/2, time.Second), minRetryInterval
 		}
-		failures[index] = result.Err
+		if isFirst || granted.externalPort != previous.externalPort || granted.epoch < previous.epoch {
+			report(result)
+		}
+		previous = granted
+		select {
+		case <-time.After(delay):
+		case <-m.refreshes:
+		case <-ctx.Done():
+		}
 	}
-	return nil, Result{Err: fmt.Errorf("no port mapping: NAT-PMP: %w; UPnP: %w", failures[0], failures[1])}, 0
+	if m.active == nil {
+		return nil
+	}
+	if err := m.active.deleteMapping(context.WithoutCancel(ctx)); err != nil {
+		return fmt.Errorf("delete the %s mapping of %s port %d: %w", m.active.getName(), m.request.Protocol, m.request.Port, err)
+	}
+	return nil
+}
+
+// requestMapping renews the mapping, or else tries every protocol.
+func (m *Mapping) requestMapping(ctx context.Context) (grant, error) {
+	router, err := m.findRouter()
+	if err != nil {
+		return grant{}, err
+	}
+	if m.active != nil && router == m.router {
+		// An interrupted renewal would lose track of the mapping.
+		if granted, err := m.active.addMapping(context.WithoutCancel(ctx)); err == nil {
+			return granted, nil
+		}
+	}
+	m.active, m.router = nil, router
+	var failures []string
+	for _, candidate := range [...]client{
+		&pcpClient{router.Address, m.request, m.request.Port}, newNATPMPClient(router, m.request), &upnpClient{router: router, request: m.request, externalPort: m.request.Port},
+	} {
+		if ctx.Err() != nil {
+			return grant{}, ctx.Err()
+		}
+		granted, err := candidate.addMapping(ctx)
+		if err == nil {
+			m.active = candidate
+			return granted, nil
+		}
+		failures = append(failures, candidate.getName()+": "+err.Error())
+	}
+	return grant{}, errors.New("no port mapping: " + strings.Join(failures, "; "))
 }

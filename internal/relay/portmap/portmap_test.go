@@ -14,6 +14,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -44,6 +45,17 @@ func serveUDP(t *testing.T, address netip.AddrPort, respond func(request []byte)
 type mockRouter struct {
 	Router
 	requests chan string
+	// pcpEpoch is the router's uptime in seconds. With zero it does not support PCP.
+	pcpEpoch atomic.Uint32
+}
+
+func (m *mockRouter) answerPCP(request []byte) []byte {
+	if m.pcpEpoch.Load() == 0 {
+		return []byte{0, 0x81, 0, 1, 0, 0, 0, 0}
+	}
+	m.requests <- fmt.Sprint("PCP ", request[36], binary.BigEndian.Uint16(request[40:]), binary.BigEndian.Uint16(request[42:]), binary.BigEndian.Uint32(request[4:]))
+	header := binary.BigEndian.AppendUint32(slices.Concat([]byte{2, 0x81, 0, 0}, request[4:8]), m.pcpEpoch.Load())
+	return slices.Concat(header, make([]byte, 12), request[24:42], []byte{0x9c, 0x40}, request[44:])
 }
 
 // startMockRouter advertises its own description, or location if that is not empty.
@@ -54,6 +66,9 @@ func startMockRouter(t *testing.T, supportsNATPMP bool, location string) *mockRo
 		m.Address = netip.AddrFrom4([4]byte{127, 253, byte(os.Getpid() >> 8), byte(os.Getpid())})
 	}
 	serveUDP(t, netip.AddrPortFrom(m.Address, 5351), func(request []byte) []byte {
+		if request[0] == pcpVersion {
+			return m.answerPCP(request)
+		}
 		response := slices.Concat([]byte{0, 0x81, 0, 2, 0, 0, 0, 0}, request[4:6], []byte{0x9c, 0x40, 0, 0, 0, 2})
 		if supportsNATPMP {
 			response[3] = 0
@@ -112,15 +127,16 @@ func (m *mockRouter) expectRequests(t *testing.T, expected ...string) {
 	}
 }
 
-// startMapping returns the first result and a function that stops MaintainMapping.
+// startMapping returns the first result and a function that stops Maintain.
 func startMapping(t *testing.T, router Router) (Result, func()) {
 	ctx, cancel := context.WithCancel(t.Context())
 	results, done := make(chan Result, 10), make(chan error, 1)
-	go func() { done <- MaintainMapping(ctx, router, testPort, func(result Result) { results <- result }) }()
+	mapping := NewMapping(Request{Protocol: UDP, Port: testPort}, func() (Router, error) { return router, nil })
+	go func() { done <- mapping.Maintain(ctx, func(result Result) { results <- result }) }()
 	return <-results, func() {
 		cancel()
 		if err := <-done; err != nil || len(results) != 0 {
-			t.Errorf("MaintainMapping = %v with %d further reports", err, len(results))
+			t.Errorf("Maintain = %v with %d further reports", err, len(results))
 		}
 	}
 }
@@ -157,4 +173,49 @@ func TestUPnPIgnoresOtherHosts(t *testing.T) {
 	if text := result.String(); !strings.Contains(text, "NAT-PMP: ") || !strings.Contains(text, "UPnP: the router did not answer") {
 		t.Errorf("result = %q, expected both causes", text)
 	}
+}
+
+func TestPCPMappingIsRestoredAfterARouterRestart(t *testing.T) {
+	router, results, done := startMockRouter(t, true, ""), make(chan Result), make(chan error)
+	router.pcpEpoch.Store(1000)
+	var hasRoute atomic.Bool
+	mapping := NewMapping(Request{Protocol: TCP, Port: testPort, Nonce: [12]byte{7}}, func() (Router, error) {
+		if !hasRoute.Load() {
+			return Router{}, os.ErrNotExist
+		}
+		return router.Router, nil
+	})
+	ctx, cancel := context.WithCancel(t.Context())
+	go func() { done <- mapping.Maintain(ctx, func(result Result) { results <- result }) }()
+	if result := <-results; result.Err == nil {
+		t.Fatalf("result without a router = %v", result)
+	}
+	hasRoute.Store(true)
+	for _, expectedRequest := range []string{"PCP 6 40123 40123 1200", "PCP 6 40123 40000 1200"} {
+		mapping.Refresh()
+		router.expectRequests(t, expectedRequest)
+		if result := <-results; result != (Result{Protocol: "PCP", ExternalPort: 40000}) {
+			t.Fatalf("result = %v", result)
+		}
+		router.pcpEpoch.Store(3)
+	}
+	cancel()
+	if router.expectRequests(t, "PCP 6 40123 0 0"); <-done != nil {
+		t.Error("the deletion failed")
+	}
+}
+
+func FuzzPCPResponse(f *testing.F) {
+	request := (&pcpClient{request: Request{Protocol: UDP, Nonce: [12]byte{7}}}).buildRequest(netip.IPv4Unspecified(), leaseDuration)
+	router := &mockRouter{requests: make(chan string, 1)}
+	router.pcpEpoch.Store(1)
+	valid := router.answerPCP(request)
+	for _, seed := range [][]byte{valid, valid[:pcpMessageSize-1], request, {}} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, response []byte) {
+		if _, err := parsePCPResponse(response, request); err == nil && !slices.Equal(response[24:36], request[24:36]) || err != nil && slices.Equal(response, valid) {
+			t.Errorf("parsePCPResponse(%x) = %v", response, err)
+		}
+	})
 }

@@ -2,8 +2,10 @@ package portmap
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/netip"
@@ -20,6 +22,10 @@ const (
 	searchSendCount = 2
 	// codeOnlyPermanentLeases is the UPnP error of a router that cannot expire mappings.
 	codeOnlyPermanentLeases = 725
+	// codeConflict is the UPnP error for an external port that another host has. Up to maxConflictCount following ports are tried.
+	codeConflict       = 718
+	maxConflictCount   = 4
+	maxDescriptionSize = 256 << 10
 )
 
 var serviceTypes = []string{
@@ -28,13 +34,19 @@ var serviceTypes = []string{
 	"urn:schemas-upnp-org:service:WANPPPConnection:1",
 }
 
-// upnpClient maps the same external port as the internal one: senders are given
-// the source port that the gateway observes, which most routers preserve.
+// routerClient ignores proxy settings and redirects, so that it contacts only the router.
+var routerClient = http.Client{
+	Transport:     &http.Transport{DisableKeepAlives: true},
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	Timeout:       requestTimeout,
+}
+
 type upnpClient struct {
-	router  Router
-	port    uint16
-	service *goupnp.Service
-	localIP string
+	router       Router
+	request      Request
+	externalPort uint16
+	service      *goupnp.Service
+	localIP      string
 }
 
 func (c *upnpClient) isOnRouter(location *url.URL) bool {
@@ -65,6 +77,23 @@ func (c *upnpClient) searchDevices(ctx context.Context) ([]*http.Response, error
 	return searcher.DoWithContext(request.WithContext(ctx), searchSendCount)
 }
 
+func fetchDescription(location *url.URL) (*goupnp.RootDevice, error) {
+	response, err := routerClient.Get(location.String())
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	root := &goupnp.RootDevice{}
+	if err := xml.NewDecoder(io.LimitReader(response.Body, maxDescriptionSize)).Decode(root); err != nil {
+		return nil, fmt.Errorf("decode the router's description: %w", err)
+	}
+	base, err := location.Parse(root.URLBaseStr)
+	if err == nil {
+		root.SetURLBase(base)
+	}
+	return root, err
+}
+
 // discoverService ignores descriptions and services that are not on the router.
 func (c *upnpClient) discoverService(ctx context.Context) error {
 	responses, err := c.searchDevices(ctx)
@@ -77,7 +106,7 @@ func (c *upnpClient) discoverService(ctx context.Context) error {
 		if err != nil || !c.isOnRouter(location) {
 			continue
 		}
-		root, err := goupnp.DeviceByURLCtx(ctx, location)
+		root, err := fetchDescription(location)
 		if err != nil {
 			return err
 		}
@@ -96,37 +125,37 @@ func (c *upnpClient) discoverService(ctx context.Context) error {
 
 // performAction is not interrupted by ctx, because the router might still apply the request.
 func (c *upnpClient) performAction(ctx context.Context, action string, arguments any) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-	defer cancel()
-	return c.service.NewSOAPClient().PerformActionCtx(ctx, c.service.ServiceType, action, arguments, nil)
+	client := c.service.NewSOAPClient()
+	client.HTTPClient = routerClient
+	return client.PerformActionCtx(context.WithoutCancel(ctx), c.service.ServiceType, action, arguments, nil)
 }
 
-func (c *upnpClient) addMapping(ctx context.Context) (Result, time.Duration) {
+func (*upnpClient) getName() string { return "UPnP" }
+
+func (c *upnpClient) addMapping(ctx context.Context) (grant, error) {
 	if c.service == nil {
 		if err := c.discoverService(ctx); err != nil {
-			return Result{Err: err}, 0
+			return grant{}, err
 		}
 	}
-	port := fmt.Sprint(c.port)
-	arguments := &struct {
-		NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort               string
-		NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
-	}{"", port, "UDP", port, c.localIP, "1", "Lirra relay", fmt.Sprint(int(leaseDuration.Seconds()))}
-	err := c.performAction(ctx, "AddPortMapping", arguments)
-	if fault, isFault := errors.AsType[*soap.SOAPFaultError](err); isFault && fault.Detail.UPnPError.Errorcode == codeOnlyPermanentLeases {
-		arguments.NewLeaseDuration = "0"
-		err = c.performAction(ctx, "AddPortMapping", arguments)
+	for lease, conflictCount := leaseDuration, 0; ; {
+		err := c.performAction(ctx, "AddPortMapping", &struct {
+			NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort               string
+			NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
+		}{"", fmt.Sprint(c.externalPort), string(c.request.Protocol), fmt.Sprint(c.request.Port), c.localIP, "1", "Lirra relay", fmt.Sprint(int(lease.Seconds()))})
+		switch fault, isFault := errors.AsType[*soap.SOAPFaultError](err); {
+		case err == nil:
+			return grant{externalPort: c.externalPort, lease: leaseDuration}, nil
+		case isFault && fault.Detail.UPnPError.Errorcode == codeOnlyPermanentLeases && lease > 0:
+			lease = 0
+		case isFault && fault.Detail.UPnPError.Errorcode == codeConflict && conflictCount < maxConflictCount:
+			c.externalPort, conflictCount = max(c.externalPort+1, 1024), conflictCount+1
+		default:
+			return grant{}, err
+		}
 	}
-	if err != nil {
-		return Result{Err: err}, 0
-	}
-	return Result{Protocol: "UPnP", ExternalPort: c.port}, leaseDuration
 }
 
 func (c *upnpClient) deleteMapping(ctx context.Context) error {
-	arguments := &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", fmt.Sprint(c.port), "UDP"}
-	if err := c.performAction(ctx, "DeletePortMapping", arguments); err != nil {
-		return fmt.Errorf("delete UPnP mapping of port %d: %w", c.port, err)
-	}
-	return nil
+	return c.performAction(ctx, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", fmt.Sprint(c.externalPort), string(c.request.Protocol)})
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
@@ -15,20 +16,31 @@ import (
 
 const (
 	formatVersion = 1
-	// A reservation is 1/capDivisor of the cap within these bounds. A crash
-	// overcounts by at most one reservation.
+	// A reservation is 1/capDivisor of the cap within these bounds, or more after
+	// SetDemand. A crash overcounts by at most one reservation.
 	capDivisor          = 200
 	minReservationBytes = 256 << 10
 	maxReservationBytes = 64 << 20
 	// maxMarginBytes of each reservation are not part of the allowance. They
 	// cover heartbeats and the datagrams that are in flight when it runs out.
 	maxMarginBytes = 64 << 10
+	// SetDemand reserves at most 1/remainderDivisor of what is left of the cap.
+	remainderDivisor    = 3
+	maxOtherPeriodCount = 4
+	// A clock that shows a year before firstValidYear has not been set.
+	firstValidYear = 2026
 )
 
 // record is the content of the file.
 type record struct {
 	Version int `json:"version"`
-	// Time selects the period to which Bytes belongs. It never decreases.
+	periodCount
+	// OtherPeriods holds the periods that the clock showed before, newest last. A corrected clock may return to them.
+	OtherPeriods []periodCount `json:"other_periods,omitempty"`
+}
+
+type periodCount struct {
+	// Time selects the period to which Bytes belongs.
 	Time time.Time `json:"time"`
 	// Bytes is an upper bound of the bytes used in that period.
 	Bytes uint64 `json:"bytes"`
@@ -38,6 +50,8 @@ type record struct {
 type Allowance struct {
 	// CounterLimit is the value that the caller's counter may reach before the next Update.
 	CounterLimit uint64
+	// CapLimit is the value of the counter at which the cap is exhausted.
+	CapLimit uint64
 	// UsedBytes is the use in the current period, over all runs.
 	UsedBytes uint64
 	// Exhausted means that nothing is left until ResetTime.
@@ -54,6 +68,8 @@ type Ledger struct {
 	// usedBytes belongs to the period of updateTime. counter is the last argument of Update.
 	usedBytes, counter uint64
 	updateTime         time.Time
+	otherPeriods       []periodCount
+	demandBytes        uint64
 }
 
 // Open reads the count at path. A missing file counts as zero. Open writes nothing.
@@ -72,7 +88,7 @@ func Open(path string, period Period, capBytes uint64) (*Ledger, error) {
 	if l.stored.Version != formatVersion {
 		return nil, fmt.Errorf("usage file %s has format version %d, expected %d", path, l.stored.Version, formatVersion)
 	}
-	l.usedBytes, l.updateTime = l.stored.Bytes, l.stored.Time
+	l.usedBytes, l.updateTime, l.otherPeriods = l.stored.Bytes, l.stored.Time, l.stored.OtherPeriods
 	return l, nil
 }
 
@@ -80,13 +96,35 @@ func (l *Ledger) getPeriodEnd(instant, now time.Time) time.Time {
 	return l.period.getEnd(instant.In(now.Location()))
 }
 
-// addUsage counts the increase of counter. A clock that goes back resets nothing.
-func (l *Ledger) addUsage(now time.Time, counter uint64) {
-	if !now.Before(l.getPeriodEnd(l.updateTime, now)) {
+// enterPeriod continues the count of now's period. A later period starts at zero. An earlier one
+// that the ledger has not seen inherits the count, because the clock was wrong until now.
+func (l *Ledger) enterPeriod(now time.Time) {
+	left := periodCount{l.updateTime, l.usedBytes}
+	if index := slices.IndexFunc(l.otherPeriods, func(other periodCount) bool { return l.isInPeriod(other.Time, now) }); index >= 0 {
+		l.usedBytes = l.otherPeriods[index].Bytes
+		l.otherPeriods = slices.Delete(l.otherPeriods, index, index+1)
+	} else if now.After(l.updateTime) {
 		l.usedBytes = 0
 	}
-	if wallTime := now.Round(0); wallTime.After(l.updateTime) {
-		l.updateTime = wallTime
+	if left.Bytes > 0 {
+		l.otherPeriods = append(l.otherPeriods[max(len(l.otherPeriods)+1-maxOtherPeriodCount, 0):], left)
+	}
+}
+
+func (l *Ledger) isInPeriod(instant, now time.Time) bool {
+	return l.getPeriodEnd(instant, now).Equal(l.period.getEnd(now))
+}
+
+// SetDemand makes later reservations cover byteCount, so that traffic can continue during a slow write.
+func (l *Ledger) SetDemand(byteCount uint64) { l.demandBytes = byteCount }
+
+// addUsage counts the increase of counter.
+func (l *Ledger) addUsage(now time.Time, counter uint64) {
+	if now = now.Round(0); now.Year() >= firstValidYear || now.After(l.updateTime) {
+		if !l.isInPeriod(l.updateTime, now) {
+			l.enterPeriod(now)
+		}
+		l.updateTime = now
 	}
 	l.usedBytes, l.counter = l.usedBytes+counter-l.counter, counter
 }
@@ -102,6 +140,7 @@ func (l *Ledger) Update(now time.Time, counter uint64) (Allowance, error) {
 		reservedBytes = 0
 	}
 	size := min(max(l.capBytes/capDivisor, minReservationBytes), maxReservationBytes)
+	size = max(size, min(l.demandBytes, (l.capBytes-min(l.usedBytes, l.capBytes))/remainderDivisor))
 	var err error
 	if target := max(l.usedBytes, min(l.usedBytes+size, l.capBytes)); reservedBytes < min(target, l.usedBytes+size/2) {
 		// Stray datagrams above the cap are written in steps, to limit flash wear.
@@ -114,6 +153,7 @@ func (l *Ledger) Update(now time.Time, counter uint64) (Allowance, error) {
 	committedBytes := l.usedBytes + min(maxMarginBytes, l.capBytes/16)
 	return Allowance{
 		CounterLimit: counter + reservedBytes - min(reservedBytes, committedBytes),
+		CapLimit:     counter + l.capBytes - min(l.capBytes, committedBytes),
 		UsedBytes:    l.usedBytes,
 		Exhausted:    committedBytes >= l.capBytes,
 		ResetTime:    resetTime,
@@ -127,7 +167,7 @@ func (l *Ledger) Close(now time.Time, counter uint64) error {
 }
 
 func (l *Ledger) writeCount(byteCount uint64) error {
-	updated := record{Version: formatVersion, Time: l.updateTime, Bytes: byteCount}
+	updated := record{formatVersion, periodCount{l.updateTime, byteCount}, l.otherPeriods}
 	content, err := json.Marshal(updated)
 	if err == nil {
 		err = identity.WriteFileAtomically(l.path, content)

@@ -112,3 +112,43 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestWrongClockNeitherResetsNorProlongsTheCap(t *testing.T) {
+	const capBytes = 1 << 30
+	today := testTime.AddDate(0, 0, -10)
+	for _, wrongTime := range []time.Time{today.AddDate(9, 0, 0), today.AddDate(0, 1, 0), today.AddDate(0, -1, 0), time.Unix(20, 0)} {
+		path := filepath.Join(t.TempDir(), "usage")
+		updateLedger(t, openLedger(t, path, Monthly, capBytes), today, capBytes)
+		updateLedger(t, openLedger(t, path, Monthly, capBytes), wrongTime, 0)
+		ledger := openLedger(t, path, Monthly, capBytes)
+		if allowance := updateLedger(t, ledger, today, 0); !allowance.Exhausted {
+			t.Errorf("a reading of %v has reset the cap: %+v", wrongTime, allowance)
+		}
+		if allowance := updateLedger(t, ledger, today.AddDate(0, 1, 0), 0); allowance.UsedBytes > capBytes/100 {
+			t.Errorf("after a reading of %v, the next month has %+v", wrongTime, allowance)
+		}
+	}
+}
+
+func TestFirstReleaseFileFromTheFutureKeepsItsCountForOnePeriod(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "usage")
+	if err := os.WriteFile(path, []byte(`{"version":1,"time":"2039-01-08T12:00:00Z","bytes":5000}`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ledger := openLedger(t, path, Daily, 1<<30)
+	for dayCount, expectedBytes := range []uint64{5000, 0} {
+		if allowance := updateLedger(t, ledger, testTime.AddDate(0, 0, dayCount), 0); allowance.UsedBytes != expectedBytes {
+			t.Errorf("day %d: %+v, expected %d used bytes", dayCount, allowance, expectedBytes)
+		}
+	}
+}
+
+func TestReservationFollowsDemandWithinAThirdOfTheRemainder(t *testing.T) {
+	for demandBytes, expectedBytes := range map[uint64]uint64{4 << 20: 4 << 20, 1 << 40: 10 << 20} {
+		ledger := openLedger(t, filepath.Join(t.TempDir(), "usage"), Daily, 30<<20)
+		ledger.SetDemand(demandBytes)
+		if allowance := updateLedger(t, ledger, testTime, 0); allowance.CounterLimit != expectedBytes-maxMarginBytes {
+			t.Errorf("a demand of %d bytes gives %+v, expected a reservation of %d", demandBytes, allowance, expectedBytes)
+		}
+	}
+}

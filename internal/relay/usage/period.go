@@ -42,3 +42,12 @@ func (p Period) getEnd(instant time.Time) time.Time {
 	}
 	return time.Date(year, month+1, 1, 0, 0, 0, 0, instant.Location())
 }
+
+// MarshalText implements encoding.TextMarshaler.
+func (p Period) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (p *Period) UnmarshalText(text []byte) (err error) {
+	*p, err = ParsePeriod(string(text))
+	return err
+}

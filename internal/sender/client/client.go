@@ -79,7 +79,8 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: (&net.Dialer{Control: config.protectConn}).DialContext}
+	nat64 := &netio.NAT64{Dialer: net.Dialer{Control: config.protectConn}}
+	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: nat64.DialContext}
 	var manifestError error
 	if store.Get() == nil {
 		manifestError = fetcher.Fetch(ctx)
@@ -87,7 +88,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	if manifestError != nil && !config.RetriesManifest {
 		return nil, manifestError
 	}
-	loop, err := netio.NewLoop(netio.LoopConfig{ProtectSocket: config.ProtectSocket})
+	loop, err := netio.NewLoop(netio.LoopConfig{NAT64: nat64, ProtectSocket: config.ProtectSocket})
 	if err != nil {
 		return nil, err
 	}

@@ -185,3 +185,23 @@ func TestNewRelayGetsTrafficInALoadedSmallCell(t *testing.T) {
 		n.logEvent("100 kB after %v", n.world.Now().Sub(start))
 	})
 }
+
+func TestRelaysBehindLongRoundTrips(t *testing.T) {
+	runSeeds(t, 24, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed, gatewayCount: 1 + int(seed/2%2)})
+		config := buildNATLink(drawOne(n, wire.ReachabilityPublic, wire.ReachabilityCone), 30*time.Second)
+		// A round trip crosses the relay's link four times.
+		config.Delay = drawBetween(n, 200*time.Millisecond, 740*time.Millisecond)
+		n.logEvent("%v relays, round trip of %v", config.NAT.Kind, 4*config.Delay)
+		n.addHonestRelays(24, config, 2*wire.Mbit)
+		n.world.RunFor(20 * time.Second)
+		user := n.addUser(buildNATLink(wire.ReachabilityCone, 30*time.Second))
+		n.waitUntil(20*time.Second, "the first session", user.isConnected)
+		for range 5 {
+			user.openFlow(planDownload(20_000)).expectSuccess(20 * time.Second)
+			n.world.RunFor(drawBetween(n, 0, 20*time.Second))
+		}
+		user.expectNoEviction()
+		n.require(len(user.listWindowRelays()) >= 6, "the window has %d relays", len(user.listWindowRelays()))
+	})
+}

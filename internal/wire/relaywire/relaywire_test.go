@@ -27,6 +27,7 @@ var (
 		{Kind: KindHeartbeat, Heartbeat: Heartbeat{SendTime: 1_800_000_000_000_001_000, SentBytes: 1 << 40, QueuedBytes: 9000, Full: true}},
 		{Kind: KindHeartbeat, Heartbeat: Heartbeat{ReplyOverdue: true}},
 		{Kind: KindLeaving},
+		{Kind: KindAttestedClaim, Attestation: []byte("signed")},
 		{Kind: KindClaim, Claim: Claim{wire.IPv6, wire.ReachabilityPublic, testObservation}},
 		{Kind: KindAccepted, Ticket: []byte("ticket")},
 		{Kind: KindRefused},

@@ -1,0 +1,117 @@
+package fallback
+
+import (
+	"math/bits"
+	"net/netip"
+	"slices"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// A sample covers at least minSampleBytes, and is lossy if 1/lossDivisor of them is missing.
+	minSampleBytes = 2 * wire.MaxDatagramSize
+	lossDivisor    = 10
+	// minLossySampleCount of the last eight samples must be lossy, so one relay's false receipts decide nothing.
+	minLossySampleCount = 4
+)
+
+// meteredAttachment counts the forwarded bytes of one attachment.
+type meteredAttachment struct {
+	relay                    netip.AddrPort
+	token                    wire.AttachToken
+	sentBytes, receivedBytes uint64
+	receiveTime              machine.Time
+	// requestedSentBytes is sentBytes at the last receipt request. That request and its answer cross the link in order with the data.
+	requestedSentBytes uint64
+	// The last sample ended at these counts of the sender and of the relay.
+	sampledBytes, reportedBytes uint64
+	// discardsSample is set if the current sample began before restartSamples.
+	discardsSample bool
+}
+
+// lossMeter finds loss between a sender and its relays, by comparing its own counts with their receipts.
+type lossMeter struct {
+	// attachments is in the order of the next receipt requests.
+	attachments []*meteredAttachment
+	// lossySamples has one bit per sample, newest lowest.
+	lossySamples uint8
+}
+
+func (m *lossMeter) findAttachment(relay netip.AddrPort) *meteredAttachment {
+	for _, a := range m.attachments {
+		if a.relay == relay {
+			return a
+		}
+	}
+	return nil
+}
+
+func (m *lossMeter) removeAttachment(relay netip.AddrPort) {
+	m.attachments = slices.DeleteFunc(m.attachments, func(a *meteredAttachment) bool { return a.relay == relay })
+}
+
+func (m *lossMeter) recordSent(relay netip.AddrPort, datagram []byte) {
+	switch a, datagramType := m.findAttachment(relay), wire.Type(datagram[0]); {
+	case a == nil:
+	case datagramType.IsForwarded():
+		a.sentBytes += uint64(len(datagram))
+	case datagramType == wire.TypeReceiptRequest:
+		a.requestedSentBytes = a.sentBytes
+	}
+}
+
+func (m *lossMeter) recordReceived(now machine.Time, relay netip.AddrPort, datagram []byte) {
+	a := m.findAttachment(relay)
+	if wire.Type(datagram[0]).IsForwarded() {
+		if a != nil {
+			a.receivedBytes, a.receiveTime = a.receivedBytes+uint64(len(datagram)), now
+		}
+		return
+	}
+	switch signal, err := wire.ParseSignal(datagram); {
+	case err != nil:
+	case signal.Type == wire.TypeAttached && (a == nil || a.token != signal.Token):
+		m.removeAttachment(relay)
+		m.attachments = append(m.attachments[max(len(m.attachments)-maxSenderConnectionCount, 0):], &meteredAttachment{relay: relay, token: signal.Token})
+	case signal.Type == wire.TypeReceipt && a != nil && signal.Token == a.token:
+		m.addSample(a, signal.ReceivedBytes)
+	}
+}
+
+// addSample counts the difference in either direction: the relay has counted more if downloads lose packets, and less if uploads do.
+func (m *lossMeter) addSample(a *meteredAttachment, reportedBytes uint64) {
+	own, reported := a.requestedSentBytes+a.receivedBytes-a.sampledBytes, reportedBytes-a.reportedBytes
+	larger := max(own, reported)
+	if larger < minSampleBytes && !a.discardsSample {
+		return
+	}
+	a.sampledBytes, a.reportedBytes = a.sampledBytes+own, reportedBytes
+	if a.discardsSample {
+		a.discardsSample = false
+	} else if m.lossySamples <<= 1; larger-min(own, reported) >= max(larger/lossDivisor, wire.MaxDatagramSize/2) {
+		m.lossySamples++
+	}
+}
+
+// selectAttachment returns the attachment that has waited longest for a sample and has carried bytes since, or nil.
+func (m *lossMeter) selectAttachment() *meteredAttachment {
+	for index, a := range m.attachments {
+		if a.sentBytes+a.receivedBytes-a.sampledBytes >= wire.MaxDatagramSize {
+			m.attachments = append(slices.Delete(m.attachments, index, index+1), a)
+			return a
+		}
+	}
+	return nil
+}
+
+func (m *lossMeter) isLossy() bool { return bits.OnesCount8(m.lossySamples) >= minLossySampleCount }
+
+// restartSamples forgets all loss up to the next receipt of each attachment.
+func (m *lossMeter) restartSamples() {
+	m.lossySamples = 0
+	for _, a := range m.attachments {
+		a.discardsSample = true
+	}
+}

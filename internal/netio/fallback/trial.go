@@ -1,0 +1,117 @@
+package fallback
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	rateInterval = time.Second
+	// UDP may be policed if it loses packets at a rate between these bounds.
+	minPolicedRate = 16 * wire.Kbit
+	maxPolicedRate = 2500 * wire.Kbit
+	// sampleCountPerInterval receipts are requested per rateInterval at such a rate.
+	sampleCountPerInterval = 3
+	// Loss is lasting if new samples confirm it within confirmationTimeout. That of an outage is not.
+	confirmationTimeout = 10 * time.Second
+	// TCP wins a trial by reaching minTrialGain times the rate of UDP within trialDuration.
+	trialDuration = 8 * time.Second
+	minTrialGain  = 2.5
+	// A result holds for minResultDuration. That doubles whenever the next trial confirms it.
+	minResultDuration = time.Minute
+	maxResultDuration = time.Hour
+)
+
+type protocolState uint8
+
+const (
+	// stateUDP uses TCP only while no relay answers over UDP.
+	stateUDP protocolState = iota
+	stateTrial
+	stateTCP
+)
+
+// protocolTrial moves a sender to TCP where a network polices UDP. Only a trial tells a policer from a slow link with a short queue.
+type protocolTrial struct {
+	state protocolState
+	// endTime ends stateTrial and stateTCP. In stateUDP it is the earliest time of a trial.
+	endTime        machine.Time
+	lastResult     protocolState
+	resultDuration time.Duration
+	// lossTime is when loss was first seen, and udpRate the highest rate since.
+	lossTime machine.Time
+	udpRate  wire.Rate
+
+	// byteCount covers both directions and protocols since intervalStart.
+	byteCount     int64
+	intervalStart machine.Time
+}
+
+func (t *protocolTrial) setResult(now machine.Time, result protocolState) {
+	if result != t.lastResult {
+		t.resultDuration = 0
+	}
+	t.resultDuration = min(max(2*t.resultDuration, minResultDuration), maxResultDuration)
+	t.state, t.lastResult, t.endTime = result, result, now.Add(t.resultDuration)
+}
+
+func (w *SenderWrapper) prefersTCP() bool { return w.trial.state != stateUDP }
+
+// advanceTrial needs no timer, because a sender with relays has one of its own every second.
+func (w *SenderWrapper) advanceTrial(now machine.Time) {
+	t := &w.trial
+	if t.state == stateUDP && w.loss.isLossy() && now.Sub(t.lossTime) > confirmationTimeout {
+		t.lossTime, t.udpRate = now, 0
+		w.loss.restartSamples()
+		w.requestAllReceipts()
+		w.size.isSuspect = true
+	}
+	if now.Sub(t.intervalStart) < rateInterval {
+		return
+	}
+	rate := wire.ComputeRate(t.byteCount, now.Sub(t.intervalStart))
+	t.byteCount, t.intervalStart = 0, now
+	switch {
+	case t.state == stateUDP:
+		w.measureUDP(now, rate)
+	case t.state == stateTrial && rate >= t.udpRate.Scale(minTrialGain) && now.Sub(w.lastInputTime) < rateInterval:
+		w.logger.Warn("the network limits UDP; using TCP")
+		t.setResult(now, stateTCP)
+	case t.state == stateTrial && now >= t.endTime:
+		t.setResult(now, stateUDP)
+		w.loss.restartSamples()
+	case t.state == stateTCP && (now >= t.endTime || now.Sub(w.lastInputTime) >= trialDuration/2):
+		t.state, t.endTime = stateUDP, now
+	}
+}
+
+// requestAllReceipts also moves the attachments to TCP if that is active or preferred:
+// each relay challenges the request from the new address, and the sender answers.
+func (w *SenderWrapper) requestAllReceipts() {
+	for _, a := range w.loss.attachments {
+		w.Send(a.relay, buildReceiptRequest(a.token))
+	}
+}
+
+func (w *SenderWrapper) measureUDP(now machine.Time, rate wire.Rate) {
+	t := &w.trial
+	if t.udpRate = max(t.udpRate, rate); rate < minPolicedRate || rate > maxPolicedRate || now < t.endTime {
+		return
+	}
+	if w.loss.isLossy() && t.udpRate <= maxPolicedRate {
+		t.state, t.endTime = stateTrial, now.Add(trialDuration)
+		w.requestAllReceipts()
+		return
+	}
+	for range sampleCountPerInterval {
+		if a := w.loss.selectAttachment(); a != nil && w.byPeer[a.relay] == nil {
+			w.Send(a.relay, buildReceiptRequest(a.token))
+		}
+	}
+}
+
+func buildReceiptRequest(token wire.AttachToken) []byte {
+	return wire.Signal{Type: wire.TypeReceiptRequest, Token: token}.Append(nil)
+}
