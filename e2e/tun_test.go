@@ -21,6 +21,7 @@ import (
 const (
 	originIPv6         = "2001:db8:1::2"
 	networkStateScript = "ip rule; ip -6 rule; ip route show table all; nft list ruleset; cat /etc/resolv.conf"
+	sshCommand         = "ssh -F /dev/null -o LogLevel=error -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null"
 	addressScript      = "curl -fsS http://origin.test:8000/"
 )
 
@@ -101,7 +102,7 @@ func TestTUNCarriesUnconfiguredPrograms(t *testing.T) {
 		"dig +short origin.test TXT":             `"text" "text"`,
 		"dig unknown.test":                       "NXDOMAIN",
 		"dig +short @origin.test -4 origin.test": d.origin.ip.String(),
-		"ssh -F /dev/null -o StrictHostKeyChecking=no -o UserKnownHostsFile=/dev/null -4 origin.test address": gatewayIP,
+		sshCommand + " -4 origin.test address":   gatewayIP,
 	} {
 		requireText(t, d.user.runScript("%s", script), expected)
 	}

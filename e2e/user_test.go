@@ -144,3 +144,17 @@ func TestFastOpenReportsAFailedConnectAsAReset(t *testing.T) {
 	requireReadError(t, []net.Conn{conn}, syscall.ECONNRESET)
 	requireText(t, user.runScript("curl -si --proxy %s %s", defaultProxyAddress, d.origin.getAddress(81)), "502", "connection refused")
 }
+
+func TestSSHSessionsLeaveNoSessionAndNoMessage(t *testing.T) {
+	skipWithoutPrograms(t, "ssh")
+	d := newDeployment(newTopology(t), "eu")
+	d.origin.startSSHServer()
+	d.startPublicRelays(2)
+	user := d.addPublicHost()
+	user.environment = []string{"SHELL=/bin/sh", "LIRRA_INVITATION=" + d.operator.runScript("lirra network invite alice")}
+	// The count exceeds the burst of a directory's per-user rate limit.
+	if output := user.runScript("for run in $(seq 40); do %s -o ProxyCommand='lirra connect %%h %%p' %s address 2>&1 >/dev/null; done", sshCommand, d.origin.ip); output != "" {
+		t.Errorf("standard error has %q", output)
+	}
+	d.gateways[0].waitForOutput("curl -s 127.0.0.1:7482/metrics", "\nlirra_gateway_sessions 0\n")
+}

@@ -16,6 +16,9 @@ import (
 
 const overloadRetryDelay = 5 * time.Second
 
+// userRetryDelay refills the requests of one start. With its jitter it is shorter than the wait of an open.
+const userRetryDelay = 2 * time.Second
+
 var errUnauthorized = &discovery.StatusError{Code: http.StatusForbidden, Message: "the credential is invalid or revoked"}
 
 // routeRequest returns the response's body, which it may append to the empty buffer.
@@ -51,7 +54,7 @@ func (s *Server) admitUser(request *apiRequest) (wire.UserID, error) {
 		return 0, errUnauthorized
 	case !isWithinLimit:
 		s.metrics.refusals.Add(1)
-		return 0, &discovery.StatusError{Code: http.StatusTooManyRequests, Message: "the user's request rate is too high", RetryAfter: overloadRetryDelay}
+		return 0, &discovery.StatusError{Code: http.StatusTooManyRequests, Message: "the user's request rate is too high", RetryAfter: userRetryDelay}
 	case !s.limiter.admitRequest():
 		s.metrics.refusals.Add(1)
 		return 0, &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "the directory is overloaded", RetryAfter: overloadRetryDelay}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"strings"
+	"syscall"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -87,7 +88,11 @@ func newConnectCommand(p *cmdline.Program) *cobra.Command {
 				p.LogLevel = slog.LevelWarn // Standard error is the terminal of the ssh session.
 			}
 			node.Logger = p.NewLogger(command)
-			return settings.ConnectStreams(command.Context(), node, target, os.Stdin, os.Stdout)
+			err = settings.ConnectStreams(command.Context(), node, target, os.Stdin, os.Stdout)
+			if err != nil && command.Context().Err() != nil || errors.Is(err, syscall.EPIPE) {
+				return cmdline.ErrSilent // ssh ends every session by closing the pipes and sending SIGHUP.
+			}
+			return err
 		},
 	}
 	addClientFlags(command.Flags(), &settings)

@@ -29,6 +29,9 @@ const (
 	TableAnnotation = "table"
 )
 
+// ErrSilent makes a command fail without a message.
+var ErrSilent = errors.New("the command was interrupted")
+
 // Features is what distinguishes one lirra program from another.
 type Features struct {
 	// Hint is one sentence for the help text.
@@ -69,6 +72,8 @@ func Run(version string, features Features) int {
 	switch {
 	case err == nil:
 		return 0
+	case errors.Is(err, ErrSilent):
+		return exitFailure
 	case p.isConfigured:
 		printFailure(fmt.Sprintf("%s: %v", command.CommandPath(), err))
 		return exitFailure

@@ -3,11 +3,11 @@ package relayapp
 import (
 	"context"
 	"net/http"
+	"runtime"
 	"runtime/debug"
 
 	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/app/statuspage"
-	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/volunteer"
 )
 
@@ -25,7 +25,8 @@ func (*RelayConfig) GetRole() lifecycle.Role { return lifecycle.RoleRelay }
 
 // StartService implements lifecycle.RoleConfig.
 func (c *RelayConfig) StartService(_ context.Context, node lifecycle.NodeConfig) (*lifecycle.Service, error) {
-	netio.ReserveProcessors(1)
+	// One processor runs the event loop. Each further one has allocation caches and a collector thread.
+	runtime.GOMAXPROCS(2)
 	debug.SetGCPercent(lifecycle.DataPathGCPercent)
 	config := volunteer.Config(*c)
 	config.StateDirectory, config.ListenAddress, config.Logger = node.StateDirectory, node.ListenAddress, node.Logger

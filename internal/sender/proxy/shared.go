@@ -35,6 +35,8 @@ type messageStream struct {
 	encoder *gob.Encoder
 	decoder *gob.Decoder
 	unread  streamMessage
+	// buffer is the reused storage of unread.Data.
+	buffer []byte
 }
 
 func newMessageStream(conn net.Conn) *messageStream {
@@ -43,12 +45,13 @@ func newMessageStream(conn net.Conn) *messageStream {
 
 // receiveMessage replaces s.unread, and returns the failure that the message reports.
 func (s *messageStream) receiveMessage() error {
-	s.unread = streamMessage{}
+	s.unread = streamMessage{Data: s.buffer[:0]}
 	if s.decoder.Decode(&s.unread) != nil {
 		return errors.New("the connection to the running sender has broken")
 	} else if s.unread.Failure != "" {
 		return errors.New(s.unread.Failure)
 	}
+	s.buffer = s.unread.Data
 	return nil
 }
 

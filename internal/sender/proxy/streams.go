@@ -9,6 +9,8 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
+const streamBufferSize = 256 << 10
+
 // RelayStreams connects input and output to target, as ssh's ProxyCommand expects.
 // It closes output only after the origin's last byte, and returns nil only once both
 // directions are delivered in full. After an error, a Read of input may still be pending.
@@ -27,13 +29,15 @@ type streamFlow interface {
 func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output io.WriteCloser) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	defer conn.Abort()
 	context.AfterFunc(ctx, conn.Abort)
 	go func() {
-		if _, err := io.Copy(conn, inputReader{input, fail}); err == nil {
+		if _, err := io.CopyBuffer(conn, inputReader{input, fail}, make([]byte, streamBufferSize)); err == nil {
 			_ = conn.CloseWrite()
 		}
 	}()
-	if _, err = io.Copy(output, conn); err == nil {
+	// The ReadFrom method of a file would use a smaller buffer.
+	if _, err = io.CopyBuffer(struct{ io.Writer }{output}, conn, make([]byte, streamBufferSize)); err == nil {
 		err = output.Close()
 	}
 	if err == nil {
