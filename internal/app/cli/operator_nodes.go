@@ -51,7 +51,7 @@ SIGTERM or SIGINT starts a drain: users move to other gateways, and open flows g
 	flags.Var(config.NewList(&settings.EgressAllow, "CIDR,...", config.ParsePrefix), "egress-allow", "private or local prefixes that users may reach")
 	flags.Var(config.NewCount(&limits.MaxFlowCount, 200_000, 1, math.MaxInt32), "max-flows", "limit on open flows; lowered to fit the descriptor limit")
 	flags.Var(config.NewCount(&limits.MaxSessionCount, 100_000, 1, math.MaxInt32), "max-sessions", "limit on sessions")
-	flags.Var(config.NewCount(&limits.MaxUserFlowCount, 2048, 1, math.MaxInt32), "max-user-flows", "limit on one user's open flows")
+	flags.Var(config.NewCount(&limits.MaxUserFlowCount, 2048, 1, math.MaxInt32), "max-user-flows", "limit on one user's open flows; each of the user's senders can have at most 4096")
 	flags.Var(config.NewValue((*int64)(&limits.UserRate), "RATE", "unlimited", config.ParseRate), "user-rate", "limit on one user's rate, both directions together")
 	flags.Var(config.NewValue(&limits.MemoryBytes, "SIZE", "4GiB", parseBufferMemory), "buffer-memory", "limit on the memory in flow buffers")
 	config.AddBoolean(flags, &settings.SeparateAddresses, "separate-addresses", false, "treat relays that share an IP address as unrelated; only for test networks")

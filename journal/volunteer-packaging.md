@@ -1,0 +1,35 @@
+# Packaging for routers, laptops and phones
+
+## A relay in 9 MB
+
+Stripped mipsle programs, from 15 MB. All use VictoriaMetrics/metrics instead of client_golang, and omit HTTP/2.
+
+| Option | MB |
+|---|---|
+| The same packages, and the linker drops unused commands | 10.42 |
+| That, without inlining | 9.50 |
+| That, without pprof | 9.04 |
+| Its own packages, without pprof | 9.44 |
+| That, with inlining only in the runtime and the forwarding path (chosen) | 8.78 |
+| That, without any inlining | 8.72 |
+
+The linker keeps the initializers of unused packages: nftables, gob and the IDNA tables cost 0.3 MB. A build tag did the same as the package split, but needed a line in
+about 30 files, and every new file could break it. The speed lost to less inlining is not measured.
+
+The library has no help texts, so `admin.Samples` writes the `lirra_*` metrics, and the library the `go_*` and `process_*` ones.
+
+## Memory
+
+| Build and load | Peak RSS, MiB |
+|---|---|
+| 386, 20 Mbit/s | 9.4 |
+| amd64, 20 Mbit/s | 11.9 |
+| amd64, short requests, before `GOMAXPROCS` was limited to 2 on 32 cores | 12.8 |
+| amd64, over 1 Gbit/s | 13.5 to 14.7 |
+
+## Other decisions
+
+- Packages come from `tar` and `dpkg-deb`. nfpm would add its build time to every CI run, and its configuration would be as long.
+- `lirra service` copies the program, so that a privileged service never runs a file that a user can replace. Settings go into a private file, because units are world-readable.
+- A phone's relay starts paused, and runs only while charging on an unmetered network. An application that forgets `SetConditions` then costs its user nothing.
+- gobind exits with 0 when it skips a declaration. CI searches its output, and a function with an `[]int` parameter made that check fail.
