@@ -20,7 +20,7 @@ The rejected options were reasoned about and not built, unless a commit is named
 | User ID | A hash of the issuer and a keyed hash of the name | Random IDs: after a restored `users.json`, `revoke` succeeded and revoked nothing. An issuer prefix: random IDs of version 1 fall into it |
 | Root rotation | Each key commits to its successor's hash, and strings hold a digest of the chain | A string with only the current key: its thief could prepend links and outrank the successor |
 | Disk | Apply at once, write in the background. Only `publish` waits for a disk | Write first, as before |
-| Download limit at a replica | None | A limit on concurrent downloads. 100 kB fit into a socket buffer, so it would bound little, and slow anonymous readers could block first starts |
+| Download limit at a replica | 512 updates at a time, each counted until its client disconnects. Half of the slots take only one per source, and first starts are exempt | A plain semaphore around the write: 100 kB fit into a socket buffer, and one slow reader could block everyone. The uploads had such a semaphore, so four stalled connections blocked every `publish` above 8 KiB |
 
 ## Wrong guesses
 

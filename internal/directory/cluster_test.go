@@ -74,9 +74,16 @@ func (c *cluster) startReplicaWithStore(index int, store *identity.ManifestStore
 	c.t.Cleanup(c.replicas[index].stop)
 }
 
+func (c *cluster) uploadManifest(index int, signed []byte) error {
+	replica := discovery.NewReplica(c.Manifest.Directories[index], "", nil)
+	defer replica.Close()
+	_, err := replica.Call(c.t.Context(), http.MethodPut, discovery.ManifestPath, signed)
+	return err
+}
+
 func (c *cluster) publishManifest(index int, signed []byte) {
 	c.t.Helper()
-	if err := discovery.PublishManifest(c.t.Context(), c.Manifest.Directories[index], signed); err != nil {
+	if err := c.uploadManifest(index, signed); err != nil {
 		c.t.Fatal(err)
 	}
 }

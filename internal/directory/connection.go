@@ -47,6 +47,8 @@ type connection struct {
 	reader        *bufio.Reader
 	headerLimiter io.LimitedReader
 	gateway       verifiedGateway
+	// endTransfer releases the slot of the last admitTransfer. It is idempotent.
+	endTransfer func()
 }
 
 // apiRequest is a request whose body may not have been read.
@@ -58,13 +60,14 @@ type apiRequest struct {
 }
 
 func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
-	c := &connection{socket: socket, stream: tls.Server(socket.Conn, s.tlsConfig)}
+	c := &connection{socket: socket, stream: tls.Server(socket.Conn, s.tlsConfig), endTransfer: func() {}}
 	defer func() {
 		if value := recover(); value != nil {
 			s.config.Logger.Error("panic while serving a connection", "panic", value, "stack", string(debug.Stack()))
 		}
 		_ = c.stream.Close() // It fails if the client has closed the connection.
 		s.sockets.removeSocket(socket)
+		c.endTransfer()
 	}()
 	if c.setTimeout(discovery.StallTimeout); !s.admission.admitConnection(socket.Conn) {
 		s.metrics.refusals.Add(1)
@@ -87,7 +90,7 @@ func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
 // serveRequest answers the next request, and reports whether the connection can carry another.
 func (s *Server) serveRequest(ctx context.Context, c *connection) bool {
 	request, err := c.readRequest()
-	if err != nil && !errors.Is(err, errMalformedRequest) {
+	if c.endTransfer(); err != nil && !errors.Is(err, errMalformedRequest) {
 		return false
 	}
 	buffer := bufferPool.Get().(*[bufferSize]byte)

@@ -8,26 +8,28 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 )
 
-// maxUploadBytes bounds the manifest uploads in progress, which anyone may start.
-const maxUploadBytes = 4 * identity.MaxManifestSize
+const (
+	// maxUploadCount bounds the large manifest uploads in progress, which anyone may start.
+	maxUploadCount = 8
+	// maxUpdateCount bounds the downloads of senders and relays that have an older manifest, and can therefore wait.
+	maxUpdateCount = 512
+)
 
 // manifestDownloads holds the compressed forms of one manifest, which are built at their first use.
 type manifestDownloads struct{ getPublic, getWithPolicy func() []byte }
 
 // manifestService serves the endpoints through which the manifest and the policy spread.
 type manifestService struct {
-	uploadBytes *semaphore.Weighted
-	downloads   atomic.Pointer[manifestDownloads]
+	uploads, updates *transferLimiter
+	downloads        atomic.Pointer[manifestDownloads]
 }
 
 func newManifestService(store *identity.ManifestStore) *manifestService {
-	service := &manifestService{uploadBytes: semaphore.NewWeighted(maxUploadBytes)}
+	service := &manifestService{uploads: newTransferLimiter(maxUploadCount), updates: newTransferLimiter(maxUpdateCount)}
 	store.Subscribe(func(*identity.Manifest) {
 		signed := store.GetSigned()
 		service.downloads.Store(&manifestDownloads{
@@ -51,24 +53,28 @@ func (s *Server) getNewerManifest(request *apiRequest) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if revision, err := strconv.ParseUint(string(body), 10, 64); err == nil && revision >= s.config.Store.Get().GetRevision() {
+	switch revision, err := strconv.ParseUint(string(body), 10, 64); {
+	case err == nil && revision >= s.config.Store.Get().GetRevision():
 		return nil, nil
-	}
-	if s.isOperator(request) {
+	case s.isOperator(request):
 		return s.manifests.downloads.Load().getWithPolicy(), nil
+	case revision > 0:
+		if err := request.connection.admitTransfer(s.manifests.updates); err != nil {
+			s.metrics.refusals.Add(1)
+			return nil, err
+		}
 	}
 	return s.manifests.downloads.Load().getPublic(), nil
 }
 
 // storeManifest succeeds only once the manifest is durable, because `publish` counts the successes.
 func (s *Server) storeManifest(request *apiRequest) error {
-	size, store, isOperator := min(max(request.ContentLength, 0), identity.MaxManifestSize), s.config.Store, s.isOperator(request)
-	// Operator nodes are exempt, so that stalled anonymous uploads cannot keep a manifest from spreading.
-	if size > discovery.MaxRequestSize && !isOperator {
-		if !s.manifests.uploadBytes.TryAcquire(size) {
-			return &discovery.StatusError{Code: http.StatusServiceUnavailable, Message: "too many manifest uploads are in progress", RetryAfter: overloadRetryDelay}
+	store := s.config.Store
+	// The operator is exempt, so that stalled anonymous uploads cannot keep a revocation from spreading.
+	if request.ContentLength > discovery.MaxRequestSize && !s.isOperator(request) {
+		if err := request.connection.admitTransfer(s.manifests.uploads); err != nil {
+			return err
 		}
-		defer s.manifests.uploadBytes.Release(size)
 	}
 	body, err := request.readBody(identity.MaxManifestSize)
 	if err != nil {
@@ -87,8 +93,8 @@ func (s *Server) storeManifest(request *apiRequest) error {
 	}
 	if err := store.Overrule(body, decided); errors.Is(err, identity.ErrConflict) {
 		return &discovery.StatusError{Code: http.StatusConflict, Message: err.Error()}
-	} else if err != nil || isOperator {
-		return err // A node that passes on a manifest must not wait for this disk.
+	} else if err != nil || request.URL.Query().Has(discovery.AsyncParameter) {
+		return err
 	}
 	if err := store.Flush(); err != nil {
 		s.config.Logger.Warn("cannot store the manifest", "error", err)

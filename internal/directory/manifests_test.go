@@ -93,7 +93,7 @@ func TestPublishNeedsADurableMajorityAndRefusesForks(t *testing.T) {
 	if err := c.publishToMajority(c.SignRevocation(published, 10)); err == nil || !identitytest.IsRevoked(c.replicas[2].store.Get(), 10) {
 		t.Errorf("one durable copy of three returned %v, expected an error although both replicas apply the change", err)
 	}
-	if discovery.PublishManifest(t.Context(), c.Manifest.Directories[0], identity.StripPolicy(c.SignChange(published, c.RotateRoot))) == nil {
+	if c.uploadManifest(0, identity.StripPolicy(c.SignChange(published, c.RotateRoot))) == nil {
 		t.Error("a replica accepted a manifest without its policy")
 	}
 }

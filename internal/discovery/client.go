@@ -6,14 +6,19 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"time"
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
-// maxReplicaAttempts bounds the load that one request adds while replicas fail.
-const maxReplicaAttempts = 3
+const (
+	// maxReplicaAttempts bounds the load that one request adds while replicas fail.
+	maxReplicaAttempts = 3
+	// downloadJitterPerGateway spreads the downloads of an announced manifest in proportion to the network's size.
+	downloadJitterPerGateway = 250 * time.Millisecond
+)
 
 // Client implements Directory over HTTPS. It holds no connection or goroutine between requests.
 type Client struct {
@@ -44,8 +49,9 @@ func (c *Client) post(path string, body []byte) ([]byte, error) {
 		content, err := replica.Call(ctx, http.MethodPost, path, body)
 		if errors.Is(err, errUnexpectedKey) {
 			c.store.Announce(c.store.Get().GetRevision() + 1)
-		} else if refusal, isRefusal := errors.AsType[*StatusError](err); !isRefusal || refusal.RetryAfter == 0 {
-			c.store.Announce(replica.revision.Load()) // An overloaded replica is spared the download.
+		} else if revision := replica.revision.Load(); revision > c.store.Get().GetRevision() && getRetryDelay(err) == 0 {
+			jitter := rand.N(downloadJitterPerGateway * time.Duration(1+len(c.store.Get().Gateways)))
+			time.AfterFunc(jitter, func() { c.store.Announce(revision) })
 		}
 		return content, err
 	}, func(err error) bool {
@@ -67,8 +73,9 @@ func (c *Client) Lookup(request LookupRequest, done func(now machine.Time, respo
 		content, err := c.post(LookupPath, request.Append(nil))
 		if err == nil {
 			response, err = ParseLookupResponse(content)
-		} else if refusal, isRefusal := errors.AsType[*StatusError](err); isRefusal {
-			response.RetryAfter = refusal.RetryAfter
+		}
+		if response.RetryAfter = getRetryDelay(err); response.Gateway != 0 && c.store.Get().FindGateway(response.Gateway) == nil {
+			c.store.Announce(c.store.Get().GetRevision() + 1) // The sender cannot connect before the download.
 		}
 		c.host.Post(func(now machine.Time) { done(now, response, err) })
 	}()

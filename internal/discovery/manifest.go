@@ -97,7 +97,10 @@ func (f ManifestFetcher) Fetch(ctx context.Context) error {
 			}
 		}
 		return struct{}{}, err
-	}, func(error) bool { return false })
+	}, func(err error) bool {
+		// An overload would spread to the other replicas, but an unauthenticated refusal must not prevent failover.
+		return getRetryDelay(err) > 0 && !errors.Is(err, ErrHandshakeRefused)
+	})
 	return err
 }
 
@@ -141,7 +144,7 @@ func (f ManifestFetcher) Poll(ctx context.Context, isUrgent func() bool, logger 
 		select {
 		case <-ctx.Done():
 		case _, isAnnounced = <-announcements:
-		case <-time.After(delay/2 + rand.N(delay)):
+		case <-time.After(getRetryDelay(lastError) + delay/2 + rand.N(delay)):
 			f.Store.RetryWrite()
 		}
 	}

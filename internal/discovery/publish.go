@@ -13,8 +13,13 @@ import (
 	"lirra.example/lirra/internal/identity"
 )
 
-// ForceParameter is the query parameter that lets a key rotation replace a manifest from which it does not descend.
-const ForceParameter = "force"
+// The query parameters of a manifest upload.
+const (
+	// ForceParameter lets a key rotation replace a manifest from which it does not descend.
+	ForceParameter = "force"
+	// AsyncParameter asks for the response before the disk has the manifest.
+	AsyncParameter = "async"
+)
 
 // minorityDelay is how long a command waits for the other directories once more than half have succeeded.
 const minorityDelay = 2 * time.Second
@@ -55,22 +60,22 @@ func parseVersion(content []byte, err error) (version identity.Version, _ error)
 	return version, err
 }
 
-// PublishManifest uploads a signed manifest to one directory. It succeeds once the directory's disk holds it.
-func PublishManifest(ctx context.Context, directory identity.DirectoryEntry, signed []byte) error {
-	return uploadManifest(ctx, directory, ManifestPath, signed)
-}
-
-func uploadManifest(ctx context.Context, directory identity.DirectoryEntry, path string, signed []byte) error {
-	replica := NewReplica(directory, "", nil)
-	defer replica.Close()
-	_, err := replica.Call(ctx, http.MethodPut, path, signed)
-	return err
+// uploadManifest succeeds once the directory's disk holds signed. Only an upload with one of the directory's
+// current operator keys is exempt from its limit, so a refused one is repeated with each of keys.
+func uploadManifest(ctx context.Context, directory identity.DirectoryEntry, path string, signed []byte, keys []ed25519.PrivateKey) error {
+	for authorization := ""; ; authorization, keys = BuildOperatorAuthorization(keys[0], directory.SigningKey), keys[1:] {
+		replica := NewReplica(directory, authorization, nil)
+		_, err := replica.Call(ctx, http.MethodPut, path, signed)
+		if replica.Close(); getRetryDelay(err) == 0 || len(keys) == 0 {
+			return err
+		}
+	}
 }
 
 // PublishToMajority uploads signed, which encodes manifest, and returns the result of each of its directories.
 // It uploads nothing unless more than half of them hold predecessors, so a change that was once published stays.
 // isForced omits that check; each directory still refuses a conflict that no key rotation outranks.
-func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed []byte, isForced bool) ([]error, error) {
+func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed []byte, isForced bool, keys ...ed25519.PrivateKey) ([]error, error) {
 	directories := manifest.Directories
 	checks, err := askMajority(ctx, len(directories), "can accept it", func(ctx context.Context, index int) error {
 		replica := NewReplica(directories[index], "", nil)
@@ -95,7 +100,7 @@ func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed 
 		if checks[index] != nil {
 			return checks[index]
 		}
-		return uploadManifest(ctx, directories[index], fmt.Sprintf("%s?%s=%t", ManifestPath, ForceParameter, isForced), signed)
+		return uploadManifest(ctx, directories[index], fmt.Sprintf("%s?%s=%t", ManifestPath, ForceParameter, isForced), signed, keys)
 	})
 	if err != nil {
 		err = fmt.Errorf("manifest %d may or may not take effect: %w", manifest.GetLatestSerial(), err)

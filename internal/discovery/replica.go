@@ -29,6 +29,14 @@ func (e *StatusError) Error() string {
 	return fmt.Sprintf("directory answered %d: %q", e.Code, e.Message)
 }
 
+// getRetryDelay returns zero unless err is a refusal for overload.
+func getRetryDelay(err error) time.Duration {
+	if refusal, isRefusal := errors.AsType[*StatusError](err); isRefusal {
+		return refusal.RetryAfter
+	}
+	return 0
+}
+
 // ErrHandshakeRefused is a saturated directory's refusal of a new connection. It is not authenticated.
 var ErrHandshakeRefused = &StatusError{Code: http.StatusServiceUnavailable, Message: "the TLS handshake was refused, as under overload", RetryAfter: 5 * time.Second}
 

@@ -127,7 +127,7 @@ func (r *Replicator) reconcile(ctx context.Context, replica *Replica, version id
 		if version == own {
 			return nil
 		}
-		_, err := replica.Call(ctx, http.MethodPut, ManifestPath, r.store.GetSigned())
+		_, err := replica.Call(ctx, http.MethodPut, ManifestPath+"?"+AsyncParameter, r.store.GetSigned())
 		return err
 	case isMajority:
 		return r.download(ctx, replica, manifest, version)

@@ -45,7 +45,7 @@ func publishManifest(ctx context.Context, output io.Writer, path, storedPath str
 		return fmt.Errorf("%w: %s has serial %d and %s has %d; omit --manifest to publish the latter",
 			identity.ErrOutdatedManifest, path, manifest.GetLatestSerial(), storedPath, stored.GetLatestSerial())
 	}
-	results, err := discovery.PublishToMajority(ctx, manifest, signed, isForced)
+	results, err := discovery.PublishToMajority(ctx, manifest, signed, isForced, operator.ListSigningKeys(filepath.Dir(storedPath))...)
 	for index, directory := range manifest.Directories {
 		if results[index] != nil {
 			fmt.Fprintf(output, "%s: failed: %v\n", directory.Name, results[index])
@@ -67,7 +67,7 @@ func (n *networkCommands) newPullCommand() *cobra.Command {
 			if path != "" {
 				signed, err = os.ReadFile(path)
 			} else {
-				signed, err = discovery.FetchPublished(command.Context(), network.GetManifest(), network.ListSigningKeys())
+				signed, err = discovery.FetchPublished(command.Context(), network.GetManifest(), operator.ListSigningKeys(n.stateDirectory))
 			}
 			if err != nil {
 				return err

@@ -27,7 +27,7 @@ func (n *networkCommands) newReportCommands() []*cobra.Command {
 }
 
 // fetchReport asks the running network, and adds the names of the users who were invited here.
-func fetchReport(command *cobra.Command, network *operator.Network, query discovery.ReportQuery) (discovery.Report, error) {
+func (n *networkCommands) fetchReport(command *cobra.Command, network *operator.Network, query discovery.ReportQuery) (discovery.Report, error) {
 	users, err := network.ListUsers()
 	if err != nil {
 		return discovery.Report{}, err
@@ -36,7 +36,7 @@ func fetchReport(command *cobra.Command, network *operator.Network, query discov
 	for _, user := range users {
 		names[user.ID] = user.Name
 	}
-	report, err := discovery.FetchReport(command.Context(), network.GetManifest(), network.ListSigningKeys(), query)
+	report, err := discovery.FetchReport(command.Context(), network.GetManifest(), operator.ListSigningKeys(n.stateDirectory), query)
 	for _, list := range [][]discovery.UserReport{report.Users, report.HeaviestUsers, report.SlowestUsers, report.SharedUsers} {
 		for index := range list {
 			list[index].Name = names[list[index].User]
@@ -66,7 +66,7 @@ func (n *networkCommands) newRankingCommand(name, summary string, buildTables fu
 	var query discovery.ReportQuery
 	var printsJSON bool
 	command := n.newCommand(name, summary, cobra.NoArgs, func(command *cobra.Command, network *operator.Network, _ []string) error {
-		report, err := fetchReport(command, network, query)
+		report, err := n.fetchReport(command, network, query)
 		if err != nil {
 			return err
 		} else if printsJSON {
@@ -90,7 +90,7 @@ func (n *networkCommands) newUserCommand() *cobra.Command {
 		for _, user := range groups[0] {
 			query.Users = slices.Compact(append(query.Users, user.ID))
 		}
-		report, err := fetchReport(command, network, query)
+		report, err := n.fetchReport(command, network, query)
 		if err != nil {
 			return err
 		} else if printsJSON {

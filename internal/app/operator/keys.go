@@ -67,10 +67,10 @@ func (n *Network) loadKey(role keyRole, manifest *identity.Manifest) (_ ed25519.
 	return key.Signing, err
 }
 
-// ListSigningKeys returns the root keys and policy keys in the state directory, including replaced ones.
-func (n *Network) ListSigningKeys() (keys []ed25519.PrivateKey) {
+// ListSigningKeys returns the root keys and policy keys in directory, including replaced ones.
+func ListSigningKeys(directory string) (keys []ed25519.PrivateKey) {
 	for _, name := range []string{PolicyKeyFileName, RootKeyFileName, PolicyKeyFileName + oldSuffix, RootKeyFileName + oldSuffix} {
-		if key, err := identity.LoadNodeKey(n.getPath(name)); err == nil {
+		if key, err := identity.LoadNodeKey(filepath.Join(directory, name)); err == nil {
 			keys = append(keys, key.Signing)
 		}
 	}
