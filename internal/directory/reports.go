@@ -109,18 +109,19 @@ func (s *Server) answerReportRequest(ctx context.Context, request *apiRequest) (
 	return json.Marshal(s.FetchReport(ctx, query))
 }
 
-// pollQueries holds the request until a query awaits the gateway, for at most discovery.IntroductionPollDuration.
+// pollQueries holds each request but a gateway's first until a query awaits it, for at most discovery.IntroductionPollDuration.
 func (s *Server) pollQueries(ctx context.Context, request *apiRequest) ([]byte, error) {
 	gateway, err := s.identifyPoller(request)
 	if err != nil {
 		return nil, err
 	}
-	var answers map[discovery.QueryID]discovery.Report
-	if err := request.readJSON(discovery.MaxTableSize, &answers); err != nil {
+	var poll discovery.QueryPoll
+	if err := request.readJSON(discovery.MaxTableSize, &poll); err != nil {
 		return nil, err
 	}
-	queries, added := s.queries.exchangeAnswers(gateway, answers)
-	if len(queries) == 0 {
+	s.sources.SetSources(gateway, poll.Sources)
+	queries, added := s.queries.exchangeAnswers(gateway, poll.Answers)
+	if len(queries) == 0 && poll.SourceCursor != 0 {
 		select {
 		case <-added:
 			queries, _ = s.queries.exchangeAnswers(gateway, nil)
@@ -128,5 +129,5 @@ func (s *Server) pollQueries(ctx context.Context, request *apiRequest) ([]byte, 
 		case <-time.After(discovery.IntroductionPollDuration):
 		}
 	}
-	return json.Marshal(queries)
+	return json.Marshal(discovery.QueryBatch{Queries: queries, SourceUpdate: s.sources.GetUpdate(poll.SourceCursor)})
 }

@@ -3,7 +3,9 @@ package directory_test
 import (
 	"crypto/ed25519"
 	"net/http"
+	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
 
 	"lirra.example/lirra/internal/discovery"
@@ -46,5 +48,22 @@ func TestReportMergesAllGatewaysAndNeedsAnOperatorKey(t *testing.T) {
 			status, _ := c.connectReplica(0, authorization)(http.MethodPost, path, []byte("{}"))
 			expectStatus(t, path, status, http.StatusForbidden)
 		}
+	}
+}
+
+func TestGatewaysLearnEachOthersSources(t *testing.T) {
+	c := startCluster(t, 0)
+	for index := range 2 {
+		publisher := discovery.Publisher{
+			Gateway: c.Manifest.Gateways[index].ID, Key: c.Gateways[index], Store: c.NewStore(currentSerial), AllSources: discovery.NewSourceTable(),
+			ListOwnSources:      func() []netip.Addr { return []netip.Addr{netip.AddrFrom4([4]byte{192, 0, 2, byte(index)})} },
+			BuildTable:          func() (discovery.CellTable, bool) { return discovery.CellTable{}, false },
+			BuildReport:         func(discovery.ReportQuery) discovery.Report { return discovery.Report{} },
+			HandleIntroductions: func([]discovery.Introduction) {},
+		}
+		c.startTask(publisher.Run)
+		c.waitUntil("the gateway has the first one's source", func() bool {
+			return slices.Equal(publisher.AllSources.GetUpdate(0).Sources[c.Manifest.Gateways[0].ID], []netip.Addr{netip.MustParseAddr("192.0.2.0")})
+		})
 	}
 }

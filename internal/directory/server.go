@@ -18,6 +18,7 @@ import (
 	"sync"
 	"time"
 
+	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/nat"
@@ -61,6 +62,7 @@ type Server struct {
 	cells     *CellCache
 	instances *instanceTable
 	queries   *queryBroker
+	sources   *discovery.SourceTable
 	users     userTable
 	metrics   metrics
 	history   history
@@ -77,6 +79,7 @@ func Listen(config Config) (*Server, error) {
 		sockets:   newSocketTable(cmp.Or(config.MaxConnectionCount, DefaultMaxConnectionCount)),
 		cells:     NewCellCache(getMonotonicTime),
 		manifests: newManifestService(config.Store),
+		sources:   discovery.NewSourceTable(),
 	}
 	server.instances, server.queries = newInstanceTable(server.sockets), newQueryBroker()
 	template := &x509.Certificate{NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}

@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"log/slog"
 	"net/http"
+	"net/netip"
 	"reflect"
 	"slices"
 	"strconv"
@@ -42,6 +43,9 @@ type Publisher struct {
 	HandlePushError func(err error)
 	// BuildReport, unless nil, answers the operator's queries.
 	BuildReport func(query ReportQuery) Report
+	// ListOwnSources provides this gateway's entry of AllSources, which receives those of all gateways. Both may be nil.
+	ListOwnSources func() []netip.Addr
+	AllSources     *SourceTable
 
 	// instanceQuery is the URL query that identifies this process.
 	instanceQuery string

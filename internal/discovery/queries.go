@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"net/netip"
 
 	"lirra.example/lirra/internal/identity"
 )
@@ -20,18 +21,41 @@ const (
 // QueryID identifies a ReportQuery at one directory.
 type QueryID uint64
 
-// answerQueries polls one directory for queries until ctx ends.
+// QueryPoll is a gateway's request at QueriesPath.
+type QueryPoll struct {
+	Answers map[QueryID]Report `json:"answers,omitempty"`
+	// Sources are the gateway's own, and SourceCursor is that of the last response.
+	Sources      []netip.Addr `json:"sources,omitempty"`
+	SourceCursor SourceCursor `json:"source_cursor,string"`
+}
+
+// QueryBatch answers a QueryPoll.
+type QueryBatch struct {
+	Queries map[QueryID]ReportQuery `json:"queries,omitempty"`
+	SourceUpdate
+}
+
+// answerQueries polls one directory for queries and for the other gateways' sources until ctx ends.
 func (p Publisher) answerQueries(ctx context.Context, replica *Replica) {
 	defer replica.Close()
-	poll := repeatedCall{replica: replica, holdDuration: IntroductionPollDuration}
-	for answers := map[QueryID]Report{}; p.BuildReport != nil && ctx.Err() == nil; {
-		var queries map[QueryID]ReportQuery
-		if exchangeJSON(ctx, poll.send, QueriesPath+p.instanceQuery, answers, &queries) != nil {
-			sleep(ctx, PushInterval)
+	call := repeatedCall{replica: replica, holdDuration: IntroductionPollDuration}
+	for poll := (QueryPoll{Answers: map[QueryID]Report{}}); p.BuildReport != nil && ctx.Err() == nil; {
+		if p.ListOwnSources != nil {
+			poll.Sources = p.ListOwnSources()
 		}
-		clear(answers)
-		for id, query := range queries {
-			answers[id] = p.BuildReport(query)
+		var batch QueryBatch
+		if exchangeJSON(ctx, call.send, QueriesPath+p.instanceQuery, poll, &batch) != nil {
+			sleep(ctx, PushInterval)
+			continue
+		}
+		clear(poll.Answers)
+		for id, query := range batch.Queries {
+			poll.Answers[id] = p.BuildReport(query)
+		}
+		if poll.SourceCursor = batch.Cursor; p.AllSources != nil {
+			for gateway, addresses := range batch.Sources {
+				p.AllSources.SetSources(gateway, addresses)
+			}
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (n *networkCommands) newPolicyCommands() []*cobra.Command {
 	return []*cobra.Command{
 		n.newRestrictionCommand("ban", "Keep relays out of the network", banEntry, operator.ParseBan, false),
 		n.newRestrictionCommand("unban", "Reverse 'ban'", banEntry, operator.ParseBan, true),
-		n.newRestrictionCommand("deny", "Refuse new flows to destinations", denyEntry, operator.ParseDenial, false),
+		n.newRestrictionCommand("deny", "End and refuse the flows to destinations", denyEntry, operator.ParseDenial, false),
 		n.newRestrictionCommand("undeny", "Reverse 'deny'", denyEntry, operator.ParseDenial, true),
 		n.newEditCommand("set-flow-log {RETENTION | off}", "Make gateways log who connects where for a time such as 7d; users' status says so", cobra.ExactArgs(1), setFlowLog),
 		n.newSetReleaseCommand(),

@@ -58,12 +58,14 @@ func (*GatewayConfig) GetRole() lifecycle.Role { return lifecycle.RoleGateway }
 // gatewayService runs a gateway under one manifest entry.
 type gatewayService struct {
 	*operatorIdentity
-	config  GatewayConfig
-	address netip.AddrPort
-	entry   identity.GatewayEntry
-	flowLog *flowlog.Log
-	loops   []*netio.Loop
-	gateway *gateway.Gateway
+	config     GatewayConfig
+	address    netip.AddrPort
+	entry      identity.GatewayEntry
+	flowLog    *flowlog.Log
+	loops      []*netio.Loop
+	gateway    *gateway.Gateway
+	dialers    []*egress.Dialer
+	allSources *discovery.SourceTable
 	// summary belongs to the latest table, and pushTime to the latest one that a directory accepted.
 	summary  atomic.Pointer[discovery.CellSummary]
 	pushTime atomic.Int64
@@ -107,6 +109,9 @@ func (s *gatewayService) close() error {
 
 func (s *gatewayService) applyManifest() {
 	s.loops[0].Post(func(machine.Time) { s.gateway.SetManifest(s.store.Get()) })
+	for _, dialer := range s.dialers {
+		dialer.ResetDeniedConnections()
+	}
 }
 
 // bindShards creates the loops and the gateway, and returns the bound address.
@@ -138,9 +143,14 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
 		HandleUnknownMessage: s.config.HandleUnknownMessage,
 	}
-	policy := egress.Config{Sources: s.config.EgressSources, Names: dns.NewCache(dns.LookUpSystem), Allow: s.config.EgressAllow, GetManifest: s.store.Get, FlowLog: s.flowLog, Logger: s.logger}
+	s.allSources = discovery.NewSourceTable()
+	policy := egress.Config{
+		Sources: s.config.EgressSources, AllSources: s.allSources, Allow: s.config.EgressAllow, GetManifest: s.store.Get,
+		Names: dns.NewCache(dns.LookUpSystem), FlowLog: s.flowLog, Logger: s.logger,
+	}
 	for index, loop := range s.loops {
-		config.Shards = append(config.Shards, gateway.ShardEnvironment{Host: endpoints[index], Dialer: egress.NewDialer(loop, policy), GetDrainTime: loop.GetDrainTime})
+		s.dialers = append(s.dialers, egress.NewDialer(loop, policy))
+		config.Shards = append(config.Shards, gateway.ShardEnvironment{Host: endpoints[index], Dialer: s.dialers[index], GetDrainTime: loop.GetDrainTime})
 	}
 	s.gateway = gateway.New(config)
 	for index, endpoint := range endpoints {
@@ -173,6 +183,7 @@ func (s *gatewayService) buildPublisher() discovery.Publisher {
 	loop := s.loops[0]
 	return discovery.Publisher{
 		Gateway: s.entry.ID, Key: s.key, Store: s.store, Logger: s.logger,
+		AllSources: s.allSources, ListOwnSources: func() []netip.Addr { return egress.ListOwnAddresses(s.config.EgressSources) },
 		BuildTable: func() (discovery.CellTable, bool) {
 			var table discovery.CellTable
 			isRunning := loop.Call(func(now machine.Time) { table = s.gateway.BuildTable(now) })

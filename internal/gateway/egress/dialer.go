@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/gateway/egress/dns"
 	"lirra.example/lirra/internal/gateway/flowlog"
 	"lirra.example/lirra/internal/identity"
@@ -29,6 +30,8 @@ type Config struct {
 	Allow []netip.Prefix
 	// GetManifest, unless nil, provides the deny list and the operator's nodes, which are denied too.
 	GetManifest func() *identity.Manifest
+	// AllSources, unless nil, provides the source addresses of the other gateways, which are denied too.
+	AllSources *discovery.SourceTable
 	// FlowLog may be nil.
 	FlowLog *flowlog.Log
 	// Timeout covers resolution and connection together. The default is 8 s.
@@ -52,6 +55,7 @@ type Dialer struct {
 	policy    *policy
 	connect   connectFunc
 	listenUDP func(source netip.Addr) (packetConn, error)
+	sockets   []*originSocket
 }
 
 // NewDialer returns a Dialer for loop.

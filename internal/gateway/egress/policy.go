@@ -1,21 +1,14 @@
 package egress
 
 import (
-	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
-	"sync"
-	"time"
 
 	"lirra.example/lirra/internal/identity"
 )
 
-const (
-	smtpPort = 25
-	// interfaceRefreshInterval is the maximum age of the list of interface addresses.
-	interfaceRefreshInterval = 10 * time.Second
-)
+const smtpPort = 25
 
 var (
 	globalIPv6Prefix = netip.MustParsePrefix("2000::/3")
@@ -38,49 +31,44 @@ var windowsServicePorts = []uint16{135, 137, 138, 139, 445}
 
 // policy decides which destinations a gateway may reach. It is safe for concurrent use, and never blocks.
 type policy struct {
-	allowedPrefixes        []netip.Prefix
-	sources                []netip.Addr
-	getManifest            func() *identity.Manifest
-	listInterfaceAddresses func() ([]net.Addr, error)
-	logger                 *slog.Logger
-
-	// mutex guards the fields below it.
-	mutex              sync.Mutex
-	interfaceAddresses []netip.Addr
-	refreshTime        time.Time
-	// nodeAddresses holds those of the gateways and directories of indexedManifest.
-	nodeAddresses   map[netip.Addr]bool
-	indexedManifest *identity.Manifest
+	allowedPrefixes []netip.Prefix
+	getManifest     func() *identity.Manifest
+	operator        *operatorAddresses
 }
 
 func newPolicy(config Config, listInterfaceAddresses func() ([]net.Addr, error)) *policy {
-	result := &policy{allowedPrefixes: config.Allow, getManifest: config.GetManifest, listInterfaceAddresses: listInterfaceAddresses, logger: config.Logger, refreshTime: time.Now()}
+	result := &policy{config.Allow, config.GetManifest, newOperatorAddresses(config, listInterfaceAddresses)}
 	if empty := new(identity.Manifest); config.GetManifest == nil {
 		result.getManifest = func() *identity.Manifest { return empty }
 	}
-	for _, address := range config.Sources {
-		result.sources = append(result.sources, address.Unmap())
-	}
-	result.refreshInterfaceAddresses()
 	return result
+}
+
+// translateAddress returns the address at which packets for address arrive.
+func translateAddress(address netip.Addr) netip.Addr {
+	if nat64Prefix.Contains(address) {
+		return netip.AddrFrom4([4]byte(address.AsSlice()[12:]))
+	}
+	return address.Unmap()
 }
 
 func (p *policy) isNameDenied(name string) bool { return p.getManifest().Policy.IsDomainDenied(name) }
 
+// isListed reports whether the deny list has host, which may be empty, or the address or the port of destination.
+func (p *policy) isListed(host string, destination netip.AddrPort) bool {
+	denials, address := &p.getManifest().Policy, destination.Addr()
+	return denials.IsDomainDenied(host) || denials.IsPortDenied(destination.Port()) || denials.IsAddressDenied(address) || denials.IsAddressDenied(translateAddress(address))
+}
+
 func (p *policy) isAllowed(destination netip.AddrPort) bool {
-	address, port, manifest := destination.Addr().Unmap(), destination.Port(), p.getManifest()
-	translated := address
-	if nat64Prefix.Contains(address) {
-		translated = netip.AddrFrom4([4]byte(address.AsSlice()[12:]))
-	}
-	switch denials := &manifest.Policy; {
-	case port == 0 || port == smtpPort || address.IsUnspecified() || address.Zone() != "",
-		denials.IsPortDenied(port) || denials.IsAddressDenied(address) || denials.IsAddressDenied(translated):
+	switch address, port := destination.Addr().Unmap(), destination.Port(); {
+	case port == 0 || port == smtpPort || address.IsUnspecified() || address.Zone() != "" || p.isListed("", destination):
 		return false
 	case containsAddress(p.allowedPrefixes, address):
 		return true
 	default:
-		return isPublic(translated) && !slices.Contains(windowsServicePorts, port) && !p.isOperatorAddress(manifest, translated)
+		translated := translateAddress(address)
+		return isPublic(translated) && !slices.Contains(windowsServicePorts, port) && !p.operator.contains(p.getManifest(), translated)
 	}
 }
 
@@ -91,50 +79,4 @@ func isPublic(address netip.Addr) bool {
 
 func containsAddress(prefixes []netip.Prefix, address netip.Addr) bool {
 	return slices.ContainsFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.Contains(address) })
-}
-
-// isOperatorAddress includes the other nodes, whose firewalls may trust this gateway's address.
-func (p *policy) isOperatorAddress(manifest *identity.Manifest, address netip.Addr) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if time.Since(p.refreshTime) > interfaceRefreshInterval {
-		p.refreshTime = time.Now()
-		go p.refreshInterfaceAddresses()
-	}
-	if p.indexedManifest != manifest {
-		p.indexedManifest, p.nodeAddresses = manifest, indexNodeAddresses(manifest)
-	}
-	return p.nodeAddresses[address] || slices.Contains(p.sources, address) || slices.Contains(p.interfaceAddresses, address)
-}
-
-func indexNodeAddresses(manifest *identity.Manifest) map[netip.Addr]bool {
-	var addresses []netip.AddrPort
-	for _, entry := range manifest.Gateways {
-		addresses = append(addresses, entry.Addresses...)
-	}
-	for _, entry := range manifest.Directories {
-		addresses = append(addresses, entry.Addresses...)
-	}
-	index := make(map[netip.Addr]bool, len(addresses))
-	for _, address := range addresses {
-		index[address.Addr().Unmap()] = true
-	}
-	return index
-}
-
-// refreshInterfaceAddresses keeps the previous list on failure.
-func (p *policy) refreshInterfaceAddresses() {
-	entries, err := p.listInterfaceAddresses()
-	if err != nil {
-		p.logger.Warn("egress policy cannot list the interface addresses", "error", err)
-		return
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.interfaceAddresses = p.interfaceAddresses[:0]
-	for _, entry := range entries {
-		if prefix, err := netip.ParsePrefix(entry.String()); err == nil {
-			p.interfaceAddresses = append(p.interfaceAddresses, prefix.Addr())
-		}
-	}
 }

@@ -1,12 +1,14 @@
 package egress
 
 import (
+	"bytes"
 	"context"
 	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/gateway/flowlog"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
@@ -60,4 +62,80 @@ func TestFlowLogHasEachConnectionAndNotEachDatagram(t *testing.T) {
 	if err != nil || len(records) < 2 || len(records) > 3 || records[0].Destination.String() != "192.0.2.1:80" || records[1].Destination.String() != "192.0.2.2:53" {
 		t.Errorf("the log has %v, with error %v", records, err)
 	}
+}
+
+func TestSourcesOfListedGatewaysAreDenied(t *testing.T) {
+	sources := discovery.NewSourceTable()
+	f := newFixture(t, Config{GetManifest: listGateway("192.0.2.1"), AllSources: sources})
+	f.checkDial("192.0.2.2", 22, wire.ReasonNone, "192.0.2.2")
+	sources.SetSources(0, []netip.Addr{netip.MustParseAddr("192.0.2.2")})
+	sources.SetSources(9, []netip.Addr{netip.MustParseAddr("192.0.2.9")})
+	f.checkDial("192.0.2.2", 22, wire.ReasonEgressDenied)
+	f.checkDial("192.0.2.9", 22, wire.ReasonNone, "192.0.2.9")
+	sources.SetSources(0, nil)
+	f.checkDial("192.0.2.2", 22, wire.ReasonNone, "192.0.2.2")
+}
+
+func buildDenyList() *identity.Manifest {
+	manifest := &identity.Manifest{}
+	manifest.Policy.Restrictions = identity.Restrictions{
+		DeniedDomains: []string{"rotating"}, DeniedPorts: []uint16{6667}, DeniedPrefixes: []netip.Prefix{netip.MustParsePrefix("198.51.100.0/24")},
+	}
+	manifest.Policy.Normalize()
+	return manifest
+}
+
+type failureCounter struct{ failures chan struct{} }
+
+func (c failureCounter) HandleSocketEvents(_ machine.Time, events machine.SocketEvents) {
+	if events&machine.Failed != 0 {
+		c.failures <- struct{}{}
+	}
+}
+
+func TestNewDenialResetsExactlyTheConnectionsThatItCovers(t *testing.T) {
+	var current atomic.Pointer[identity.Manifest]
+	current.Store(&identity.Manifest{})
+	f, counter := newFixture(t, Config{GetManifest: current.Load}), failureCounter{make(chan struct{}, 4*checkBatchSize)}
+	targets := []wire.Target{{Host: "192.0.2.1", Port: 80}, {Host: "rotating", Port: 80}, {Host: "name/198.51.100.1", Port: 80}, {Host: "192.0.2.1", Port: 6667}}
+	var sockets []machine.Socket
+	for index := range 2 * checkBatchSize {
+		sockets = append(sockets, f.dialTarget(targets[index%len(targets)]).socket)
+		f.loop.Call(func(machine.Time) { sockets[index].SetHandler(counter) })
+	}
+	current.Store(buildDenyList())
+	f.ResetDeniedConnections()
+	for range len(sockets) - len(sockets)/len(targets) {
+		receiveValue(t, counter.failures)
+	}
+	f.loop.Call(func(machine.Time) {
+		for index, socket := range sockets {
+			if _, err := socket.Write([][]byte{{1}}); (err == nil) != (index%len(targets) == 0) {
+				t.Errorf("a write to %v returned %v", targets[index%len(targets)], err)
+			}
+			socket.Close()
+		}
+		if len(f.sockets) > 0 {
+			t.Errorf("%d released sockets are still tracked", len(f.sockets))
+		}
+	})
+}
+
+func TestNewDenialStopsDatagramsInBothDirections(t *testing.T) {
+	var current atomic.Pointer[identity.Manifest]
+	current.Store(&identity.Manifest{})
+	flow := openUDPFlow(t)
+	flow.policy.getManifest = current.Load
+	flow.expectDatagram("rotating", 443, "192.0.2.1:443")
+	flow.expectDatagram("198.51.100.1", 443, "198.51.100.1:443")
+	current.Store(buildDenyList())
+	flow.writeBytes(append(encodeFrame("rotating", 443, "denied"), encodeFrame("198.51.100.1", 443, "denied")...))
+	flow.expectDatagram("192.0.2.9", 443, "192.0.2.9:443")
+	for _, source := range []string{"192.0.2.1:443", "198.51.100.1:443", "192.0.2.9:443"} {
+		flow.conn.incoming <- mockDatagram{source, "reply"}
+	}
+	if actual, expected := receiveValue(t, flow.received), encodeFrame("192.0.2.9", 443, "reply"); !bytes.Equal(actual, expected) {
+		t.Errorf("received %q, expected %q", actual, expected)
+	}
+	flow.loop.Post(func(machine.Time) { flow.socket.Reset() })
 }

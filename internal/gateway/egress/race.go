@@ -24,6 +24,7 @@ const (
 type connectRace struct {
 	dialer *Dialer
 	user   wire.UserID
+	host   string
 	port   uint16
 	// done is nil once it has been called.
 	done       doneFunc
@@ -40,7 +41,7 @@ type connectRace struct {
 }
 
 func (d *Dialer) startConnectRace(user wire.UserID, target wire.Target, done doneFunc) {
-	race := &connectRace{dialer: d, user: user, port: target.Port, done: done, lastFamily: families[1]}
+	race := &connectRace{dialer: d, user: user, host: target.Host, port: target.Port, done: done, lastFamily: families[1]}
 	race.cancels = append(race.cancels, d.loop.Schedule(d.config.Timeout, race.handleTimeout))
 	d.resolveHost(user, target, func(result resolution) {
 		d.loop.Post(func(now machine.Time) { race.handleResolution(now, result) })
@@ -82,8 +83,15 @@ func (r *connectRace) startAttempt() {
 	r.addresses, r.lastFamily = slices.Delete(r.addresses, index, index+1), wire.GetFamily(address)
 	r.startedCount++
 	source, _ := r.dialer.config.Sources.selectSource(r.user, r.lastFamily)
-	r.dialer.config.FlowLog.Add(flowlog.Record{User: r.user, Network: "tcp", Destination: netip.AddrPortFrom(address, r.port), Source: source})
-	r.cancels = append(r.cancels, r.dialer.connect(netip.AddrPortFrom(address, r.port), source, 0, r.handleResult))
+	destination := netip.AddrPortFrom(address, r.port)
+	r.dialer.config.FlowLog.Add(flowlog.Record{User: r.user, Network: "tcp", Destination: destination, Source: source})
+	r.cancels = append(r.cancels, r.dialer.connect(destination, source, 0, func(now machine.Time, socket machine.Socket, err error) {
+		if err != nil {
+			r.handleFailure(now, err)
+		} else {
+			r.handleConnection(now, socket, destination)
+		}
+	}))
 	r.startDelay(attemptDelay)
 }
 
@@ -101,11 +109,17 @@ func (r *connectRace) stopDelay() {
 	}
 }
 
-func (r *connectRace) handleResult(now machine.Time, socket machine.Socket, err error) {
-	if err == nil {
-		r.finish(now, socket, wire.ReasonNone)
-		return
+func (r *connectRace) handleConnection(now machine.Time, socket machine.Socket, destination netip.AddrPort) {
+	// The deny list may have changed during the handshake.
+	if r.dialer.policy.isListed(r.host, destination) {
+		socket.Reset()
+		r.finish(now, nil, wire.ReasonEgressDenied)
+	} else {
+		r.finish(now, r.dialer.trackSocket(socket, r.host, destination), wire.ReasonNone)
 	}
+}
+
+func (r *connectRace) handleFailure(now machine.Time, err error) {
 	r.failedCount++
 	r.connectReason = selectReason(r.connectReason, classifySocketError(err))
 	r.stopDelay()

@@ -42,14 +42,15 @@ type association struct {
 	names nameTable
 
 	peerMutex sync.Mutex
-	peers     *lru.Cache[netip.Addr, struct{}]
+	// peers maps an address to the host that the flow last named for it.
+	peers *lru.Cache[netip.Addr, string]
 }
 
 func (d *Dialer) openAssociation(user wire.UserID, family wire.Family) (machine.Socket, wire.Reason) {
 	socket, stream := netio.NewPipe(d.loop.Post)
 	a := &association{
 		dialer: d, user: user, family: family, stream: stream, conns: map[netip.Addr]packetConn{},
-		names: nameTable{entries: lru.New[string, *pinnedName](maxPinnedNameCount)}, peers: lru.New[netip.Addr, struct{}](maxPeerCount),
+		names: nameTable{entries: lru.New[string, *pinnedName](maxPinnedNameCount)}, peers: lru.New[netip.Addr, string](maxPeerCount),
 	}
 	for _, family := range families {
 		if source, found := d.config.Sources.selectSource(user, family); found && a.conns[source] == nil {
@@ -104,12 +105,12 @@ func (a *association) sendDatagram(frame udpframe.Frame, addresses ...netip.Addr
 	for _, address := range addresses {
 		destination := netip.AddrPortFrom(address.Unmap(), frame.Port)
 		source, found := a.dialer.config.Sources.selectSource(a.user, wire.GetFamily(address))
-		if !found || !a.dialer.policy.isAllowed(destination) {
+		if !found || !a.dialer.policy.isAllowed(destination) || a.dialer.policy.isNameDenied(frame.Host) {
 			continue
 		}
 		a.dialer.config.FlowLog.AddDatagram(flowlog.Record{User: a.user, Network: "udp", Destination: destination, Source: source})
 		a.peerMutex.Lock()
-		a.peers.Put(destination.Addr(), struct{}{})
+		a.peers.Put(destination.Addr(), frame.Host)
 		a.peerMutex.Unlock()
 		if _, err := a.conns[source].WriteToUDPAddrPort(frame.Payload, destination); err == nil {
 			return true
@@ -128,7 +129,7 @@ func (a *association) receiveDatagrams(conn packetConn) {
 			return
 		}
 		address := source.Addr().Unmap()
-		if err != nil || !a.hasPeer(address) {
+		if err != nil || !a.isPeerAllowed(netip.AddrPortFrom(address, source.Port())) {
 			continue
 		}
 		frame := udpframe.Frame{Host: address.String(), Port: source.Port(), Payload: payload[:size]}
@@ -141,9 +142,9 @@ func (a *association) receiveDatagrams(conn packetConn) {
 	}
 }
 
-func (a *association) hasPeer(address netip.Addr) bool {
+func (a *association) isPeerAllowed(peer netip.AddrPort) bool {
 	a.peerMutex.Lock()
 	defer a.peerMutex.Unlock()
-	_, found := a.peers.Get(address)
-	return found
+	host, found := a.peers.Get(peer.Addr())
+	return found && !a.dialer.policy.isListed(host, peer)
 }
