@@ -12,9 +12,11 @@ const (
 	// impairedFullPressure applies instead to an impaired gateway, which arriving relays cannot relieve.
 	impairedFullPressure = 0.1
 	// The headroom falls from 1 to 0 between these fractions of a limit on flows or sessions.
-	ampleLimitShare, fullLimitShare = 0.7, 0.9
+	lowLimitShare, fullLimitShare = 0.7, 0.9
 	// MinSupplyRatio is the supply below which a cell has no headroom, and other cells send it registered relays.
 	MinSupplyRatio = 0.5
+	// From sufficientSupplyRatio on, the supply does not limit the headroom.
+	sufficientSupplyRatio = 0.75
 	// headroomRecoveryTime is the time in which the headroom may rise from 0 to 1. It keeps
 	// users from returning as soon as their departure has ended the overload.
 	headroomRecoveryTime = 2 * time.Minute
@@ -41,11 +43,11 @@ type HeadroomEstimator struct {
 
 // Update returns the headroom at now.
 func (e *HeadroomEstimator) Update(now machine.Time, usage Usage) float64 {
-	headroom := min(1-usage.Pressure/fullPressure, (fullLimitShare-usage.LimitShare)/(fullLimitShare-ampleLimitShare))
+	headroom := min(1-usage.Pressure/fullPressure, (fullLimitShare-usage.LimitShare)/(fullLimitShare-lowLimitShare))
 	if usage.IsImpaired {
 		headroom = min(headroom, 0, 1-usage.Pressure/impairedFullPressure)
 	}
 	recoveringHeadroom := 1 - e.recoveredAt.Sub(now).Seconds()/headroomRecoveryTime.Seconds()
 	e.recoveredAt = max(e.recoveredAt, now.Add(time.Duration((1-max(headroom, 0))*float64(headroomRecoveryTime))))
-	return min(headroom, recoveringHeadroom, max((usage.SupplyRatio-MinSupplyRatio)/(1-MinSupplyRatio), 0))
+	return min(headroom, recoveringHeadroom, max((usage.SupplyRatio-MinSupplyRatio)/(sufficientSupplyRatio-MinSupplyRatio), 0))
 }

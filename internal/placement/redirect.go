@@ -13,7 +13,7 @@ import (
 const (
 	// redirectShare is the fraction of a cell's users that may be redirected per second. Each needs one lookup.
 	redirectShare = 0.025
-	// minRedirectRate is the rate per second that a small cell may use instead, and every cell's burst.
+	// minRedirectRate is the rate per second that a small cell may use instead.
 	minRedirectRate = 8
 	// returnHeadroom is the headroom from which a cell gets its displaced users back.
 	returnHeadroom = 0.5
@@ -24,6 +24,8 @@ const (
 	sheddingGain = 0.25
 	// isolatedSupplyRatio is the fraction of its relays per user that a gateway without a directory keeps.
 	isolatedSupplyRatio = 0.75
+	// isolatedProbability makes its users leave faster than its relays do.
+	isolatedProbability = 0.05
 )
 
 // Activity is what a user has done since the previous check.
@@ -61,7 +63,7 @@ type Fleet struct {
 
 type fleetSnapshot struct {
 	Fleet
-	// cells holds Own and Others, and manifestCells the same without their states.
+	// cells holds Others, and Own in StateOpen. manifestCells holds all cells in that state.
 	cells, manifestCells []Cell
 	// spareRatio is the sum of the positive headroom per overloaded cell.
 	spareRatio float64
@@ -72,17 +74,14 @@ type fleetSnapshot struct {
 // Redirector decides when a gateway asks a user to get a new assignment from a directory.
 // SetFleet needs one caller. The other methods are safe for concurrent use.
 type Redirector struct {
-	snapshot atomic.Pointer[fleetSnapshot]
-	mutex    sync.Mutex
-	budget   machine.TokenBucket
+	snapshot               atomic.Pointer[fleetSnapshot]
+	mutex                  sync.Mutex
+	budget, sheddingBudget machine.TokenBucket
 }
 
 // SetFleet replaces the view, and retains fleet.Others.
 func (r *Redirector) SetFleet(fleet Fleet) {
-	if fleet.Own.State == StateFull {
-		fleet.Own.State = StateOpen // A full cell keeps the users that it has.
-	}
-	snapshot := &fleetSnapshot{Fleet: fleet, cells: append(fleet.Others, fleet.Own)}
+	snapshot := &fleetSnapshot{Fleet: fleet, cells: append(fleet.Others, Cell{Gateway: fleet.Own.Gateway, Region: fleet.Own.Region})}
 	previous := r.snapshot.Load()
 	if previous != nil && previous.Manifest == fleet.Manifest {
 		snapshot.manifestCells = previous.manifestCells
@@ -120,46 +119,47 @@ func (r *Redirector) CheckUser(now machine.Time, user *User, activity Activity, 
 	if snapshot == nil {
 		return 0, false
 	}
-	if probability := snapshot.getRedirectProbability(user, activity); probability <= 0 || random.Float64() >= probability {
+	cause, probability := snapshot.evaluateUser(user, activity)
+	if probability <= 0 || random.Float64() >= probability {
 		return 0, false
 	}
 	rate := max(redirectShare*float64(snapshot.UserCount), minRedirectRate)
-	if cause = wire.RedirectReturn; snapshot.Own.State == StateOverloaded {
-		cause = wire.RedirectOverload
-		// The overloaded cells divide the spare headroom. The lower bound is for cells in StateFull.
-		rate *= min(max(snapshot.spareRatio, redirectShare), 1)
-	}
+	limit := machine.RateLimit{PerSecond: rate, Burst: max(rate/4, minRedirectRate)}
+	// The overloaded cells divide the spare headroom. The lower bound is for cells in StateFull.
+	sheddingLimit := machine.RateLimit{PerSecond: rate * min(max(snapshot.spareRatio, redirectShare), 1), Burst: limit.Burst}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return cause, r.budget.Take(now, machine.RateLimit{PerSecond: rate, Burst: minRedirectRate}, 1)
+	r.sheddingBudget.ClampDeficit(now, sheddingLimit)
+	return cause, (cause != wire.RedirectOverload || r.sheddingBudget.Take(now, sheddingLimit, 1)) && r.budget.Take(now, limit, 1)
 }
 
-func (s *fleetSnapshot) getRedirectProbability(user *User, activity Activity) float64 {
+// evaluateUser returns the probability with which user is redirected at this check.
+func (s *fleetSnapshot) evaluateUser(user *User, activity Activity) (cause wire.RedirectCause, probability float64) {
 	if s.IsIsolated {
 		// Relays stop arriving only if the other gateways reach a directory, and then the users do too.
 		if float64(s.RelayCount) < isolatedSupplyRatio*s.relaysPerUser*float64(s.UserCount) {
-			return redirectShare
+			return wire.RedirectReturn, isolatedProbability
 		}
-		return 0
+		return 0, 0
 	}
-	isOverloaded := s.Own.State == StateOverloaded
-	if !isOverloaded && s.isHome(user) {
-		return 0
+	if !s.isHome(user) {
+		if best := SelectCell(s.cells, uint64(user.ID), user.Preference); best.Gateway != s.Own.Gateway && best.State == StateOpen && best.Headroom >= returnHeadroom {
+			user.deferredReturnCount++
+			return wire.RedirectReturn, 1 / float64(max(returnCheckCount+1-user.deferredReturnCount, 1))
+		}
 	}
-	switch best := SelectCell(s.cells, uint64(user.ID), user.Preference); {
-	case best.Gateway == 0 || best.Gateway == s.Own.Gateway || best.State > StateFull:
-		return 0
-	case !isOverloaded && best.Headroom < returnHeadroom:
-		return 0
-	case !isOverloaded:
-		user.deferredReturnCount++
-		return 1 / float64(max(returnCheckCount+1-user.deferredReturnCount, 1))
+	if s.Own.State != StateOverloaded {
+		return 0, 0
+	}
+	switch best := SelectCell(s.Others, uint64(user.ID), user.Preference); {
+	case best.Gateway == 0 || best.State > StateFull:
+		return 0, 0
 	case activity == ActivityRefused:
-		return 1
+		return wire.RedirectOverload, 1
 	case activity == ActivityBusy:
-		return sheddingGain * -s.Own.Headroom
+		return wire.RedirectOverload, sheddingGain * -s.Own.Headroom
 	default:
-		return sheddingGain * (-s.Own.Headroom - 1)
+		return wire.RedirectOverload, sheddingGain * (-s.Own.Headroom - 1)
 	}
 }
 

@@ -7,8 +7,8 @@ import (
 )
 
 // BuildTable lists the classified relays that a drain is not moving.
-// It fills the Summary's Gateway, RelayCount, ExcludedRelayCount, Capacity, Load
-// and Draining. The unproven relays of one prefix share one starting weight.
+// It fills the Summary's fields that describe relays and placement.
+// The unproven relays of one prefix share one starting weight.
 func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 	summary := discovery.CellSummary{Gateway: r.config.Gateway, Draining: r.balancer.isDraining}
 	summary.Headroom, summary.SupplyCount, summary.ProtocolVersion = r.headroom, r.countSupply(now), wire.ProtocolVersion
@@ -23,15 +23,15 @@ func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 		}
 		snapshot, group := relay.State.GetSnapshot(now), uint32(relay.group)
 		summary.Load += snapshot.Load
-		if snapshot.Excluded {
-			summary.ExcludedRelayCount++
-		} else if !snapshot.Silent {
-			summary.Capacity += snapshot.Capacity
-			classes[first.Reachability].addRelay(snapshot.Load, snapshot.Capacity)
-		}
 		if !snapshot.Proven {
 			unprovenIndexes = append(unprovenIndexes, len(entries))
 			unprovenCountByGroup[group]++
+		}
+		if snapshot.Excluded {
+			summary.ExcludedRelayCount++
+		} else if !snapshot.Silent && (snapshot.Proven || unprovenCountByGroup[group] <= maxUnprovenGroupCount) {
+			summary.Capacity += snapshot.Capacity
+			classes[first.Reachability].addRelay(snapshot.Load, snapshot.Capacity)
 		}
 		entries = append(entries, discovery.TableEntry{
 			Candidate: discovery.Candidate{

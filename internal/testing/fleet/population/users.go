@@ -92,6 +92,7 @@ func (u *userSlot) startSender(now machine.Time) {
 	u.host.SetHandlerMemory(prefetch.GetBytes(access), prefetch.GetBytes(u.sender))
 	access.ports.SetMachine(u.sender)
 	u.host.Start(access.ports)
+	u.scheduleProximityCheck(now)
 	if u.applications == nil {
 		u.applications = p.generator.AddUser(index, u.newDialer(), u.getLinkState)
 	} else {
