@@ -148,8 +148,11 @@ func (c *CellCache) listSummaries() []discovery.CellSummary {
 
 // StoreTable replaces the table of the gateway that its summary names.
 func (c *CellCache) StoreTable(table *discovery.EncodedTable) {
-	entry, stored := c.findOrCreate(table.Summary.Gateway), &pushedTable{EncodedTable: table, pushedAt: c.getTime()}
+	entry, stored := c.findOrCreate(table.Summary.Gateway), &pushedTable{pushedAt: c.getTime()}
 	previous := entry.table.Load()
+	if stored.EncodedTable = table.CompleteFrom(previous.EncodedTable); stored.EncodedTable == nil {
+		return // The response tells the gateway that this replica has restarted.
+	}
 	if interval := stored.pushedAt.Sub(previous.pushedAt); interval < maxPushInterval {
 		stored.pushDelay = max(interval-discovery.PushInterval, 0)
 	}

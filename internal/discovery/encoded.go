@@ -12,7 +12,7 @@ type EncodedTable struct {
 
 	data    []byte
 	bounds  []candidateBounds
-	indexes indexSampler
+	indexes *indexSampler
 }
 
 type candidateBounds struct{ start, end int32 }
@@ -26,7 +26,7 @@ func ParseEncodedTable(data []byte) (*EncodedTable, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &EncodedTable{Summary: summary, data: data, bounds: bounds, indexes: indexSampler{entries: weights}}, nil
+	return &EncodedTable{Summary: summary, data: data, bounds: bounds, indexes: &indexSampler{entries: weights}}, nil
 }
 
 // AppendSample appends the encoding of the candidates that Sampler.Sample would return.

@@ -142,12 +142,15 @@ type SummaryView struct {
 	Cursor uint64
 	// Cells is sorted by gateway ID.
 	Cells []CellSummary
+	// isContinued is set by a delta, which shows that the replica has not restarted.
+	isContinued bool
 }
 
 // ApplyUpdate decodes the result of SummaryFeed.AppendUpdate. An error resets the view.
 func (v *SummaryView) ApplyUpdate(data []byte) error {
 	reader := wire.NewReader(data)
-	if deltaFlag := reader.ReadUint(1); deltaFlag == 0 {
+	deltaFlag := reader.ReadUint(1)
+	if v.isContinued = deltaFlag == 1; deltaFlag == 0 {
 		v.Cells = v.Cells[:0]
 	} else if deltaFlag != 1 {
 		reader.Fail()

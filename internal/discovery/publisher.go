@@ -66,9 +66,9 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 	defer group.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	queues := make([]chan []byte, len(manifest.Directories))
+	queues := make([]chan CellTable, len(manifest.Directories))
 	for index, entry := range manifest.Directories {
-		queues[index] = make(chan []byte, 1)
+		queues[index] = make(chan CellTable, 1)
 		replica := NewReplica(entry, BuildGatewayAuthorization(p.Gateway, p.Key.Signing, entry.SigningKey), p.Dial)
 		group.Go(func() { p.pushTables(ctx, replica, entry.Name, queues[index]) })
 		group.Go(func() { p.answerQueries(ctx, replica) })
@@ -76,8 +76,7 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 	}
 	for isLive := true; isLive && reflect.DeepEqual(p.Store.Get().Directories, manifest.Directories); isLive = sleep(ctx, PushInterval) {
 		table, isRunning := p.BuildTable()
-		encoded, err := table.Encode()
-		if !isRunning || err != nil {
+		if !isRunning {
 			continue
 		}
 		for _, queue := range queues {
@@ -85,24 +84,27 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 			case <-queue:
 			default:
 			}
-			queue <- encoded
+			queue <- table
 		}
 	}
 }
 
-func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string, tables <-chan []byte) {
+func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string, tables <-chan CellTable) {
 	defer replica.Close()
-	var view SummaryView
+	var view PushState
 	push := repeatedCall{replica: replica}
 	for isFailing := false; ; {
-		var table []byte
+		var table CellTable
 		select {
 		case <-ctx.Done():
 			return
 		case table = <-tables:
 		}
 		path := TablePath + p.instanceQuery + "&" + CursorParameter + "=" + strconv.FormatUint(view.Cursor, 10)
-		content, err := push.send(ctx, http.MethodPost, path, table)
+		content, err := view.EncodePush(table)
+		if err == nil {
+			content, err = push.send(ctx, http.MethodPost, path, content)
+		}
 		if err == nil {
 			err = view.ApplyUpdate(content)
 		}

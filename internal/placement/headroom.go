@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -17,9 +18,9 @@ const (
 	MinSupplyRatio = 0.5
 	// From sufficientSupplyRatio on, the supply does not limit the headroom.
 	sufficientSupplyRatio = 0.75
-	// headroomRecoveryTime is the time in which the headroom may rise from 0 to 1. It keeps
-	// users from returning as soon as their departure has ended the overload.
-	headroomRecoveryTime = 2 * time.Minute
+	// headroomAveragingTime is the time constant of the mean that bounds the headroom. It keeps
+	// users from returning as soon as their departure has ended a long overload.
+	headroomAveragingTime = 40 * time.Second
 )
 
 // Usage describes the resources of a cell.
@@ -37,8 +38,9 @@ type Usage struct {
 // HeadroomEstimator reduces a gateway's Usage to the one value that it publishes. The headroom is 1 in an idle
 // cell and 0 in one that should get no further user. A negative value is the severity of an overload.
 type HeadroomEstimator struct {
-	// recoveredAt is the earliest time at which the headroom can be 1.
-	recoveredAt machine.Time
+	// meanUtilization is the mean of 1 minus the headroom, without the supply, up to updatedAt.
+	meanUtilization float64
+	updatedAt       machine.Time
 }
 
 // Update returns the headroom at now.
@@ -47,7 +49,8 @@ func (e *HeadroomEstimator) Update(now machine.Time, usage Usage) float64 {
 	if usage.IsImpaired {
 		headroom = min(headroom, 0, 1-usage.Pressure/impairedFullPressure)
 	}
-	recoveringHeadroom := 1 - e.recoveredAt.Sub(now).Seconds()/headroomRecoveryTime.Seconds()
-	e.recoveredAt = max(e.recoveredAt, now.Add(time.Duration((1-max(headroom, 0))*float64(headroomRecoveryTime))))
-	return min(headroom, recoveringHeadroom, max((usage.SupplyRatio-MinSupplyRatio)/(sufficientSupplyRatio-MinSupplyRatio), 0))
+	elapsed := now.Sub(cmp.Or(e.updatedAt, now))
+	e.meanUtilization += (1 - headroom - e.meanUtilization) * min(elapsed.Seconds()/headroomAveragingTime.Seconds(), 1)
+	e.updatedAt = now
+	return min(headroom, max(1-e.meanUtilization, 0), max((usage.SupplyRatio-MinSupplyRatio)/(sufficientSupplyRatio-MinSupplyRatio), 0))
 }

@@ -19,9 +19,11 @@ import (
 const (
 	// minConnectTimeout is the least time that a gateway gets for its first delivering relay.
 	minConnectTimeout = 3 * time.Second
-	// maxFailoverRTT is the round-trip time above which the six round trips of a failover exceed the promised 10 s.
+	// failoverRoundTripCount has two round trips to notice an outage, two for an attach, a handshake and a probe.
+	failoverRoundTripCount = 6
+	// maxFailoverRTT is the round-trip time above which they exceed the promised 10 s.
 	// A queue then explains an outage as well as a dead gateway does, and a second session would lengthen it.
-	maxFailoverRTT = 10 * time.Second / 6
+	maxFailoverRTT = 10 * time.Second / failoverRoundTripCount
 	// idleFailoverSpread bounds the random delay of a failover for which no open waits. It
 	// spreads a cell's users over the time before their broken flows are opened again.
 	idleFailoverSpread = 5 * time.Second
@@ -111,6 +113,12 @@ func (c *gatewayConnection) hasFailed(now machine.Time, outageDelay time.Duratio
 	return c.window.GetReconnectDuration(now) > c.sender.getConnectTimeout(now)
 }
 
+// getIdleFailoverDelay leaves time for a keepalive interval and the round trips of a failover. c must have a session.
+func (c *gatewayConnection) getIdleFailoverDelay(now machine.Time) time.Duration {
+	rtt := max(c.session.GetMinRTT(), c.sender.signalRTT.Get(now))
+	return min(c.sender.idleFailoverDelay, max(failoverRoundTripCount*(maxFailoverRTT-rtt)-minConnectTimeout, 0))
+}
+
 func (e *exit) advance(now machine.Time) machine.Time {
 	if e.sender.isClosed {
 		return e.opens.dispatch(now, nil, wire.ReasonShutdown, 0)
@@ -144,7 +152,7 @@ func (e *exit) selectGateway(now machine.Time) {
 	}
 	// A gateway that only paused keeps the users who had nothing to open.
 	isUrgent := e.active.isLeaving() || e.active.session == nil || !e.active.isDelivering() && e.opens.isWaiting()
-	hasFailed := e.active.hasFailed(now, 0) && (isUrgent || e.active.hasFailed(now, e.sender.idleFailoverDelay))
+	hasFailed := e.active.hasFailed(now, 0) && (isUrgent || e.active.hasFailed(now, e.active.getIdleFailoverDelay(now)))
 	switch {
 	case e.active.isSuspended || len(gateways) == 1 && !e.isRedirected && !e.active.isDraining && !e.active.isUnlisted:
 		e.endSearch()
@@ -206,11 +214,12 @@ func (e *exit) promoteNext(now machine.Time) {
 	if !e.active.isDelivering() {
 		e.opens.withdrawUnanswered(now)
 	}
-	e.active, e.next, e.searchStart, e.isRedirected = e.next, nil, 0, false
+	e.active = e.next
 	if e.assignment.standby.Gateway == e.active.gateway.ID {
 		e.assignment.standby = discovery.Batch{}
 		e.active.window.StartLookup(now)
 	}
+	e.endSearch()
 }
 
 // getRefusal returns the reason for which the exit refuses flows at once, or ReasonNone.

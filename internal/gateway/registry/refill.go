@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -84,16 +86,27 @@ func (r *Registry) refillCells(now machine.Time) {
 	}
 	moveCount := int(r.balancer.refillCredit)
 	r.balancer.refillCredit -= float64(moveCount)
+	type move struct {
+		relay  *Relay
+		target *cellView
+		// rankChange is negative if target is nearer to relay than this gateway is, and positive if it is farther.
+		rankChange int
+	}
+	var moves []move
 	for _, candidate := range r.listMoveCandidates(now).candidates {
 		preference := candidate.relay.registration.Preference
 		target := r.fleet.findCell(placement.SelectCell(targets, uint64(candidate.relay.group), preference).Gateway)
-		// Only a shortage justifies a longer round trip.
-		if preference.GetRank(target.Region) > preference.GetRank(r.fleet.own.Region) && target.shortageStart == 0 {
-			continue
-		}
-		r.moveRelay(now, candidate.relay, target)
-		if moveCount--; moveCount == 0 {
-			return
+		if change := cmp.Compare(preference.GetRank(target.Region), preference.GetRank(r.fleet.own.Region)); change <= 0 || target.needsDistantRelays(now) {
+			moves = append(moves, move{candidate.relay, target, change})
 		}
 	}
+	slices.SortStableFunc(moves, func(a, b move) int { return a.rankChange - b.rankChange })
+	for _, next := range moves[:min(len(moves), moveCount)] {
+		r.moveRelay(now, next.relay, next.target)
+	}
+}
+
+// needsDistantRelays reports a shortage that the nearer relays have not ended.
+func (c *cellView) needsDistantRelays(now machine.Time) bool {
+	return c.shortageStart != 0 && (c.summary.SupplyCount == 0 || now.Sub(c.shortageStart) > shortageDuration+2*refillTimeConstant)
 }

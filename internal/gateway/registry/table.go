@@ -8,7 +8,7 @@ import (
 
 // BuildTable lists the classified relays that a drain is not moving.
 // It fills the Summary's fields that describe relays and placement.
-// The unproven relays of one prefix share one starting weight.
+// The unproven relays of one prefix share one starting weight and capacity.
 func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 	summary := discovery.CellSummary{Gateway: r.config.Gateway, Draining: r.balancer.isDraining}
 	summary.Headroom, summary.SupplyCount, summary.ProtocolVersion = r.headroom, r.countSupply(now), wire.ProtocolVersion
@@ -29,7 +29,7 @@ func (r *Registry) BuildTable(now machine.Time) discovery.CellTable {
 		}
 		if snapshot.Excluded {
 			summary.ExcludedRelayCount++
-		} else if !snapshot.Silent && (snapshot.Proven || unprovenCountByGroup[group] <= maxUnprovenGroupCount) {
+		} else if !snapshot.Silent && (snapshot.Proven || unprovenCountByGroup[group] == 1) {
 			summary.Capacity += snapshot.Capacity
 			classes[first.Reachability].addRelay(snapshot.Load, snapshot.Capacity)
 		}

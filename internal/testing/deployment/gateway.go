@@ -28,7 +28,7 @@ type Gateway struct {
 	key        identity.NodeKey
 	endpoint   *simulation.Endpoint
 	// views holds the current process's copy of each directory's feed.
-	views []discovery.SummaryView
+	views []discovery.PushState
 }
 
 // shardHost is the event loop of a shard that sends from shard 0's address.
@@ -45,7 +45,7 @@ func (h shardHost) Send(destination netip.AddrPort, datagram []byte) {
 // Start runs a new process with empty state, after killing the previous one.
 func (g *Gateway) Start() {
 	g.replaceProcess()
-	g.views = make([]discovery.SummaryView, len(g.deployment.Directories))
+	g.views = make([]discovery.PushState, len(g.deployment.Directories))
 	config, probeEndpoint := &g.deployment.config, g.listen(probePort)
 	g.endpoint = g.listen(servicePort)
 	endpoints, shards := []*simulation.Endpoint{g.endpoint}, []gateway.ShardEnvironment{{Host: g.endpoint, Dialer: g}}
@@ -78,13 +78,14 @@ func (g *Gateway) pushTable(now machine.Time) {
 	if g.IsPartitioned {
 		return
 	}
-	encoded, err := g.Machine.BuildTable(now).Encode()
-	table, parseError := discovery.ParseEncodedTable(encoded)
-	if err = errors.Join(err, parseError); err != nil {
-		panic(err)
-	}
+	current := g.Machine.BuildTable(now)
 	for index, replica := range g.deployment.Directories {
 		view, source := &g.views[index], g.Machine
+		encoded, err := view.EncodePush(current)
+		table, parseError := discovery.ParseEncodedTable(encoded)
+		if err = errors.Join(err, parseError); err != nil {
+			panic(err)
+		}
 		cursor := view.Cursor
 		g.callNode(&replica.Node, func(machine.Time) {
 			replica.storeTable(g, table, cursor, func(now machine.Time, update []byte) {

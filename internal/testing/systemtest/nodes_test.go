@@ -78,6 +78,7 @@ type userNode struct {
 	label        hostile.User
 	credential   identity.Credential
 	routes       []sender.Route
+	region       string
 	sender       *sender.Sender
 	directory    *deployment.DirectoryClient
 	log          strings.Builder
@@ -109,7 +110,7 @@ func (u *userNode) restartSender() {
 	u.directory = &deployment.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, User: u.credential.Certificate.User, Latency: 3 * u.link.Delay}
 	ports := nat.NewPortSet(u.host, u.host)
 	u.sender = sender.New(hostile.LabelUser(ports, u.label), sender.Config{
-		Ports: ports, Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, FastOpen: u.usesFastOpen, Seed: deployment.DrawSeed(n.entropy),
+		Ports: ports, Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Region: u.region, FastOpen: u.usesFastOpen, Seed: deployment.DrawSeed(n.entropy),
 		Directory: u.directory, Logger: slog.New(slog.NewTextHandler(&u.log, nil)),
 	})
 	ports.SetMachine(u.sender)

@@ -233,3 +233,16 @@ func TestFailoverAtLongRoundTrips(t *testing.T) {
 		})
 	}
 }
+
+func TestUsersReturnToARestartedGatewayWithOneLookupEach(t *testing.T) {
+	runFleetTest(t, networkConfig{gatewayCount: 4, regionCount: 1}, 100, 30, func(n *network) {
+		restarted, replica := n.deployment.Gateways[0], n.deployment.Directories[0]
+		userCount := getCellSummary(restarted).UserCount
+		restarted.Process.Kill()
+		n.world.RunFor(30 * time.Second)
+		restarted.Start()
+		replica.LookupCount = 0
+		n.waitUntil(35*time.Second, "the users' return", func() bool { return getCellSummary(restarted).UserCount == userCount })
+		n.require(userCount > 0 && replica.LookupCount <= userCount*11/10, "%d users made %d lookups", userCount, replica.LookupCount)
+	})
+}

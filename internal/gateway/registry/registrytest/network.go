@@ -47,14 +47,15 @@ type Network struct {
 	emulator          *link.Emulator
 	separateAddresses bool
 	addressCount      int
-	summaries         []discovery.CellSummary
+	feed              *discovery.SummaryFeed
+	view              discovery.SummaryView
 }
 
 // NewNetwork starts gatewayCount gateways.
 func NewNetwork(test testing.TB, seed byte, gatewayCount int, separateAddresses bool) *Network {
 	n := &Network{
 		World: simulation.NewWorld(), Manifest: &identity.Manifest{}, Entropy: rand.NewChaCha8([32]byte{seed}),
-		test: test, separateAddresses: separateAddresses,
+		test: test, feed: discovery.NewSummaryFeed(), separateAddresses: separateAddresses,
 	}
 	n.Latency = Latency
 	process := n.NewProcess(0)
@@ -105,10 +106,12 @@ func (n *Network) exchangeSummaries(now machine.Time) {
 			g.Summary = g.BuildTable(now).Summary
 			g.Summary.UserCount, g.Summary.FlowCount, g.Summary.Load, g.Summary.Impaired = g.UserCount, g.FlowCount, g.Load, g.IsImpaired
 			published = append(published, g.Summary)
-			g.SetCells(now, n.summaries)
+			g.SetCells(now, n.view.Cells)
 		}
 	}
-	n.summaries = published
+	if n.feed.Publish(now, published); len(published) > 0 {
+		n.checkError(n.view.ApplyUpdate(n.feed.AppendUpdate(nil, n.view.Cursor, published[0])))
+	}
 	n.Schedule(publishInterval, n.exchangeSummaries)
 }
 

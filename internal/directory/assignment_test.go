@@ -1,0 +1,173 @@
+package directory
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
+	"lirra.example/lirra/internal/wire"
+)
+
+// fleetFixture connects gateways with 100 public relays each to one cache.
+type fleetFixture struct {
+	cache    *CellCache
+	now      machine.Time
+	manifest *identity.Manifest
+	tables   []discovery.CellTable
+	pushes   []discovery.PushState
+	random   *rand.Rand
+}
+
+func newFleetFixture(gatewayCount, regionCount int) *fleetFixture {
+	f := &fleetFixture{now: machine.Time(time.Hour), manifest: &identity.Manifest{}, pushes: make([]discovery.PushState, gatewayCount), random: rand.New(rand.NewPCG(1, 1))}
+	entries := make([]discovery.TableEntry, 100)
+	for index := range entries {
+		entries[index] = discovery.TableEntry{Weight: 1, Candidate: discovery.Candidate{
+			ID: wire.RelayID(index), Address: netip.MustParseAddrPort("192.0.2.1:9"), Reachability: wire.ReachabilityPublic, RTT: time.Duration(index) * time.Millisecond,
+		}}
+	}
+	for index := range gatewayCount {
+		id := wire.GatewayID(index + 1)
+		f.manifest.Gateways = append(f.manifest.Gateways, identity.GatewayEntry{ID: id, Region: fmt.Sprint(index % regionCount)})
+		f.tables = append(f.tables, discovery.CellTable{Summary: discovery.CellSummary{Gateway: id, RelayCount: len(entries), Headroom: 1}, Entries: entries})
+	}
+	f.restartCache()
+	f.pushTables()
+	return f
+}
+
+func (f *fleetFixture) restartCache() { f.cache = NewCellCache(func() machine.Time { return f.now }) }
+
+func (f *fleetFixture) pushTable(index int) (byteCount int) {
+	push := &f.pushes[index]
+	encoded := identitytest.RequireValue(push.EncodePush(f.tables[index]))
+	f.cache.StoreTable(identitytest.RequireValue(discovery.ParseEncodedTable(encoded)))
+	identitytest.RequireValue(0, push.ApplyUpdate(f.cache.AppendSummaries(nil, push.Cursor, f.tables[index].Summary)))
+	return len(encoded)
+}
+
+func (f *fleetFixture) pushTables() (byteCount int) {
+	f.now = f.now.Add(discovery.PushInterval)
+	for index := range f.tables {
+		byteCount += f.pushTable(index)
+	}
+	return byteCount
+}
+
+func (f *fleetFixture) lookUp(gateway wire.GatewayID, assignment discovery.AssignmentRequest) (discovery.LookupResponse, error) {
+	request := identitytest.RequireValue(discovery.ParseLookupRequest(discovery.LookupRequest{AssignmentRequest: assignment, Gateway: gateway}.Append(nil)))
+	content, err := f.cache.AppendLookupResponse(nil, f.manifest, 7, request, f.random)
+	if err != nil {
+		return discovery.LookupResponse{}, err
+	}
+	return discovery.ParseLookupResponse(content)
+}
+
+func (f *fleetFixture) getAssignment(avoided ...wire.GatewayID) discovery.LookupResponse {
+	return identitytest.RequireValue(f.lookUp(0, discovery.AssignmentRequest{Avoided: avoided}))
+}
+
+func TestUserCanListOnlyThreeCellsPerRegion(t *testing.T) {
+	for _, regionCount := range []int{1, 3} {
+		f, listed := newFleetFixture(40, regionCount), map[wire.GatewayID]bool{}
+		var avoided []wire.GatewayID
+		for range 5000 {
+			preference := placement.RequireRegion(placement.GetRegionID(fmt.Sprint(f.random.IntN(regionCount))))
+			preference.IsStrict = f.random.IntN(2) == 0
+			request := discovery.AssignmentRequest{Preference: preference, Avoided: avoided[max(len(avoided)-discovery.MaxAvoidedCount, 0):], NeedsLandmarks: true}
+			response, err := f.lookUp(wire.GatewayID(f.random.IntN(2)*f.random.IntN(41)), request)
+			if errors.Is(err, errUnassignedCell) {
+				continue
+			}
+			avoided = append(avoided, response.Gateway)
+			for _, batch := range append(response.Landmarks, response.Standby, discovery.Batch{Gateway: response.Gateway}) {
+				listed[batch.Gateway] = true
+			}
+		}
+		if len(listed) != userCellCount*regionCount {
+			t.Errorf("the user listed %d cells in %d regions, expected %d per region", len(listed), regionCount, userCellCount)
+		}
+	}
+}
+
+func TestStandbyReplacesAPrimaryThatCannotServe(t *testing.T) {
+	for name, changeSummary := range map[string]func(*discovery.CellSummary){
+		"full":       func(s *discovery.CellSummary) { s.Headroom = 0 },
+		"overloaded": func(s *discovery.CellSummary) { s.Headroom = -1 },
+		"draining":   func(s *discovery.CellSummary) { s.Draining = true },
+		"empty":      func(s *discovery.CellSummary) { s.RelayCount = 0 },
+		"silent":     func(s *discovery.CellSummary) { s.Gateway = 99 },
+	} {
+		f := newFleetFixture(40, 1)
+		first := f.getAssignment()
+		if f.getAssignment(first.Gateway).Gateway != first.Standby.Gateway || len(first.Standby.Candidates) != standbyCandidateCount {
+			t.Fatalf("the standby %+v does not replace an avoided primary", first.Standby)
+		}
+		changeSummary(&f.tables[first.Gateway-1].Summary)
+		for range assignmentLifetime / discovery.PushInterval {
+			f.pushTables()
+		}
+		if second := f.getAssignment(); second.Gateway != first.Standby.Gateway || second.Standby.Gateway == first.Gateway {
+			t.Errorf("%s: the assignment changed from %d and %d to %d and %d", name, first.Gateway, first.Standby.Gateway, second.Gateway, second.Standby.Gateway)
+		}
+		if _, err := f.lookUp(first.Gateway, discovery.AssignmentRequest{}); err != nil {
+			t.Errorf("%s: the user's open flows get no candidates: %v", name, err)
+		}
+	}
+}
+
+func TestGatewayBehindASlowLinkStaysAssigned(t *testing.T) {
+	f := newFleetFixture(4, 1)
+	slow := f.getAssignment().Gateway
+	for step := 1; step < 30; step++ {
+		f.now = f.now.Add(discovery.PushInterval)
+		for index := range f.tables {
+			if index != int(slow)-1 || step%7 == 0 {
+				f.pushTable(index)
+			}
+		}
+		if step >= 7 && f.getAssignment().Gateway != slow {
+			t.Fatalf("step %d assigned another gateway", step)
+		}
+	}
+}
+
+func TestSenderGetsCellsOfItsProtocolVersion(t *testing.T) {
+	f := newFleetFixture(40, 1)
+	f.tables[4].Summary.ProtocolVersion = 9
+	f.pushTables()
+	if response, err := f.lookUp(0, discovery.AssignmentRequest{ProtocolVersion: 9}); err != nil || response.Gateway != 5 || response.Standby.Gateway != 0 {
+		t.Errorf("the assignment is %d and %d with error %v, expected only gateway 5", response.Gateway, response.Standby.Gateway, err)
+	}
+}
+
+func TestLargeFleetPushesEntriesOnlyWhenNeeded(t *testing.T) {
+	f := newFleetFixture(512, 1)
+	fullByteCount, byteCount := f.pushTables(), 0
+	for range 12 {
+		if byteCount += f.pushTables(); len(f.getAssignment().Candidates) < discovery.SampleSize {
+			t.Fatal("a push without entries emptied the table")
+		}
+	}
+	if byteCount > 12*fullByteCount/3 {
+		t.Errorf("12 pushes have %d bytes, expected about a quarter of %d", byteCount, 12*fullByteCount)
+	}
+	table := &f.tables[f.getAssignment().Gateway-1]
+	table.Entries = table.Entries[:10]
+	if f.pushTables(); len(f.getAssignment().Candidates) != 10 {
+		t.Error("the loss of most relays was not pushed at once")
+	}
+	f.restartCache()
+	f.pushTables()
+	if f.pushTables(); len(f.cache.listCells(f.manifest).cells) != len(f.tables) {
+		t.Error("the second push did not refill a restarted replica")
+	}
+}
