@@ -27,8 +27,8 @@ type Criterion struct {
 	NoSamples bool `json:"no_samples,omitempty"`
 }
 
-// GetCloseReason returns "passed", "failed", or "missed" for an advisory criterion.
-func (c Criterion) GetCloseReason() string {
+// GetVerdict returns "passed", "failed", or "missed" for an advisory criterion.
+func (c Criterion) GetVerdict() string {
 	switch {
 	case c.Passed:
 		return "passed"

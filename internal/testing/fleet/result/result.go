@@ -123,8 +123,8 @@ func (r *Result) GetExitStatus() int {
 	}
 }
 
-// GetCloseReason returns "passed", "failed" or "invalid".
-func (r *Result) GetCloseReason() string {
+// GetVerdict returns "passed", "failed" or "invalid".
+func (r *Result) GetVerdict() string {
 	return [...]string{"passed", "failed", "invalid"}[r.GetExitStatus()]
 }
 

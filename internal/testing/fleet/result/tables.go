@@ -49,7 +49,7 @@ func (r *Result) BuildCriteriaTable() Table {
 			scope += ", " + criterion.Cells + " cells"
 		}
 		table.addRow(criterion.Metric, scope, criterion.Statistic, fmt.Sprintf("%v-%v", criterion.WindowS[0], criterion.WindowS[1]),
-			criterion.FormatValue(), criterion.Operator+" "+Number(criterion.Limit).String(), criterion.Basis, criterion.GetCloseReason())
+			criterion.FormatValue(), criterion.Operator+" "+Number(criterion.Limit).String(), criterion.Basis, criterion.GetVerdict())
 	}
 	return table
 }
@@ -138,7 +138,7 @@ func (r *Result) WriteTable(writer io.Writer) error {
 		lines = append(lines, "Invalid: "+reason)
 	}
 	aligned := tabwriter.NewWriter(writer, 0, 0, 2, ' ', 0)
-	if _, err := fmt.Fprintf(aligned, "%s\nResult: %s\n", strings.Join(lines, "\n"), r.GetCloseReason()); err != nil {
+	if _, err := fmt.Fprintf(aligned, "%s\nResult: %s\n", strings.Join(lines, "\n"), r.GetVerdict()); err != nil {
 		return err
 	}
 	return aligned.Flush()
