@@ -16,6 +16,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -199,4 +201,22 @@ func TestDocumentedChromiumCommandHidesTheUsersAddress(t *testing.T) {
 	checkLeaks(func() {
 		requireText(t, d.user.loadPage("chromium --proxy-server=socks5://"+defaultProxyAddress, url), d.user.ip.String())
 	})
+}
+
+func TestTUNSlowConnectIsNoRoundTripSample(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	d.startTunnel("")
+	// The origin ignores two SYNs, so the application retransmits its own.
+	d.origin.runScript(`nft 'add table ip slow; add chain ip slow input { type filter hook input priority 0; }; add rule ip slow input tcp dport 80 numgen inc mod 1000 < 2 drop'`)
+	conn, err := d.user.dialAddress(t.Context(), "tcp", d.origin.getAddress(80).String())
+	requireSuccess(t, err)
+	defer conn.Close()
+	file, err := conn.(*net.TCPConn).File()
+	requireSuccess(t, err)
+	defer file.Close()
+	info, err := unix.GetsockoptTCPInfo(int(file.Fd()), unix.IPPROTO_TCP, unix.TCP_INFO)
+	requireSuccess(t, err)
+	if info.Rtt != 0 {
+		t.Errorf("the application's TCP has a round-trip time of %d us, expected no sample", info.Rtt)
+	}
 }

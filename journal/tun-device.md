@@ -30,4 +30,6 @@ a partial checksum covers only the addresses. Through Lirra, two runs on a loade
 - No connection completed at first. The withheld SYN had lost its virtio header but kept its partial checksum.
 - The first timing showed 16 ms per request against 8 through SOCKS5. The order was the cause: requests are slower until a bulk transfer has raised the rate estimates.
   Interleaved, TUN and SOCKS5 took 20.0 and 18.8 ms before such a transfer, and 8.2 and 8.8 after it.
+- The audit found 2 of 3,282 uploads stalled for 7 and 10 s, both after a slow open. The application's TCP had taken the withheld SYN as a round-trip sample: a retransmission
+  timeout of 21 s after a 7 s open. With the SYN's timestamp cleared, a retransmitted SYN gives no sample. An open below 1 s still gives one, so the timeout starts at up to 3 s.
 - After SIGKILL of the sender, 1,500 of 1,500 idle connections read a reset within 50 ms.

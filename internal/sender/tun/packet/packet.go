@@ -121,3 +121,20 @@ func (p Packet) RewriteTCP(source, destination netip.AddrPort, hasPartialChecksu
 		adjustChecksum(field, addWord(addressChange, portChange))
 	}
 }
+
+// ClearTimestamp zeroes the value of a TCP packet's timestamp option, without updating the checksum.
+func (p Packet) ClearTimestamp() {
+	const endKind, paddingKind, timestampKind, timestampSize = 0, 1, 8, 10
+	headerSize := min(max(4*int(p.segment[12]>>4), tcpHeaderSize), len(p.segment))
+	for options := p.segment[tcpHeaderSize:headerSize]; len(options) >= timestampSize && options[0] != endKind; {
+		switch options[0] {
+		case timestampKind:
+			clear(options[2:6])
+			return
+		case paddingKind:
+			options = options[1:]
+		default:
+			options = options[min(max(int(options[1]), 2), len(options)):]
+		}
+	}
+}

@@ -40,7 +40,10 @@ func FuzzParse(f *testing.F) {
 		f.Add(appendPacket(nil, TCP, ip, ip, make([]byte, tcpHeaderSize), nil))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		p, isValid := Parse(data)
+		p, isValid := Parse(bytes.Clone(data))
+		if p.Protocol == TCP {
+			p.ClearTimestamp()
+		}
 		if isValid && (!hasValidChecksums(p.BuildUnreachable(Prohibited)) || p.Protocol == TCP && !hasValidChecksums(p.BuildReset())) {
 			t.Fatal("an answer has an invalid checksum")
 		}

@@ -40,6 +40,8 @@ func (r *Rewriter) AddMapping(mapping Mapping, syn []byte) {
 	r.mutex.Unlock()
 	if p, isValid := packet.Parse(bytes.Clone(syn)); isValid {
 		p.RewriteTCP(mapping.Translated.Source, mapping.Translated.Destination, false)
+		// From the echoed timestamp, the application's TCP would take the wait for the origin as its round-trip time.
+		p.ClearTimestamp()
 		p.ComputeChecksum()
 		r.device.WritePacket(p.Bytes)
 	}
