@@ -33,6 +33,9 @@ func newRunCommand() *cobra.Command {
 	command.Flags().BoolVar(&config.HasNAT, "nat", false, "put two senders and a third of the relays behind cone and symmetric NATs")
 	command.Flags().BoolVar(&config.BlocksUDP, "block-udp", false, "drop the senders' UDP during all phases")
 	command.Flags().BoolVar(&config.UsesHTTP, "http", false, httpFlagUsage)
+	command.Flags().BoolVar(&config.UsesTUN, "tun", false, "connect through the senders' TUN devices instead of their proxies")
+	command.Flags().BoolVar(&config.HasSlowLinks, "slow-links", false, "give each user 8 Mbit/s with a round trip of 200 ms, shared with a plain TCP download")
+	command.MarkFlagsMutuallyExclusive("tun", "http")
 	command.RunE = func(*cobra.Command, []string) error {
 		if config.LossPerMille >= 1000 {
 			return fmt.Errorf("--loss-per-mille is %d, expected less than 1000", config.LossPerMille)
@@ -79,6 +82,9 @@ func checkRecords(directory, faultPath string) error {
 }
 
 func resolveAddress(text string) (netip.AddrPort, error) {
+	if text == "" {
+		return netip.AddrPort{}, nil
+	}
 	address, err := net.ResolveTCPAddr("tcp", text)
 	return netip.AddrPortFrom(address.AddrPort().Addr().Unmap(), address.AddrPort().Port()), err
 }
@@ -105,7 +111,8 @@ func newClientCommand() *cobra.Command {
 	command := &cobra.Command{Use: "client", Short: "Send and record flows through a sender's proxy", Args: cobra.NoArgs}
 	outputDirectory := addRequiredFlag(command, "output-dir", "directory for the record")
 	name := addRequiredFlag(command, "name", "HOST of this client's sender in the fault log")
-	proxyAddress, originAddress := addRequiredFlag(command, "proxy", "HOST:PORT of the sender"), addRequiredFlag(command, "origin", "HOST:PORT of the origin")
+	proxyAddress := command.Flags().String("proxy", "", "HOST:PORT of the sender; omit it for a sender with --tun")
+	originAddress := addRequiredFlag(command, "origin", "HOST:PORT of the origin")
 	rate := command.Flags().Uint("rate", 6, "new flows per second, about 100 kB each")
 	duration := command.Flags().Duration("duration", time.Hour, "time after which no flow starts, as after SIGTERM")
 	usesHTTP := command.Flags().Bool("http", false, httpFlagUsage)

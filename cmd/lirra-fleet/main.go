@@ -150,15 +150,16 @@ func newMergeCommand(exitStatus *int) *cobra.Command {
 }
 
 func newHostsCommand() *cobra.Command {
-	options, namePrefix := runner.Options{Stdout: os.Stdout}, ""
+	var names []string
+	options := runner.Options{Stdout: os.Stdout}
 	command := &cobra.Command{
 		Use: "hosts SCENARIO.toml", Short: "Print a hosts file for a run on several machines", Args: cobra.ExactArgs(1),
 		RunE: func(_ *cobra.Command, arguments []string) error {
 			options.ScenarioPath = arguments[0]
-			return runner.PrintHosts(options, namePrefix)
+			return runner.PrintHosts(options, names)
 		},
 	}
 	addSizeFlags(command, &options)
-	command.Flags().StringVar(&namePrefix, "name-prefix", "node", "the machines' names without their indexes")
+	command.Flags().StringSliceVar(&names, "names", []string{"host-%d"}, "comma-separated names or addresses of the machines, or one name in which %d is the index")
 	return command
 }

@@ -98,6 +98,7 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 		"user above budget": {RuleEviction, func(r *testRun) {
 			r.addFault(101, 126, RoleRelay, "relay", ActionBlackhole).faults[0].LateUserBytes = 5597
 		}},
+		"bypass": {RuleBypass, func(r *testRun) { r.origin.Gateway = r.client.Client }},
 		"late burst": {RuleEviction, func(r *testRun) {
 			r.addFault(101, 200, RoleRelay, "relay", ActionBlackhole).faults[0].LateExcessBytes = 1228
 		}},

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -20,7 +21,8 @@ const flowTimeout = 90 * time.Second
 // Client generates open-loop load through a proxy.
 type Client struct {
 	// Name is the host by which a fault refers to the client's sender.
-	Name           string
+	Name string
+	// Without a Proxy, the client connects to Origin through a TUN device.
 	Proxy, Origin  netip.AddrPort
 	FlowsPerSecond float64
 	Recorder       *Recorder
@@ -77,18 +79,22 @@ func (c Client) runFlow(plan Plan) {
 	record := &Record{Plan: plan, Client: c.Name, StartTime: GetTime()}
 	c.Recorder.appendRecord(record)
 	defer c.Recorder.appendRecord(record)
-	conn, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(c.Proxy))
+	conn, err := (&net.Dialer{Timeout: flowTimeout}).DialTCP(context.Background(), "tcp", netip.AddrPort{}, cmp.Or(c.Proxy, c.Origin))
 	if err == nil {
 		defer conn.Close()
 		// Without a zero linger time, the kernel of a killed client sends a FIN, which the origin records as a truncation.
 		_ = conn.SetLinger(0)
 		defer func() { _ = conn.SetLinger(-1) }()
 		_ = conn.SetDeadline(time.Now().Add(flowTimeout))
-		if c.UsesHTTP && plan.ID%2 == 1 {
+		switch {
+		case !c.Proxy.IsValid():
+		case c.UsesHTTP && plan.ID%2 == 1:
 			record.Reply, err = requestHTTPConnect(conn, c.Origin)
-		} else {
+		default:
 			record.Reply, err = requestSOCKSConnect(conn, c.Origin)
 		}
+	} else if !c.Proxy.IsValid() {
+		record.Reply = replyOverloaded // A failed connect does not tell its cause.
 	}
 	if err != nil {
 		record.Outcome, record.Error, record.EndTime = OutcomeRefused, err.Error(), GetTime()

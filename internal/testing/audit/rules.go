@@ -53,6 +53,7 @@ const (
 	RuleRecovery     Rule = "recovery"
 	RuleReset        Rule = "reset"
 	RuleRevocation   Rule = "revocation"
+	RuleBypass       Rule = "bypass"
 	RuleFailover     Rule = "failover"
 	RuleEviction     Rule = "eviction"
 	RuleCoverage     Rule = "coverage"
@@ -69,6 +70,7 @@ var flowRules = map[Rule]func(flow, []Fault) bool{
 	RuleRecovery:     flow.violatesRecovery,
 	RuleReset:        flow.violatesReset,
 	RuleRevocation:   flow.violatesRevocation,
+	RuleBypass:       func(f flow, _ []Fault) bool { return f.client.isClient() && f.origin.Gateway == f.client.Client },
 }
 
 // mayHaveLostClientRecord reports whether a power loss of the sender's machine explains a missing record.

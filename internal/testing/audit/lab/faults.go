@@ -90,7 +90,7 @@ func planFlows(sender *node, count int, plan audit.Plan) step {
 func overloadSenders(ctx context.Context, inner step, nodes []*node) error {
 	var stopSteps []step
 	err := applyToNodes(nodes, func(n *node) error {
-		client, err := n.startClient("--rate", fmt.Sprint(25*flowsPerSecond))
+		client, err := n.startClient("--rate", fmt.Sprint(25*n.lab.getFlowsPerSecond()))
 		stopSteps = append(stopSteps, func(context.Context) error { return stopProcess(client, syscall.SIGTERM) })
 		return err
 	})
@@ -151,12 +151,11 @@ func (l *lab) planWindowFault(action audit.Action, sender *node) step {
 	}
 }
 
-func (l *lab) revokeUser(context.Context) error {
+func (l *lab) revokeUser(ctx context.Context) error {
 	host := l.hosts[audit.RoleSender][revokedSenderIndex].String()
 	if _, err := l.runOperatorCommand("revoke", revokedUserName); err != nil {
 		return err
 	}
 	l.revocation = &audit.Fault{Start: audit.GetTime(), Role: audit.RoleSender, Host: host, Action: audit.ActionRevoke}
-	_, err := l.runOperatorCommand("publish")
-	return err
+	return l.publishChanges(ctx)
 }

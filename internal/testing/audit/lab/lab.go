@@ -22,7 +22,6 @@ import (
 const (
 	relayCount      = 18
 	spareRelayCount = 36
-	flowsPerSecond  = 6
 	// revokedSenderIndex selects the last of the senders.
 	revokedSenderIndex = 2
 	revokedUserName    = "revoked"
@@ -43,6 +42,10 @@ type Config struct {
 	BlocksUDP bool
 	// UsesHTTP makes the clients open half of their flows with HTTP CONNECT.
 	UsesHTTP bool
+	// UsesTUN makes the clients connect through the senders' TUN devices instead of their proxies.
+	UsesTUN bool
+	// HasSlowLinks gives each user a slow, long link that a plain TCP download shares.
+	HasSlowLinks bool
 	// FaultLog gets one line per fault, when it ends.
 	FaultLog io.Writer
 }
@@ -54,12 +57,14 @@ type lab struct {
 	hosts       Hosts
 	nodes       []*node
 	provisioner *Provisioner
+	// wrapper precedes the command line of every lirra that starts.
+	wrapper []string
 	// revocation lasts until the end of the run.
 	revocation *audit.Fault
 	logMutex   sync.Mutex
 }
 
-// Run starts a network in namespaces and records its traffic during the selected phases. It needs root, ip, nft, curl and, with HasNAT, conntrack.
+// Run starts a network in namespaces and records its traffic during the selected phases. It needs root and the programs that docs/audit.md lists.
 func Run(ctx context.Context, config Config) error {
 	for _, name := range config.Phases {
 		if phases[name] == nil {
@@ -78,11 +83,24 @@ func Run(ctx context.Context, config Config) error {
 	if l.BlocksUDP {
 		schedule = l.planFaultDuring(audit.ActionBlockUDP, schedule, l.listNodes(audit.RoleSender)...)
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	err := l.startNodes(ctx)
+	if err == nil && l.HasSlowLinks {
+		err = l.startCompetitors(ctx)
+	}
 	if err == nil {
 		err = l.runWithRandomLoss(ctx, schedule)
 	}
 	return errors.Join(err, l.stopTraffic())
+}
+
+// getFlowsPerSecond returns each client's rate. A flow has about 100 kB, and a user's share of a slow link is 4 Mbit/s.
+func (l *lab) getFlowsPerSecond() int {
+	if l.HasSlowLinks {
+		return 2
+	}
+	return 6
 }
 
 func (l *lab) runPhases(ctx context.Context) error {

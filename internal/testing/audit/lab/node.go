@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -19,6 +20,9 @@ import (
 )
 
 const readyTimeout = 30 * time.Second
+
+// nodeEnvironment has no proxy settings and none of lirra.
+var nodeEnvironment = []string{"GOMAXPROCS=2", "PATH=" + os.Getenv("PATH")}
 
 // node is one host: a network namespace and the process that it runs.
 type node struct {
@@ -52,15 +56,15 @@ func runCommand(arguments ...string) (string, error) {
 	return string(output), nil
 }
 
-func (n *node) spawnProcess(executable string, arguments ...string) (*exec.Cmd, error) {
+func (n *node) spawnProcess(arguments ...string) (*exec.Cmd, error) {
 	logFile, err := os.OpenFile(filepath.Join(n.lab.OutputDirectory, n.getName()+".log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
 	}
 	defer logFile.Close()
-	command := exec.Command("ip", append([]string{"netns", "exec", n.getNamespace(), executable}, arguments...)...)
+	command := exec.Command("ip", append([]string{"netns", "exec", n.getNamespace()}, arguments...)...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	command.Env = []string{"GOMAXPROCS=2"}
+	command.Env = nodeEnvironment
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
@@ -82,22 +86,28 @@ func (n *node) startLirra() error {
 		// As with the default --listen, the relay then works behind a NAT and after changeAddress.
 		arguments = localnet.OverrideArguments(arguments, "--listen", fmt.Sprint(":", getPort(n.role, n.index, 0)))
 	}
+	if n.role == audit.RoleSender && n.lab.UsesTUN {
+		arguments = append(arguments, "--tun")
+	}
 	if err == nil {
-		n.process, err = n.spawnProcess(n.lab.Lirra, localnet.OverrideArguments(arguments, n.extraArguments...)...)
+		n.process, err = n.spawnProcess(slices.Concat(n.lab.wrapper, []string{n.lab.Lirra}, localnet.OverrideArguments(arguments, n.extraArguments...))...)
 	}
 	return err
 }
 
 func (n *node) startClient(workloadArguments ...string) (*exec.Cmd, error) {
 	hosts := n.lab.hosts
-	return n.spawnProcess(n.lab.Audit, append([]string{
-		"client", "--name", n.ip.String(), "--output-dir", n.lab.OutputDirectory, fmt.Sprint("--http=", n.lab.UsesHTTP),
-		"--proxy", hosts.GetAddress(n.role, n.index).String(), "--origin", hosts.GetAddress(audit.RoleOrigin, 0).String(),
+	if !n.lab.UsesTUN {
+		workloadArguments = append(workloadArguments, "--proxy", hosts.GetAddress(n.role, n.index).String())
+	}
+	return n.spawnProcess(append([]string{
+		n.lab.Audit, "client", "--name", n.ip.String(), "--output-dir", n.lab.OutputDirectory, fmt.Sprint("--http=", n.lab.UsesHTTP),
+		"--origin", hosts.GetAddress(audit.RoleOrigin, 0).String(),
 	}, workloadArguments...)...)
 }
 
 func (n *node) startLoad() (err error) {
-	n.client, err = n.startClient("--rate", fmt.Sprint(flowsPerSecond))
+	n.client, err = n.startClient("--rate", fmt.Sprint(n.lab.getFlowsPerSecond()))
 	return err
 }
 

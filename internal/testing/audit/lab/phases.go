@@ -26,7 +26,7 @@ const (
 var PhaseNames = []string{
 	"directory", "relay", "gateway", "sender", "rollback", "overload",
 	"restart", "drain", "address", "slow-reader", "recovery", "outage", "no-gateway", "eviction", "window", "fallback", "fallback-outage",
-	"fallback-address", "roaming", "rebinding", "drain-no-directory", "flapping",
+	"fallback-address", "roaming", "rebinding", "drain-no-directory", "flapping", "nginx", "full-disk", "slow-disk",
 }
 
 var phases = map[string]func(*lab) step{
@@ -52,6 +52,9 @@ var phases = map[string]func(*lab) step{
 	"roaming":            (*lab).planRoamingPhase,
 	"rebinding":          (*lab).planRebindingPhase,
 	"drain-no-directory": (*lab).planDrainNoDirectoryPhase,
+	"nginx":              func(l *lab) step { return l.runNginxPhase },
+	"full-disk":          func(l *lab) step { return l.planDiskPhase(fullDiskWrapper) },
+	"slow-disk":          func(l *lab) step { return l.planDiskPhase(slowDiskWrapper) },
 }
 
 // step is a part of the schedule.

@@ -41,24 +41,38 @@ func (n *node) getPublicNamespace() string {
 
 // createNamespace links a new namespace to the router, through the node's NAT if it has one.
 func (n *node) createNamespace() error {
-	public := n.getPublicNamespace()
-	if err := addLinkedNamespace(n.lab.router, public, n.getName(), n.ip); err != nil || n.getNATType() == noNAT {
+	public, addLink := n.getPublicNamespace(), addVeth
+	if n.lab.HasSlowLinks && n.role == audit.RoleSender {
+		addLink = addSlowLink
+	}
+	if err := addLinkedNamespace(n.lab.router, public, n.getName(), n.ip, addLink); err != nil || n.getNATType() == noNAT {
 		return err
 	}
 	// An accepted unsolicited packet would leave a conntrack entry, which changes the port of the next mapping.
 	_, err := runCommand("ip", "netns", "exec", public, "nft", fmt.Sprintf(`table ip nat {
 		chain postrouting { type nat hook postrouting priority srcnat; oifname wan %s; }
 		chain input { type filter hook input priority filter; iifname wan drop; }; }`, n.getNATType()))
-	return errors.Join(err, enableForwarding(public), addLinkedNamespace(public, n.getNamespace(), "lan", netip.MustParseAddr("192.168.1.2")))
+	return errors.Join(err, enableForwarding(public), addLinkedNamespace(public, n.getNamespace(), "lan", netip.MustParseAddr("192.168.1.2"), addVeth))
 }
 
 // addLinkedNamespace creates child with address ip. Its default route is the address before ip, on device in parent.
-func addLinkedNamespace(parent, child, device string, ip netip.Addr) error {
-	_, err := runCommand("sh", "-ec", `ip netns add $2
-		ip -n $1 link add $3 up type veth peer name wan netns $2
+func addLinkedNamespace(parent, child, device string, ip netip.Addr, addLink func(parent, child, device string) error) error {
+	if _, err := runCommand("ip", "netns", "add", child); err != nil {
+		return err
+	}
+	if err := addLink(parent, child, device); err != nil {
+		return err
+	}
+	_, err := runCommand("sh", "-ec", `ip -n $1 link set $3 up
 		ip -n $1 address add $4/24 dev $3
 		printf 'link set lo up\nlink set wan up\naddress add %s/24 dev wan\nroute add default via %s\n' $5 $4 | ip -n $2 -batch -`,
 		"sh", parent, child, device, ip.Prev().String(), ip.String())
+	return err
+}
+
+// addVeth joins device in the namespace parent to the device "wan" in child.
+func addVeth(parent, child, device string) error {
+	_, err := runCommand("ip", "-n", parent, "link", "add", device, "type", "veth", "peer", "name", "wan", "netns", child)
 	return err
 }
 

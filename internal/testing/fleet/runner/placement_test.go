@@ -138,7 +138,7 @@ func TestPlannedHostsGiveADisturbedCellThreeMachines(t *testing.T) {
 	s := loadPeak(t, 1)
 	s.Events = []scenario.Event{{Action: scenario.ActionKillGateways, Target: scenario.All, Share: 0.3}}
 	regions := placeOperatorNodes(s, 6, 0)
-	l, manifest := buildLayout(t, s, planHosts(s, regions, "node"))
+	l, manifest := buildLayout(t, s, "a "+strings.Join(planHosts(s, regions), "\na "))
 	machineCounts, expected := make([]int, 6), slices.Repeat([]int{1}, 6)
 	for _, index := range population.SelectOperatorNodes(s, 0, regions, nil) {
 		expected[index] = 3

@@ -2,6 +2,7 @@ package runner
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"lirra.example/lirra/internal/testing/fleet/population"
@@ -12,23 +13,31 @@ import (
 // Its relays and users move to different cells, so up to three times the traffic crosses their machines' links.
 const disturbedCellMachineCount = 3
 
-// PrintHosts writes a hosts file with one machine for each gateway, directory and cell. Machine N is called namePrefix + N.
-func PrintHosts(options Options, namePrefix string) error {
+// PrintHosts writes a hosts file with one machine for each gateway, directory and cell.
+// The machines have the given names, or if there is one with "%d", that name with each machine's index.
+func PrintHosts(options Options, names []string) error {
 	s, err := options.loadScenario()
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprint(options.Stdout, planHosts(s, placeOperatorNodes(s, options.GatewayCount, options.DirectoryCount), namePrefix))
+	lines := planHosts(s, placeOperatorNodes(s, options.GatewayCount, options.DirectoryCount))
+	for index := range lines {
+		switch {
+		case len(names) == 1 && strings.Contains(names[0], "%d"):
+			lines[index] = strings.Replace(names[0], "%d", fmt.Sprint(index), 1) + " " + lines[index]
+		case index < len(names):
+			lines[index] = names[index] + " " + lines[index]
+		default:
+			return fmt.Errorf("--names has %d names, but the run needs %d machines", len(names), len(lines))
+		}
+	}
+	_, err = fmt.Fprintln(options.Stdout, strings.Join(lines, "\n"))
 	return err
 }
 
-func planHosts(s *scenario.Scenario, regions population.OperatorRegions, namePrefix string) string {
-	var lines []string
-	addHosts := func(count int, fields string) {
-		for range count {
-			lines = append(lines, fmt.Sprintf("%s%d %s\n", namePrefix, len(lines), fields))
-		}
-	}
+// planHosts returns the lines of a hosts file without the names.
+func planHosts(s *scenario.Scenario, regions population.OperatorRegions) (lines []string) {
+	addHosts := func(count int, fields string) { lines = append(lines, slices.Repeat([]string{fields}, count)...) }
 	addHosts(len(regions.Gateways), "gateway")
 	addHosts(len(regions.Directories), "directory")
 	isDisturbed := map[int]bool{}
@@ -44,5 +53,5 @@ func planHosts(s *scenario.Scenario, regions population.OperatorRegions, namePre
 		}
 		addHosts(machineCount, fmt.Sprintf("worker weight=%d # gateway-%d", disturbedCellMachineCount/machineCount, gatewayIndex))
 	}
-	return strings.Join(lines, "")
+	return lines
 }
