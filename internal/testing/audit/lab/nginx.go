@@ -36,7 +36,8 @@ func (l *lab) runNginxPhase(ctx context.Context) error {
 	}
 	sender := l.listNodes(audit.RoleSender)[0]
 	downloads := slices.Repeat([]step{func(ctx context.Context) error { return sender.downloadWithCurl(ctx, content) }}, downloadCount)
-	err = combineSerial(recoveryDelay, sender.stopLoad, combineParallel(downloads...), func(context.Context) error { return sender.startLoad() })(ctx)
+	err = combineSerial(recoveryDelay, sender.stopLoad, combineParallel(downloads...),
+		func(context.Context) error { return sender.startLoad() }, planDelay(0))(ctx)
 	return errors.Join(err, stopProcess(server, syscall.SIGTERM))
 }
 

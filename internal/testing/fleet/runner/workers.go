@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"syscall"
 
 	"lirra.example/lirra/internal/testing/fleet/checker"
@@ -78,7 +79,7 @@ func (w *workerProcess) readReports(ctx context.Context, decoder *json.Decoder, 
 		message := workerMessage{source: w}
 		if err := decoder.Decode(&message.Report); err != nil {
 			_ = w.command.Process.Kill()
-			message.err = fmt.Errorf("a worker failed (%w; %w), see %s", err, w.command.Wait(), logPath)
+			message.err = fmt.Errorf("a worker failed (%w; %w); %s has:\n%s", err, w.command.Wait(), logPath, readFailureLog(logPath))
 		}
 		select {
 		case messages <- message:
@@ -88,4 +89,15 @@ func (w *workerProcess) readReports(ctx context.Context, decoder *json.Decoder, 
 			return
 		}
 	}
+}
+
+// readFailureLog returns the start of the crash report in the log at path, or the end of a log without one.
+func readFailureLog(path string) []byte {
+	const maxSize = 4000
+	content, _ := os.ReadFile(path) // The caller reports the path too.
+	start := max(len(content)-maxSize, 0)
+	if match := regexp.MustCompile(`(?m)^(panic|fatal error|runtime): `).FindIndex(content); match != nil {
+		start = match[0]
+	}
+	return content[start:min(start+maxSize, len(content))]
 }
