@@ -24,14 +24,15 @@ const (
 	maxSheddingPressure = 1.6
 )
 
-// getLimitShare returns the highest used fraction of the gateway's limits.
+// getLimitShare returns the highest used fraction of the limits on flows and sessions.
 func (g *Gateway) getLimitShare() float64 {
 	limits := &g.config.Limits
 	return max(float64(g.flowCount.Load())/float64(limits.MaxFlowCount), float64(g.sessionCount.Load())/float64(limits.MaxSessionCount))
 }
 
 func (g *Gateway) updateHeadroom(now machine.Time, status Status) {
-	g.registry.SetUsage(now, status.activeSessionCount, placement.Usage{Pressure: g.overload.getPressure(), LimitShare: g.getLimitShare(), IsImpaired: status.Impaired})
+	limitShare := max(g.getLimitShare(), float64(status.BufferedBytes)/float64(g.config.Limits.MemoryBytes))
+	g.registry.SetUsage(now, status.activeSessionCount, placement.Usage{Pressure: g.overload.getPressure(), LimitShare: limitShare, IsImpaired: status.Impaired})
 }
 
 func (s *session) handlePrimary(message wire.Message) {

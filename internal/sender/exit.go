@@ -12,24 +12,11 @@ import (
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/placement"
-	"lirra.example/lirra/internal/sender/window"
 	"lirra.example/lirra/internal/wire"
 )
 
-const (
-	// minConnectTimeout is the least time that a gateway gets for its first delivering relay.
-	minConnectTimeout = 3 * time.Second
-	// failoverRoundTripCount has two round trips to notice an outage, two for an attach, a handshake and a probe.
-	failoverRoundTripCount = 6
-	// maxFailoverRTT is the round-trip time above which they exceed the promised 10 s.
-	// A queue then explains an outage as well as a dead gateway does, and a second session would lengthen it.
-	maxFailoverRTT = 10 * time.Second / failoverRoundTripCount
-	// idleFailoverSpread bounds the random delay of a failover for which no open waits. It
-	// spreads a cell's users over the time before their broken flows are opened again.
-	idleFailoverSpread = 5 * time.Second
-	// searchCheckInterval is the period of selectGateway while the active gateway does not deliver, or is being replaced.
-	searchCheckInterval = 250 * time.Millisecond
-)
+// searchCheckInterval is the period of selectGateway while the active gateway does not deliver, or is being replaced.
+const searchCheckInterval = 250 * time.Millisecond
 
 // exit holds the gateway for the new flows of one route region. It never ranks gateways: a search for
 // another one tries the standby from the last lookup, and whatever a directory assigns (docs/placement.md).
@@ -74,49 +61,6 @@ func (e *exit) getPreference() *placement.Preference {
 		return &e.requiredRegion
 	}
 	return e.sender.proximity.preference
-}
-
-func (s *Sender) getConnectTimeout(now machine.Time) time.Duration {
-	return max(minConnectTimeout, window.ConnectRoundTripCount*s.signalRTT.Get(now))
-}
-
-// isDelivering reports whether c, which may be nil, can transmit an open now.
-func (c *gatewayConnection) isDelivering() bool {
-	return c != nil && !c.isUnlisted && c.window.IsDelivering()
-}
-
-// isLeaving reports whether the gateway should get no new flows, even if it delivers.
-func (c *gatewayConnection) isLeaving() bool {
-	return c.isDraining || c.isUnlisted || c.refusal != wire.ReasonNone
-}
-
-func (c *gatewayConnection) isReady() bool { return c.isDelivering() && !c.isLeaving() }
-
-func (c *gatewayConnection) isInOutage() bool {
-	return c.session != nil && c.session.GetOutageStart() != 0
-}
-
-// hasFailed reports whether the gateway is leaving, has been in an outage for outageDelay, or has not connected in time.
-func (c *gatewayConnection) hasFailed(now machine.Time, outageDelay time.Duration) bool {
-	if c.isLeaving() {
-		return true
-	}
-	if c.isInOutage() {
-		if c.sender.signalRTT.Get(now) > maxFailoverRTT {
-			outageDelay += c.sender.getConnectTimeout(now) / 2
-		}
-		return now.Sub(c.session.GetOutageStart()) >= outageDelay
-	}
-	if c.hasLostSession && c.session == nil {
-		return c.window.GetReconnectDuration(now) > minConnectTimeout
-	}
-	return c.window.GetReconnectDuration(now) > c.sender.getConnectTimeout(now)
-}
-
-// getIdleFailoverDelay leaves time for a keepalive interval and the round trips of a failover. c must have a session.
-func (c *gatewayConnection) getIdleFailoverDelay(now machine.Time) time.Duration {
-	rtt := max(c.session.GetMinRTT(), c.sender.signalRTT.Get(now))
-	return min(c.sender.idleFailoverDelay, max(failoverRoundTripCount*(maxFailoverRTT-rtt)-minConnectTimeout, 0))
 }
 
 func (e *exit) advance(now machine.Time) machine.Time {
@@ -164,9 +108,7 @@ func (e *exit) selectGateway(now machine.Time) {
 			e.connectStandby(now)
 		}
 		e.searchGateway(now)
-	case e.isRedirected && (e.next == nil || !e.next.hasFailed(now, 0)),
-		e.searchStart != 0 && !e.active.isDelivering(),
-		!e.active.isInOutage() && e.active.window.GetReconnectDuration(now) >= e.sender.getConnectTimeout(now)/2:
+	case e.isRedirected && (e.next == nil || !e.next.hasFailed(now, 0)), e.searchStart != 0 && !e.active.isDelivering(), e.active.isSlowToConnect(now):
 		e.searchGateway(now)
 	default:
 		e.endSearch()

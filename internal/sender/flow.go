@@ -16,7 +16,7 @@ type Flow struct {
 	target    wire.Target
 	observer  transport.FlowObserver
 	createdAt machine.Time
-	// isPinned forbids another attempt: the open is answered, or application bytes may have gone with it.
+	// isPinned forbids another attempt: the open is answered or has moved once, or application bytes may have gone with it.
 	isPinned bool
 }
 

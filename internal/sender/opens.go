@@ -57,6 +57,7 @@ func (q *openQueue) withdrawUnanswered(now machine.Time) {
 	for _, flow := range withdrawn {
 		previous := flow.Flow
 		flow.sender.counters.MovedOpens++
+		flow.isPinned = true
 		flow.startAttempt()
 		previous.Abort(now)
 	}

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -20,10 +21,12 @@ const (
 	minMeasurementInterval = time.Minute
 )
 
-// landmark is a public relay. It answers an Attach without a cookie, and keeps no state for it.
+// landmark answers request without keeping state. It is a public relay, or a directory of a region that has none.
 type landmark struct {
-	discovery.Candidate
-	gateway     wire.GatewayID
+	address netip.AddrPort
+	request wire.Signal
+	// gatewayRTT is the round-trip time from the landmark to its gateway.
+	gatewayRTT  time.Duration
 	region      placement.RegionID
 	hasAnswered bool
 }
@@ -78,18 +81,32 @@ func (s *Sender) startMeasurement(now machine.Time, batches []discovery.Batch) {
 	}
 	for _, batch := range batches {
 		if entry := s.config.Manifest.FindGateway(batch.Gateway); entry != nil {
-			for _, candidate := range batch.Candidates {
-				p.landmarks = append(p.landmarks, landmark{Candidate: candidate, gateway: entry.ID, region: placement.GetRegionID(entry.Region)})
-			}
+			p.landmarks = append(p.landmarks, s.listLandmarks(batch, placement.GetRegionID(entry.Region))...)
 		}
 	}
-	if !p.isMeasuring() {
+	if p.address = cmp.Or(p.address, s.nat.GetAddress().Addr()); !p.isMeasuring() {
 		return
 	}
 	if p.rtts == nil || s.hasMoved() {
 		p.rtts = map[placement.RegionID]time.Duration{}
 	}
 	p.requests, p.roundCount, p.roundAt, p.finishAt = map[wire.AttachToken]landmarkRequest{}, 0, now, machine.Never
+}
+
+func (s *Sender) listLandmarks(batch discovery.Batch, region placement.RegionID) (landmarks []landmark) {
+	for _, candidate := range batch.Candidates {
+		request := wire.Signal{Type: wire.TypeAttach, Gateway: batch.Gateway}
+		landmarks = append(landmarks, landmark{address: s.nat.SelectPublicAddress(candidate), request: request, gatewayRTT: candidate.RTT, region: region})
+	}
+	for _, directory := range s.config.Manifest.Directories {
+		if len(batch.Candidates) > 0 || directory.Region == "" || placement.GetRegionID(directory.Region) != region {
+			continue
+		}
+		for _, address := range directory.Addresses {
+			landmarks = append(landmarks, landmark{address: address, request: wire.Signal{Type: wire.TypeAddressRequest}, region: region})
+		}
+	}
+	return landmarks
 }
 
 // advanceMeasurement returns the time of its next step.
@@ -110,9 +127,9 @@ func (s *Sender) advanceMeasurement(now machine.Time) machine.Time {
 			if target.hasAnswered {
 				continue
 			}
-			request := wire.Signal{Type: wire.TypeAttach, Token: wire.AttachToken(s.windowConfig.Random.Uint64()), Gateway: target.gateway}
-			p.requests[request.Token] = landmarkRequest{target, now}
-			s.host.Send(s.nat.SelectPublicAddress(target.Candidate), request.Append(s.host.GetSendBuffer()))
+			target.request.Token = wire.AttachToken(s.windowConfig.Random.Uint64())
+			p.requests[target.request.Token] = landmarkRequest{target, now}
+			s.host.Send(target.address, target.request.Append(s.host.GetSendBuffer()))
 		}
 	}
 	return min(p.roundAt, p.finishAt)
@@ -139,7 +156,7 @@ func (s *Sender) handleLandmarkSignal(now machine.Time, signal wire.Signal) bool
 	if !found {
 		return false
 	}
-	rtt := now.Sub(request.sentAt) + request.RTT
+	rtt := now.Sub(request.sentAt) + request.gatewayRTT
 	if previous, found := p.rtts[request.region]; !found || rtt < previous {
 		p.rtts[request.region] = rtt
 	}

@@ -21,6 +21,8 @@ const (
 	refillTolerance = 0.03
 	// maxRefillRatio times its share of relays go to a cell whose relays are slower than the others'.
 	maxRefillRatio = 1.15
+	// maxHeadroomLead pauses a donor whose headroom is lower by that much, because open flows stay in its cell.
+	maxHeadroomLead = 0.5
 )
 
 // updateRefill starts a refill. In a fleet without users only an empty cell needs one.
@@ -55,7 +57,10 @@ func (c *cellView) computeFairCount(pool *cellPool) float64 {
 // computeRefillCount returns this gateway's part of the relays that c lacks. Each donor gives the same fraction of its own.
 func (f *fleetView) computeRefillCount(now machine.Time, c *cellView) float64 {
 	pool, own := f.getDonorPool(c), f.own
-	if now >= c.refillUntil || c == own || c.summary.Impaired || pool != &f.pool && pool != own.regionPool || own.summary.SupplyCount < 2 {
+	switch {
+	case now >= c.refillUntil || c == own || pool != &f.pool && pool != own.regionPool || own.summary.SupplyCount < 2:
+		return 0
+	case c.summary.Impaired && !f.pool.isImpairmentShared(), c.summary.Headroom > max(own.summary.Headroom, 0)+maxHeadroomLead:
 		return 0
 	}
 	fairCount, count := c.computeFairCount(pool), float64(c.summary.SupplyCount)

@@ -70,9 +70,9 @@ func (c *cellView) getBalanceWeight() float64 {
 
 // cellPool holds the totals of the active cells of one region, or of the fleet.
 type cellPool struct {
-	cellCount, userCount, relayCount int
-	load, capacity                   float64
-	shares                           shares
+	cellCount, impairedCount, userCount, relayCount int
+	load, capacity                                  float64
+	shares                                          shares
 	// donorCount is the number of cells that are not being refilled, and donorRelayCount that of their relays.
 	donorCount, donorRelayCount int
 }
@@ -80,10 +80,16 @@ type cellPool struct {
 func (p *cellPool) addCell(now machine.Time, c *cellView) {
 	p.cellCount, p.userCount, p.relayCount = p.cellCount+1, p.userCount+c.summary.UserCount, p.relayCount+c.summary.SupplyCount
 	p.load, p.capacity = p.load+c.meanLoad, p.capacity+float64(c.summary.Capacity)
+	if c.summary.Impaired {
+		p.impairedCount++
+	}
 	if now >= c.refillUntil {
 		p.donorCount, p.donorRelayCount = p.donorCount+1, p.donorRelayCount+c.summary.SupplyCount
 	}
 }
+
+// isImpairmentShared reports whether most cells are impaired. Moves then relieve none.
+func (p *cellPool) isImpairmentShared() bool { return 2*p.impairedCount > p.cellCount }
 
 func (p *cellPool) isLoaded() bool { return p.load > minUtilization*p.capacity }
 
@@ -148,7 +154,7 @@ func (r *Registry) countSupply(now machine.Time) (count int) {
 // SetUsage updates the cell's headroom and the Redirector. It supplies usage.SupplyRatio itself.
 func (r *Registry) SetUsage(now machine.Time, userCount int, usage placement.Usage) {
 	f := &r.fleet
-	usage.SupplyRatio = f.own.shares.getSupplyRatio()
+	usage.SupplyRatio, usage.IsImpaired = f.own.shares.getSupplyRatio(), usage.IsImpaired && !f.pool.isImpairmentShared()
 	r.headroom = r.headroomEstimator.Update(now, usage)
 	summary := discovery.CellSummary{RelayCount: len(r.relays), Headroom: r.headroom, Draining: r.balancer.isDraining}
 	fleet := placement.Fleet{

@@ -149,3 +149,13 @@ func TestConfiguredRegionIsNeverLeft(t *testing.T) {
 		n.require(user.getStatus().LastError == fmt.Sprintf("the manifest lists no gateway in region %q", user.region), "the status does not name the region")
 	})
 }
+
+func TestDirectoriesAreTheLandmarksWithoutPublicRelays(t *testing.T) {
+	cluster{gatewayCount: 2, nat: wire.ReachabilityCone}.runTest(t, func(n *network, user *userNode) {
+		for _, g := range n.deployment.Gateways {
+			n.deployment.Manifest.Directories[0].Region = n.deployment.Manifest.FindGateway(g.ID).Region
+			user.restartSender()
+			n.require(user.openFlow(planDownload(100)).expectSuccess(maxStall).gateway == g, "the flow did not use the only measured region")
+		}
+	})
+}
