@@ -6,12 +6,8 @@ import (
 	"lirra.example/lirra/internal/machine"
 )
 
-// A sender opens flows at a draining gateway until its next one delivers. That takes minMoveDuration
-// plus moveRoundTripCount round trips: the redirect, a lookup, an attach and a handshake.
-const (
-	minMoveDuration    = 3 * time.Second
-	moveRoundTripCount = 10
-)
+// drainIdleDuration is how long a gateway whose users have no other cell must have had no flow before it exits.
+const drainIdleDuration = 3 * time.Second
 
 // drainState holds the last observation of a flow during a drain.
 type drainState struct {
@@ -26,12 +22,18 @@ func (g *Gateway) StartDrain(now machine.Time) {
 	g.registry.StartDrain(now)
 }
 
-// IsDrained reports whether no flow is open, and the remaining senders have had time to move. Poll it after StartDrain.
+// IsDrained reports whether no flow is open, and every user who can move has done so. Poll it after StartDrain.
+// A sender opens flows here until its next gateway delivers, which takes about ten round trips.
 func (g *Gateway) IsDrained(now machine.Time) bool {
 	status := g.GetStatus()
 	if status.FlowCount > 0 || status.Transport.OpenedFlows != g.drain.openedFlowCount {
 		g.drain = drainState{now, status.Transport.OpenedFlows}
 		return false
 	}
-	return status.SessionCount == 0 || now.Sub(g.drain.flowSeenAt) >= minMoveDuration+moveRoundTripCount*status.maxRTT
+	return status.SessionCount == 0 || !status.hasMovingUser && now.Sub(g.drain.flowSeenAt) >= drainIdleDuration
+}
+
+// isMoving reports whether the sender has yet to leave this draining gateway for another one.
+func (s *session) isMoving() bool {
+	return s.knowsOfDrain && s.placement.isPrimary && s.shard.gateway.registry.Redirector.HasOtherCell(&s.placement.user)
 }

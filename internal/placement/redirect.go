@@ -113,6 +113,16 @@ func (r *Redirector) CanShed() bool {
 	return snapshot != nil && snapshot.spareRatio >= returnHeadroom
 }
 
+// HasOtherCell reports whether another live cell can serve user.
+func (r *Redirector) HasOtherCell(user *User) bool {
+	snapshot := r.snapshot.Load()
+	if snapshot == nil {
+		return false
+	}
+	cell := SelectCell(snapshot.Others, uint64(user.ID), user.Preference)
+	return cell.Gateway != 0 && cell.State <= StateEmpty
+}
+
 // CheckUser reports whether user should be redirected now. A gateway calls it for each user every 5 s, and more often after a refusal.
 func (r *Redirector) CheckUser(now machine.Time, user *User, activity Activity, random *rand.Rand) (cause wire.RedirectCause, isRedirected bool) {
 	snapshot := r.snapshot.Load()
