@@ -23,6 +23,8 @@ const (
 	format1ManifestContext = "lirra manifest 1"
 )
 
+var errUnknownFormat = errors.New("unknown manifest format")
+
 // envelope is the stored and transferred form of a manifest and, for operator nodes, its policy.
 type envelope struct {
 	formatHeader
@@ -143,7 +145,7 @@ func VerifyManifest(signed []byte, root ed25519.PublicKey) (manifest *Manifest, 
 	case header.FormatVersion == envelopeFormatVersion:
 		manifest, err = openEnvelope(signed, root)
 	default:
-		err = fmt.Errorf("decode manifest: format_version is %d, but this release reads only 1 to %d", header.FormatVersion, envelopeFormatVersion)
+		err = fmt.Errorf("%w: format_version is %d, but this release reads only 1 to %d", errUnknownFormat, header.FormatVersion, envelopeFormatVersion)
 	}
 	if err == nil {
 		err = manifest.validate()

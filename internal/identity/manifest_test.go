@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -122,4 +123,20 @@ func TestManifestHolds100000Revocations(t *testing.T) {
 			t.Fatalf("wrong revocation state of user %d or its successor", user)
 		}
 	}
+}
+
+func TestCorruptManifestIsReplacedIfTheNetworkIsKnown(t *testing.T) {
+	network := identitytest.NewNetwork(1)
+	signed := string(network.SignRevocation(network.SignManifest(1)))
+	for _, content := range []string{"", signed[:len(signed)/2], strings.Repeat("\x00", 100), strings.Replace(signed, `"gateways"`, `"gatewayz"`, 1)} {
+		path := writeTemporaryFile(t, content)
+		_, err := identity.Network{}.OpenStore(path)
+		expectError(t, err, path)
+		store := identitytest.RequireValue(network.Manifest.GetNetwork().OpenStore(path))
+		if err := errors.Join(store.Update([]byte(signed)), store.Flush()); err != nil || string(identitytest.RequireValue(os.ReadFile(path))) != signed {
+			t.Errorf("%.20q was not replaced: %v", content, err)
+		}
+	}
+	_, err := network.Manifest.GetNetwork().OpenStore(writeTemporaryFile(t, `{"format_version":3}`))
+	expectError(t, err, "format_version is 3")
 }

@@ -6,13 +6,18 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"reflect"
 	"sync"
 	"sync/atomic"
 )
 
-// ManifestFileName is the name of the manifest, with its policy, in a state directory.
-const ManifestFileName = "manifest.json"
+const (
+	// ManifestFileName is the name of the manifest, with its policy, in a state directory.
+	ManifestFileName = "manifest.json"
+	// OperatorLockFileName exists in the state directory in which the operator signs changes.
+	OperatorLockFileName = "network.lock"
+)
 
 type storedManifest struct {
 	manifest *Manifest
@@ -44,16 +49,40 @@ func newManifestStore(network Network, manifest *Manifest) *ManifestStore {
 // the store in memory. The zero Network trusts the first manifest.
 func (n Network) OpenStore(path string) (*ManifestStore, error) {
 	store := newManifestStore(n, nil)
-	signed, err := os.ReadFile(path)
-	if err == nil {
-		err = store.Update(signed)
+	if path == "" {
+		return store, nil
 	}
-	// A manifest is outdated here if n is from after a rotation of the root key.
-	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, ErrOutdatedManifest) {
+	if err := store.loadFile(path); err != nil {
 		return nil, fmt.Errorf("stored manifest %s: %w", path, err)
 	}
-	store.path = path
+	if _, err := os.Stat(filepath.Join(filepath.Dir(path), OperatorLockFileName)); err == nil {
+		// The file may hold unpublished revocations.
+		store.writeError = fmt.Errorf("%s belongs to `lirra network`, so this node does not update it: give the node its own state directory", path)
+	} else {
+		store.path = path
+	}
 	return store, nil
+}
+
+func (s *ManifestStore) loadFile(path string) error {
+	signed, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// A manifest is outdated here if the network string is from after a rotation of the root key.
+	if err = s.Update(signed); err == nil || errors.Is(err, ErrOutdatedManifest) {
+		return nil
+	}
+	switch _, corruption := VerifyManifest(signed, nil); {
+	case corruption == nil:
+		return fmt.Errorf("%w; each network needs its own state directory", err)
+	case s.network.RootKey == nil || errors.Is(corruption, errUnknownFormat):
+		return err
+	default:
+		return nil // The network's directories replace a corrupt file.
+	}
 }
 
 // OpenManifestStore is Network.OpenStore for a network of which only the first root key, or nothing, is known.

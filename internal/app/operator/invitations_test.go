@@ -218,3 +218,14 @@ func BenchmarkInvite150000AndRevoke5000(b *testing.B) {
 		b.ReportMetric(time.Since(startTime).Seconds(), "revoke-s")
 	}
 }
+
+func TestNodeInTheOperatorsDirectoryKeepsUnpublishedRevocations(t *testing.T) {
+	network := createNetwork(t)
+	invitation := network.inviteUser("alice", InviteOptions{})
+	other := openCopy(t, network.directory)
+	requireSuccess(t, errors.Join(network.revokeNames("alice"), other.AddGateway(generateNode(t, "added", 9))))
+	store := identitytest.RequireValue(network.manifest.GetNetwork().OpenStore(network.GetManifestPath()))
+	requireSuccess(t, store.Update(identity.StripPolicy(other.signed)))
+	expectError(t, store.Flush(), "its own state directory")
+	openCopy(t, network.directory).expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
+}

@@ -17,9 +17,11 @@ import (
 )
 
 const (
-	lockFileName = "network.lock"
 	// ReplacedManifestFileName keeps a manifest whose unpublished changes Import has discarded.
 	ReplacedManifestFileName = "manifest.replaced.json"
+	// Expired revocations are removed only above minPrunedCount, half of what a manifest
+	// holds, because one signature with a clock that is ahead would remove valid ones.
+	minPrunedCount = 300_000
 )
 
 // Network is the operator's state directory, locked until Close. Each change needs only its own keys to be there.
@@ -62,7 +64,7 @@ func OpenNetwork(directory string) (*Network, error) {
 }
 
 func lockNetwork(directory string, load func(*Network) error) (*Network, error) {
-	network := &Network{directory: directory, lock: flock.New(filepath.Join(directory, lockFileName))}
+	network := &Network{directory: directory, lock: flock.New(filepath.Join(directory, identity.OperatorLockFileName))}
 	if err := network.lock.Lock(); err != nil {
 		return nil, fmt.Errorf("lock state directory %s: %w", directory, err)
 	}
@@ -140,7 +142,9 @@ func (n *Network) commitPolicy(next *identity.Manifest, signedManifest []byte) e
 	if err != nil {
 		return err
 	}
-	next.Policy.Revocations.RemoveExpired(time.Now())
+	if len(next.Policy.Revocations) > minPrunedCount {
+		next.Policy.Revocations.RemoveExpired(time.Now())
+	}
 	signed, err := identity.SignPolicy(signedManifest, next.Policy, key)
 	if err != nil {
 		return err
