@@ -62,7 +62,7 @@ func TestInvitationToleratesPastingAndDetectsCorruption(t *testing.T) {
 	}
 	for _, pasted := range []string{
 		"“" + text + "”.", "<" + text + ">,", "> " + text[:70] + "\n> > " + text[70:], "\u202a" + text[:70] + "\u200b\u00ad" + text[70:] + "\u202c",
-		strings.ReplaceAll(text, "-", "\u2011"), "```\n" + text + "\n```", "「" + text + "」。",
+		strings.ReplaceAll(text, "-", "\u2011"), "```\n" + text + "\n```", "「" + text + "」。", "alice," + text, "Your invitation: " + text,
 	} {
 		if invitation, err := identity.ParseInvitation(pasted); err != nil || invitation.Encode() != text {
 			t.Errorf("%q returned another invitation, or the error %v", pasted, err)
@@ -80,6 +80,7 @@ func TestInvitationToleratesPastingAndDetectsCorruption(t *testing.T) {
 	}
 	_, err := identity.ParseInvitation(readFixture("network.txt"))
 	expectError(t, err, "must start with")
+	expectError(t, err, "the network string was given")
 }
 
 func TestKeyFileIsCreatedOnceAndNeverReplaced(t *testing.T) {

@@ -55,15 +55,13 @@ func cleanPastedText(text string) string {
 // decodeString reverses encodeString. Its errors never repeat text, which may be secret.
 func (k stringKind) decodeString(text string) (version int, _ wire.Reader, _ error) {
 	text = cleanPastedText(text)
+	// A label may precede the string, as the name does in a row of `invite --from-file`.
+	text = text[max(strings.Index(text, k.prefix), 0):]
 	rest, hasPrefix := strings.CutPrefix(text, k.prefix)
 	versionText, encoded, _ := strings.Cut(rest, "-")
 	version, err := strconv.Atoi(versionText)
 	if !hasPrefix || err != nil {
-		prefixes := make([]string, k.latestVersion)
-		for index := range prefixes {
-			prefixes[index] = fmt.Sprintf("%s%d-", k.prefix, index+1)
-		}
-		return 0, wire.Reader{}, fmt.Errorf("the %s must start with %s, with no text before it", k.name, strings.Join(prefixes, " or "))
+		return 0, wire.Reader{}, k.buildPrefixError(text)
 	}
 	if version < 1 || version > k.latestVersion {
 		return 0, wire.Reader{}, fmt.Errorf("the %s has version %d, but this release reads only versions up to %d", k.name, version, k.latestVersion)
@@ -80,6 +78,20 @@ func (k stringKind) decodeString(text string) (version int, _ wire.Reader, _ err
 		return 0, wire.Reader{}, fmt.Errorf("the %s has a wrong or extra character: its checksum does not match", k.name)
 	}
 	return version, wire.NewReader(content), nil
+}
+
+func (k stringKind) buildPrefixError(text string) error {
+	prefixes := make([]string, k.latestVersion)
+	for index := range prefixes {
+		prefixes[index] = fmt.Sprintf("%s%d-", k.prefix, index+1)
+	}
+	err := fmt.Errorf("the %s must start with %s", k.name, strings.Join(prefixes, " or "))
+	for _, other := range []stringKind{networkKind, invitationKind, nodeKind} {
+		if other != k && strings.Contains(text, other.prefix) {
+			return fmt.Errorf("%w, but the %s was given instead", err, other.name)
+		}
+	}
+	return err
 }
 
 // Network is what a new node needs to fetch and verify the manifest. It is public.

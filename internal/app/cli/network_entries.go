@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
@@ -56,6 +57,16 @@ func readEntries(command *cobra.Command, arguments []string, check func(entry st
 	return entries, nil
 }
 
+// unquoteCell removes the quotes that a spreadsheet writes around a cell such as "Doe, John".
+func unquoteCell(line string) string {
+	if strings.HasPrefix(line, `"`) {
+		if cells, err := csv.NewReader(strings.NewReader(line)).Read(); err == nil && len(cells) == 1 {
+			return unquoteCell(strings.TrimSpace(cells[0]))
+		}
+	}
+	return line
+}
+
 func parseEntries(input io.Reader, check func(entry string) error) (entries []string, err error) {
 	content, err := io.ReadAll(io.LimitReader(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), maxEntryFileSize+1))
 	if err != nil {
@@ -64,7 +75,7 @@ func parseEntries(input io.Reader, check func(entry string) error) (entries []st
 		return nil, fmt.Errorf("the file has more than %d bytes: split it", maxEntryFileSize)
 	}
 	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)), "\n") {
-		if line = strings.TrimSpace(line); line == "" {
+		if line = unquoteCell(strings.TrimSpace(line)); line == "" {
 			continue
 		}
 		if !utf8.ValidString(line) || strings.Contains(line, "\x00") {

@@ -10,7 +10,7 @@ import (
 )
 
 func FuzzParseEntries(f *testing.F) {
-	for _, content := range []string{"a\né", "\ufeffa \r\n\r\né\r\n", "a\ré\r", "\xff\xfea\x00\n\x00\xe9\x00"} {
+	for _, content := range []string{"a\né", "\ufeffa \r\n\r\né\r\n", "a\ré\r", "\"a\"\r\n\"\"\r\n\" é\"", "\xff\xfea\x00\n\x00\xe9\x00"} {
 		if entries, err := parseEntries(strings.NewReader(content), operator.ValidateName); err != nil || !slices.Equal(entries, []string{"a", "é"}) {
 			f.Errorf("%q returned %q, %v", content, entries, err)
 		}

@@ -22,6 +22,7 @@ func (n *networkCommands) newNodeCommands() (commands []*cobra.Command) {
 		add := n.newNodeCommand(kind.role, "add-%s NAME --address IP:PORT --key STRING", "Add a %s to the manifest", kind.add)
 		requireFlags(add, "address", "key")
 		update := n.newNodeCommand(kind.role, "update-%s NAME", "Change a %s's addresses, region or key", kind.update)
+		config.RequireExplicit(update.Flags(), "region")
 		update.MarkFlagsOneRequired("address", "key", "region")
 		commands = append(commands, add, update, n.newRemoveCommand(string(kind.role), fmt.Sprintf("Remove a %s from the manifest", kind.role), kind.remove))
 	}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 )
 
 const minFlowLogRetention = time.Minute
+
+var commentPattern = regexp.MustCompile(`\s+#.*`)
 
 func (n *networkCommands) newPolicyCommands() []*cobra.Command {
 	const banEntry, denyEntry = "relay ID, address or prefix", "domain, address, prefix or port"
@@ -31,7 +34,12 @@ func (n *networkCommands) newRestrictionCommand(name, summary, entryName string,
 	command := n.newEditCommand(name+" {ENTRY... | --from-file FILE}", summary+", by "+entryName, checkEntryArguments,
 		func(command *cobra.Command, network *operator.Network, arguments []string) error {
 			var entries identity.Restrictions
-			if _, err := readEntries(command, arguments, func(entry string) error { return parse(&entries, entry) }); err != nil {
+			if _, err := readEntries(command, arguments, func(entry string) error {
+				if len(arguments) == 0 && strings.HasPrefix(entry, "#") {
+					return nil
+				}
+				return parse(&entries, commentPattern.ReplaceAllString(entry, ""))
+			}); err != nil {
 				return err
 			}
 			return network.EditRestrictions(entries, removes)

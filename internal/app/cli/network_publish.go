@@ -83,5 +83,6 @@ func (n *networkCommands) newPullCommand() *cobra.Command {
 			return err
 		})
 	command.Flags().StringVar(&path, "manifest", "", "a newer copy of manifest.json in `FILE`, instead of the directories")
+	config.RequireExplicit(command.Flags(), "manifest")
 	return command
 }

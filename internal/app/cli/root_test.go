@@ -57,10 +57,11 @@ func TestUsageErrorsNameTheCauseButNoSecret(t *testing.T) {
 	const secret = "SecretSecretSecret"
 	const invitation = "lirra-invitation-1-" + secret
 	for commandLine, expected := range map[string]string{
-		invitation:                                  "unknown command",
-		invitation + "\n" + secret:                  "unknown command",
-		"sender " + invitation:                      "--invitation",
-		"sender --listen " + invitation:             "IP:PORT",
+		invitation:                      "unknown command",
+		invitation + "\n" + secret:      "unknown command",
+		"sender " + invitation:          "--invitation",
+		"sender --listen " + invitation: "IP:PORT",
+		"sender --listen socks5://user:" + secret + "@127.0.0.1:1080": "IP:PORT",
 		"connect " + invitation:                     "missing port",
 		"up --password my " + secret:                "quote",
 		"sender -password=" + secret:                "shorthand",

@@ -131,7 +131,7 @@ func VisitCommands(command *cobra.Command, visit func(*cobra.Command)) {
 
 // applySettings fills the flags that the command line left unchanged.
 func (p *Program) applySettings(command *cobra.Command) error {
-	if err := config.ApplyEnvironment(command.Flags()); err != nil || p.configPath == "" {
+	if err := errors.Join(config.ApplyEnvironment(command.Flags()), config.ExpandPaths(command.Flags())); err != nil || p.configPath == "" {
 		return err
 	}
 	schema, table := config.Schema{}, command.Annotations[TableAnnotation]
@@ -149,7 +149,7 @@ func (p *Program) applySettings(command *cobra.Command) error {
 	if len(command.ValidArgs) > 0 {
 		table = command.Flags().Arg(0) // `lirra status ROLE` finds the node by that role's settings.
 	}
-	return config.ApplyFile(command.Flags(), p.configPath, table, schema)
+	return errors.Join(config.ApplyFile(command.Flags(), p.configPath, table, schema), config.ExpandPaths(command.Flags()))
 }
 
 // collectFileKeys returns the flags of command that the configuration file may set.

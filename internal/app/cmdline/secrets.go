@@ -12,10 +12,13 @@ var (
 	invitationPattern = regexp.MustCompile(`(?i)(lirra-invitation-\d+-)[\w-]+((\s|\\[rnt]|>)+[\w-]{16,})*`)
 	// mistypedFlagPattern matches pflag's report of a long flag with one hyphen, such as -password=secret.
 	mistypedFlagPattern = regexp.MustCompile(`((?:unknown shorthand flag|bad flag syntax): [^=]*=).*`)
+	// userInfoPattern matches the password of a proxy URL that was given as an address.
+	userInfoPattern = regexp.MustCompile(`:[^\s/"][^\s"]*@`)
 )
 
 // RedactSecrets removes the secrets that an error message has copied from the command line, environment or file.
 func RedactSecrets(message string) string {
+	message = userInfoPattern.ReplaceAllString(message, ":...@")
 	return mistypedFlagPattern.ReplaceAllString(invitationPattern.ReplaceAllString(message, "${1}..."), "${1}...")
 }
 

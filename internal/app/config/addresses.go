@@ -60,7 +60,11 @@ func ParsePrefix(text string) (netip.Prefix, error) {
 	if err != nil {
 		return netip.Prefix{}, fmt.Errorf("%q is neither an IP address nor a prefix such as 10.0.0.0/8", text)
 	}
-	return prefix.Masked(), nil
+	// Addresses are compared in their IPv4 form.
+	if prefix = prefix.Masked(); prefix.Addr().Is4In6() {
+		return netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-96), nil
+	}
+	return prefix, nil
 }
 
 // ParseHostName parses a DNS name without a scheme, port or wildcard.

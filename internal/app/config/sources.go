@@ -20,13 +20,30 @@ func GetVariableName(flagName string) string {
 	return EnvironmentPrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
+var foldVariableName = strings.NewReplacer("_", "", "-", "").Replace
+
+const explicitAnnotation = "explicit"
+
+// RequireExplicit makes the environment and the file skip a flag, because a node's setting has the same name.
+func RequireExplicit(flags *pflag.FlagSet, name string) {
+	_ = flags.SetAnnotation(name, explicitAnnotation, []string{}) // It fails only for an undefined flag.
+}
+
 // ApplyEnvironment sets each unchanged flag whose environment variable is not empty.
 func ApplyEnvironment(flags *pflag.FlagSet) error {
 	var failures []error
+	spellings := map[string]string{}
+	for _, entry := range os.Environ() {
+		if name, text, _ := strings.Cut(entry, "="); text != "" {
+			spellings[foldVariableName(name)] = name
+		}
+	}
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := GetVariableName(flag.Name)
 		if text := os.Getenv(name); text != "" {
 			failures = append(failures, setUnchangedFlag(flag, "environment variable "+name, []string{text}))
+		} else if misspelled := spellings[foldVariableName(name)]; misspelled != "" && !flag.Changed {
+			failures = append(failures, fmt.Errorf("environment variable %s has no effect: its name is %s", misspelled, name))
 		}
 	})
 	return errors.Join(failures...)
@@ -34,7 +51,7 @@ func ApplyEnvironment(flags *pflag.FlagSet) error {
 
 // setUnchangedFlag sets flag to texts, unless a source of higher precedence has set it.
 func setUnchangedFlag(flag *pflag.Flag, source string, texts []string) error {
-	if flag.Changed {
+	if flag.Changed || flag.Annotations[explicitAnnotation] != nil {
 		return nil
 	}
 	for _, text := range texts {

@@ -38,7 +38,7 @@ func (n *Network) loadIssuingKey() (ed25519.PrivateKey, error) {
 // therefore also covers invitations whose records a restored backup lacks.
 func prepareCertificate(key ed25519.PrivateKey, name string) identity.Certificate {
 	hash := hmac.New(sha256.New, key.Seed())
-	hash.Write([]byte("lirra subject 1" + name))
+	hash.Write([]byte("lirra subject 1" + normalizeName(name)))
 	issuer, subject := identity.GetIssuerID(identity.GetPublicKey(key)), binary.BigEndian.Uint64(hash.Sum(nil))
 	return identity.Certificate{Issuer: issuer, Subject: subject, User: issuer.DeriveUserID(subject)}
 }
@@ -60,8 +60,9 @@ func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, 
 		if err := ValidateName(name); err != nil {
 			return nil, err
 		}
-		valid := n.selectValid(groups[name], now)
-		if isListed[name] {
+		normalized := normalizeName(name)
+		valid := n.selectValid(groups[normalized], now)
+		if isListed[normalized] {
 			return nil, fmt.Errorf("the name %q is listed twice", name)
 		} else if len(valid) > 0 && !options.Reissues {
 			return nil, fmt.Errorf("user %q already has an invitation: replace it with --reissue, or select another name", name)
@@ -72,7 +73,7 @@ func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, 
 		for _, revocation := range replaced {
 			c.IssueTime = max(c.IssueTime, revocation.IssuedBefore)
 		}
-		isListed[name], certificates[index], revocations = true, c, append(revocations, replaced...)
+		isListed[normalized], certificates[index], revocations = true, c, append(revocations, replaced...)
 		users = append(users, User{name, c.User, c.IssueTime.Time(), c.ExpiryTime.Time(), c.Issuer})
 	}
 	invitations, err := signInvitations(n.manifest.GetNetwork(), key, certificates)
@@ -146,6 +147,10 @@ func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 		unrecorded := []User{{ID: latest.ID}}
 		if keyError == nil && latest.Name != "" {
 			unrecorded = append(unrecorded, User{ID: prepareCertificate(key, latest.Name).User})
+		}
+		for index, user := range unrecorded {
+			// An invitation is never older than the revocation before it, even if a clock was ahead.
+			unrecorded[index].IssueTime = n.manifest.Policy.Revocations.Find(user.ID).IssuedBefore.Time()
 		}
 		revocations = append(revocations, buildRevocations(unrecorded, now)...)
 	}

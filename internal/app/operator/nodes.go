@@ -30,7 +30,10 @@ type Node struct {
 
 // ValidateName checks the name of a node, issuer or user.
 func ValidateName(name string) error {
-	isUnprintable := func(character rune) bool { return !unicode.IsPrint(character) || character == utf8.RuneError }
+	// Persian and Indic names need the joiners.
+	isUnprintable := func(character rune) bool {
+		return !unicode.IsGraphic(character) && !unicode.Is(unicode.Join_Control, character) || character == utf8.RuneError
+	}
 	if name == "" || len(name) > maxNameLength || name != strings.TrimSpace(name) || strings.ContainsFunc(name, isUnprintable) {
 		return fmt.Errorf("name %.200q must be 1 to %d bytes of printable text without surrounding spaces", name, maxNameLength)
 	}
@@ -73,7 +76,10 @@ func (n Node) updateEntry(manifest *identity.Manifest, role string, entries []no
 		return fmt.Errorf("the manifest lists no %s named %q", role, n.Name)
 	}
 	if n.Region != nil {
-		*entry.region = strings.TrimSpace(*n.Region)
+		// A comma separates a user's routes.
+		if *entry.region = strings.TrimSpace(*n.Region); *entry.region != "" && ValidateName(*entry.region) != nil || strings.Contains(*entry.region, ",") {
+			return fmt.Errorf("region %.200q must be at most %d bytes of printable text without a comma", *entry.region, maxNameLength)
+		}
 	}
 	if len(n.Addresses) > 0 {
 		*entry.addresses = n.Addresses

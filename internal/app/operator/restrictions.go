@@ -3,41 +3,27 @@ package operator
 import (
 	"errors"
 	"fmt"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
-	"golang.org/x/net/idna"
-
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/wire"
 )
 
 const relayIDLength = 16
 
-var (
-	// domainPattern requires a letter at the start of the last label, so that a mistyped address or port is an error.
-	domainPattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)*[a-z][a-z0-9-]{0,62}$`)
-	domainProfile = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
-)
-
-// parsePrefix converts an IPv4-mapped prefix, because addresses are compared in their IPv4 form.
-func parsePrefix(text string) (netip.Prefix, error) {
-	prefix, err := config.ParsePrefix(text)
-	if prefix.Addr().Is4In6() {
-		prefix = netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-96)
-	}
-	return prefix, err
-}
+// domainPattern requires a letter at the start of the last label, so that a mistyped address or port is an error.
+var domainPattern = regexp.MustCompile(`^([a-z0-9_-]{1,63}\.)*[a-z][a-z0-9-]{0,62}$`)
 
 // ParseBan adds a relay ID, an IP address or a prefix to entries.
 func ParseBan(entries *identity.Restrictions, text string) error {
 	if id, err := strconv.ParseUint(text, 16, 64); err == nil && len(text) == relayIDLength {
 		entries.BannedRelays = append(entries.BannedRelays, wire.RelayID(id))
-	} else if prefix, err := parsePrefix(text); err == nil {
+	} else if prefix, err := config.ParsePrefix(text); err == nil {
 		entries.BannedPrefixes = append(entries.BannedPrefixes, prefix)
 	} else {
 		return fmt.Errorf("%q is not a relay ID of %d hexadecimal digits, an IP address or a prefix", text, relayIDLength)
@@ -49,9 +35,9 @@ func ParseBan(entries *identity.Restrictions, text string) error {
 func ParseDenial(entries *identity.Restrictions, text string) error {
 	if port, err := strconv.ParseUint(strings.TrimPrefix(text, ":"), 10, 16); err == nil {
 		entries.DeniedPorts = append(entries.DeniedPorts, uint16(port))
-	} else if prefix, err := parsePrefix(text); err == nil {
+	} else if prefix, err := config.ParsePrefix(text); err == nil {
 		entries.DeniedPrefixes = append(entries.DeniedPrefixes, prefix)
-	} else if domain, err := domainProfile.ToASCII(strings.Trim(strings.TrimPrefix(text, "*."), ".")); err == nil && domainPattern.MatchString(domain) {
+	} else if domain := wire.NormalizeHost(sender.EncodeHost(strings.Trim(strings.TrimPrefix(text, "*."), "."))); domainPattern.MatchString(domain) {
 		entries.DeniedDomains = append(entries.DeniedDomains, domain)
 	} else {
 		return fmt.Errorf("%q is not one domain, IP address, prefix or port, such as example.com, 192.0.2.0/24 or 6667", text)

@@ -8,7 +8,10 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+
+	"golang.org/x/text/unicode/norm"
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/wire"
@@ -70,10 +73,17 @@ func (n *Network) storeUsers(users []User) error {
 	return identity.WriteFileAtomically(n.getPath(usersFileName), content)
 }
 
+// normalizeName returns one string for the spellings of a name that look alike.
+func normalizeName(name string) string {
+	return norm.NFC.String(strings.Join(strings.Fields(name), " "))
+}
+
+// groupByName uses the keys of normalizeName.
 func groupByName(users []User) map[string][]User {
 	groups := make(map[string][]User, len(users))
 	for _, user := range users {
-		groups[user.Name] = append(groups[user.Name], user)
+		key := normalizeName(user.Name)
+		groups[key] = append(groups[key], user)
 	}
 	return groups
 }
@@ -90,9 +100,9 @@ func (n *Network) FindUsers(namesOrIDs []string) ([][]User, error) {
 	}
 	found := make([][]User, len(namesOrIDs))
 	for index, text := range namesOrIDs {
-		found[index] = groups[text]
+		found[index] = groups[normalizeName(text)]
 		if id, err := strconv.ParseUint(text, 10, 64); err == nil && found[index] == nil {
-			found[index] = slices.DeleteFunc(slices.Clone(groups[names[wire.UserID(id)]]), func(user User) bool { return user.ID != wire.UserID(id) })
+			found[index] = slices.DeleteFunc(slices.Clone(groups[normalizeName(names[wire.UserID(id)])]), func(user User) bool { return user.ID != wire.UserID(id) })
 		}
 		if len(found[index]) == 0 {
 			return nil, fmt.Errorf("no user has the name or ID %q; `lirra network show` lists them, and --id accepts the ID of a user who was invited elsewhere", text)
