@@ -6,8 +6,12 @@ import (
 	"lirra.example/lirra/internal/machine"
 )
 
-// drainIdleDuration is how long a gateway whose users have no other cell must have had no flow before it exits.
-const drainIdleDuration = 3 * time.Second
+const (
+	// drainIdleDuration is how long a gateway whose users have no other cell must have had no flow before it exits.
+	drainIdleDuration = 3 * time.Second
+	// maxMoveSilence exceeds activeTimeout, which a sender without flows can reach at a round trip of 3 s.
+	maxMoveSilence = 2 * activeTimeout
+)
 
 // drainState holds the last observation of a flow during a drain.
 type drainState struct {
@@ -34,6 +38,6 @@ func (g *Gateway) IsDrained(now machine.Time) bool {
 }
 
 // isMoving reports whether the sender has yet to leave this draining gateway for another one.
-func (s *session) isMoving() bool {
-	return s.knowsOfDrain && s.placement.isPrimary && s.shard.gateway.registry.Redirector.HasOtherCell(&s.placement.user)
+func (s *session) isMoving(silence time.Duration) bool {
+	return s.knowsOfDrain && silence < maxMoveSilence && s.placement.isPrimary && s.shard.gateway.registry.Redirector.HasOtherCell(&s.placement.user)
 }
