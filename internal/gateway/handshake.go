@@ -117,7 +117,7 @@ func (s *shard) runHandshake(now machine.Time, pending *pendingHandshake) {
 	var acceptance handshake.Acceptance
 	var err error
 	s.host.Offload(func() {
-		acceptance, err = handshake.Respond(time.Unix(0, int64(now)), gateway.config.Key.Exchange, gateway.manifest.Load(), []byte(pending.request), id, refusal, seed)
+		acceptance, err = handshake.Respond(gateway.getWallTime(now), gateway.config.Key.Exchange, gateway.manifest.Load(), []byte(pending.request), id, refusal, seed)
 		clear(seed[:])
 	}, func(now machine.Time) {
 		queue := &s.handshakes

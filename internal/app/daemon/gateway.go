@@ -139,7 +139,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 
 	config := gateway.Config{
 		ID: s.entry.ID, Key: s.key, Manifest: s.store.Get(), Limits: s.config.Limits, Logger: s.logger,
-		ProbeHost:         probeEndpoint,
+		ProbeHost: probeEndpoint, ReadWallClock: time.Now,
 		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
 		HandleUnknownMessage: s.config.HandleUnknownMessage,
 	}

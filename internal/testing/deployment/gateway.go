@@ -27,6 +27,8 @@ type Gateway struct {
 	deployment *Deployment
 	key        identity.NodeKey
 	endpoint   *simulation.Endpoint
+	// ClockStep is the correction of the wall clock since the start.
+	ClockStep time.Duration
 	// views holds the current process's copy of each directory's feed.
 	views []discovery.PushState
 }
@@ -58,6 +60,7 @@ func (g *Gateway) Start() {
 		ID: g.ID, Key: g.key, Manifest: g.deployment.Manifest, Shards: shards, ProbeHost: probeEndpoint,
 		DisablePooledState: config.DisablePooledState, AwaitsDirectory: true, Limits: config.Limits, Seed: DrawSeed(g.entropy),
 		HandleUnknownMessage: config.HandleUnknownMessage,
+		ReadWallClock:        func() time.Time { return time.Unix(0, int64(g.Process.Now())).Add(g.ClockStep) },
 	})
 	for index, endpoint := range endpoints {
 		endpoint.Start(g.Machine.GetShard(index))
