@@ -29,7 +29,7 @@ type ManifestSource struct {
 type operatorIdentity struct {
 	key        identity.NodeKey
 	store      *identity.ManifestStore
-	bootstrap  []identity.DirectoryEntry
+	fetcher    discovery.ManifestFetcher
 	replicator *discovery.Replicator
 	logger     *slog.Logger
 }
@@ -49,18 +49,25 @@ func (s ManifestSource) loadIdentity(ctx context.Context, role lifecycle.Role, n
 		return nil, err
 	}
 	signingKey := identity.GetPublicKey(key.Signing)
+	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: bootstrap, OperatorKey: key.Signing}
 	var fetchError error
 	if store.Get() == nil || findEntry(store.Get(), signingKey) < 0 {
-		fetchError = discovery.FetchManifest(ctx, store, bootstrap)
+		fetchError = fetcher.Fetch(ctx)
 	}
 	if store.Get() == nil {
-		return nil, errors.Join(errors.New("no directory of --network delivered the manifest"), fetchError)
+		node.Logger.Warn("waiting for a directory of --network to deliver the manifest", "error", fetchError)
+		waitContext, stopWaiting := context.WithCancel(ctx)
+		store.Subscribe(func(*identity.Manifest) { stopWaiting() })
+		fetcher.Poll(waitContext, nil, slog.New(slog.DiscardHandler))
+	}
+	if store.Get() == nil {
+		return nil, fmt.Errorf("no directory of --network delivered the manifest: %w", fetchError)
 	}
 	if findEntry(store.Get(), signingKey) < 0 {
 		return nil, errors.Join(fmt.Errorf("manifest %d lists no %s with the key in %s; run: lirra network add-%[2]s NAME --address IP:PORT --key %[4]s",
 			store.Get().Serial, role, stateDirectory, key.EncodePublic()), fetchError)
 	}
-	return &operatorIdentity{key, store, bootstrap, discovery.NewReplicator(key.Signing, store, node.Logger), node.Logger}, nil
+	return &operatorIdentity{key, store, fetcher, discovery.NewReplicator(key.Signing, store, node.Logger), node.Logger}, nil
 }
 
 // addBackgroundTasks returns a function that calls run. Until that returns, it runs roleTasks and keeps the manifest and policy current.
@@ -74,8 +81,7 @@ func (o *operatorIdentity) addBackgroundTasks(run func(ctx context.Context) erro
 			tasks.Go(func() { task(lifetime) })
 		}
 		// Polling needs no directory's key, so it also works after all of them were replaced.
-		fetcher := discovery.ManifestFetcher{Store: o.store, Bootstrap: o.bootstrap, OperatorKey: o.key.Signing}
-		tasks.Go(func() { fetcher.Poll(lifetime, o.replicator.IsIsolated, o.logger) })
+		tasks.Go(func() { o.fetcher.Poll(lifetime, o.replicator.IsIsolated, o.logger) })
 		return run(ctx)
 	}
 }
