@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/wire"
@@ -121,6 +122,10 @@ func (d *Dialer) DialEarly(ctx context.Context, network, address string) (net.Co
 func (d *Dialer) Dial(network, address string) (net.Conn, error) {
 	return d.DialContext(context.Background(), network, address)
 }
+
+// ListWarnings returns what the user must be told: that the network keeps a flow log, that
+// the invitation expires soon, that a newer version exists, or that the disk has failed.
+func (d *Dialer) ListWarnings() []string { return d.client.ListWarnings(identity.GetModuleVersion()) }
 
 // Shutdown refuses new connections, and waits until the origins have every written byte, and the EOF of
 // every closed connection, or until ctx ends. It then resets the connections that are still open and

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/sender/proxy"
@@ -127,8 +128,13 @@ func StartSender(config *SenderConfig, tunDescriptor int32, protector SocketProt
 // IsConnected reports whether a relay delivers to a gateway.
 func (s *Sender) IsConnected() bool { return s.client.GetStatus().Connected }
 
-// GetStatusJSON returns the object "sender" of `lirra status --json`.
-func (s *Sender) GetStatusJSON() string { return encodeStatus(s.client.GetStatus()) }
+// GetStatusJSON returns the object "sender" of `lirra status --json`, with the "warnings" that the user must see, such as that of a flow log.
+func (s *Sender) GetStatusJSON() string {
+	return encodeStatus(struct {
+		sender.Status
+		Warnings []string `json:"warnings,omitempty"`
+	}{s.client.GetStatus(), s.client.ListWarnings(identity.GetModuleVersion())})
+}
 
 // Stop resets all connections and stops the sender.
 func (s *Sender) Stop() error { return s.stop() }

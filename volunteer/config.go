@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/netip"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/relay/usage"
@@ -81,7 +82,7 @@ func (c *Config) validate() error {
 }
 
 func (c *Config) applyDefaults() {
-	c.Version = cmp.Or(c.Version, getModuleVersion())
+	c.Version = cmp.Or(c.Version, identity.GetModuleVersion())
 	if !c.ListenAddress.IsValid() {
 		c.ListenAddress = netip.AddrPortFrom(netip.IPv6Unspecified(), c.ListenAddress.Port())
 	}

@@ -3,6 +3,8 @@ package identity
 import (
 	"errors"
 	"fmt"
+	"reflect"
+	"runtime/debug"
 	"strings"
 
 	"golang.org/x/mod/semver"
@@ -36,4 +38,16 @@ func (r Release) DescribeUpgrade(ownVersion string) string {
 	default:
 		return ""
 	}
+}
+
+// GetModuleVersion returns this module's version in the running program.
+func GetModuleVersion() string {
+	if info, isKnown := debug.ReadBuildInfo(); isKnown {
+		for _, module := range append(info.Deps, &info.Main) {
+			if module.Path+"/internal/identity" == reflect.TypeFor[Release]().PkgPath() {
+				return module.Version
+			}
+		}
+	}
+	return "unknown"
 }
