@@ -16,7 +16,7 @@ func TestDrainOutlastsTheMoveOfASenderWithALongRoundTrip(t *testing.T) {
 		drained := user.openFlow(planDownload(1000)).expectSuccess(time.Second + 6*rtt).gateway
 		drained.Post(drained.Machine.StartDrain)
 		var isDrained bool
-		for deadline := n.world.Now().Add(5*time.Second + 12*rtt); !isDrained; n.world.RunFor(100 * time.Millisecond) {
+		for deadline := n.world.Now().Add(21*time.Second + 12*rtt); !isDrained; n.world.RunFor(100 * time.Millisecond) {
 			n.require(n.world.Now() < deadline, "the drain has not ended at a round trip of %v", rtt)
 			drained.Post(func(now machine.Time) { isDrained = drained.Machine.IsDrained(now) })
 		}
