@@ -1,0 +1,25 @@
+//go:build linux
+
+package e2e
+
+import (
+	"net/netip"
+	"testing"
+
+	"lirra.example/lirra/internal/app/localnet"
+)
+
+func TestGatewayWithACorruptManifestWaitsForItsDirectory(t *testing.T) {
+	t.Parallel()
+	local := newLocalHost(t)
+	addresses, err := localnet.FindFreeAddresses(netip.MustParseAddr("127.0.0.1"), 2)
+	requireSuccess(t, err)
+	local.runScript(`lirra network init
+		lirra network add-directory first --address %s --key $(lirra directory key)
+		lirra network add-gateway second --address %s --key $(lirra gateway key --state-dir gateway)
+		head -c 100 %s >gateway/manifest.json`, addresses[0], addresses[1], manifestPath)
+	local.startProcess("lirra gateway --state-dir gateway --network $(lirra network show --string) --loops 1 --admin 0 --listen %s 2>gateway.log", addresses[1])
+	local.waitForOutput("cat gateway.log", "waiting for a directory")
+	local.startProcess("lirra directory --manifest %s --admin 0 --listen %s", manifestPath, addresses[0])
+	local.waitForOutput("lirra status --json --state-dir gateway", readyField)
+}
