@@ -3,8 +3,10 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"testing"
 
 	"lirra.example/lirra/internal/app/localnet"
@@ -68,4 +70,15 @@ func TestVersionAndCompletion(t *testing.T) {
 	requireText(t, local.runScript("lirra --version"), "lirra version", "protocol")
 	requireText(t, local.runScript("lirra completion bash"), "__start_lirra")
 	requireText(t, local.runScript("lirra __complete relay --data"), "--data-cap-period")
+}
+
+func TestNodeSurvivesClosedLogPipe(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	volunteer := d.addPublicHost()
+	reader, writer, err := os.Pipe()
+	relay := &process{t: t, command: volunteer.buildCommand(t.Context(), "exec lirra relay --network "+d.getNetworkString())}
+	relay.command.Stderr = writer
+	requireSuccess(t, errors.Join(err, reader.Close(), relay.command.Start(), writer.Close()))
+	volunteer.waitForOutput(statusScript, `"dropped_log_records"`)
+	relay.stopGracefully()
 }

@@ -16,6 +16,7 @@ type RelayConfig struct {
 	// RateBytesPerSecond and DataCapBytes, which is monthly, are unlimited if zero.
 	RateBytesPerSecond int64
 	DataCapBytes       int64
+	EnablePortMapping  bool
 	// RunsOnBattery and RunsOnMeteredNetwork add relay time. They are off because they cost
 	// the owner energy or money. Turn them on at the owner's request: journal/volunteer-packaging.md.
 	RunsOnBattery        bool
@@ -32,7 +33,7 @@ type Relay struct {
 func StartRelay(config *RelayConfig) (*Relay, error) {
 	config = cmp.Or(config, &RelayConfig{})
 	relay, err := volunteer.Start(volunteer.Config{
-		Network: config.Network, StateDirectory: config.StateDirectory, StartPaused: true,
+		Network: config.Network, StateDirectory: config.StateDirectory, StartPaused: true, EnablePortMapping: config.EnablePortMapping,
 		RateBytesPerSecond: config.RateBytesPerSecond, DataCapBytes: config.DataCapBytes,
 	})
 	if err != nil {

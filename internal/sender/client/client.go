@@ -43,13 +43,16 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// protectConn is a net.Dialer.Control function.
-func (c Config) protectConn(_, _ string, conn syscall.RawConn) (err error) {
+// newDialer returns a dialer whose sockets, and whose query for the NAT64 prefix, bypass a tunnel.
+func (c Config) newDialer() net.Dialer {
 	if c.ProtectSocket == nil {
-		return nil
+		return net.Dialer{}
 	}
-	controlError := conn.Control(func(fd uintptr) { err = c.ProtectSocket(fd) })
-	return errors.Join(controlError, err)
+	protectConn := func(_, _ string, conn syscall.RawConn) (err error) {
+		controlError := conn.Control(func(fd uintptr) { err = c.ProtectSocket(fd) })
+		return errors.Join(controlError, err)
+	}
+	return net.Dialer{Control: protectConn, Resolver: &net.Resolver{PreferGo: true, Dial: (&net.Dialer{Control: protectConn}).DialContext}}
 }
 
 // Client is a running sender. It is safe for concurrent use.
@@ -79,7 +82,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	nat64 := &netio.NAT64{Dialer: net.Dialer{Control: config.protectConn}}
+	nat64 := &netio.NAT64{Dialer: config.newDialer()}
 	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: nat64.DialContext}
 	var manifestError error
 	if store.Get() == nil {

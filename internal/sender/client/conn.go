@@ -159,6 +159,9 @@ func (c *Conn) hasUnconfirmedBytes(deliveredOffset wire.Offset) bool {
 	return c.target.Network != wire.NetworkUDP && int64(deliveredOffset) < c.writtenBytes.Load()
 }
 
+// GetWrittenOffset returns how many bytes Write has taken.
+func (c *Conn) GetWrittenOffset() int64 { return c.writtenBytes.Load() }
+
 // GetDeliveredOffset returns how many written bytes the origin's TCP has acknowledged.
 func (c *Conn) GetDeliveredOffset() int64 {
 	var offset wire.Offset

@@ -119,7 +119,7 @@ func (h *httpSession) finish(cause error) {
 	case h.upstream == nil:
 		_ = h.conn.Close()
 	case errors.Is(cause, io.EOF), errors.Is(cause, errOriginWrite):
-		h.upstream.finish()
+		h.upstream.finish(h.server.lifetime, errors.Is(cause, errOriginWrite))
 	default:
 		h.upstream.abort()
 	}

@@ -165,10 +165,17 @@ func (u *upstream) detach() bool {
 	return true
 }
 
-// finish sends EOF to the origin, and closes both connections after the last response.
-func (u *upstream) finish() {
+// finish sends EOF to the origin, and closes both connections after the last response. The
+// application gets a reset instead of EOF unless the origin has all of its bytes.
+func (u *upstream) finish(ctx context.Context, hasWriteFailed bool) {
+	requestEnd := u.flow.GetWrittenOffset()
 	_, _ = u.stream.CloseWrite(), u.flow.CloseWrite()
 	u.detach()
+	if hasWriteFailed || u.flow.WaitForDelivery(ctx) != nil && u.flow.GetDeliveredOffset() < requestEnd {
+		u.application.waitUntilAcknowledged()
+		u.abort()
+		return
+	}
 	_ = u.flow.Close()
 	u.application.refuse(nil)
 }

@@ -62,3 +62,14 @@ func TestUpgradedConnectionPropagatesReset(t *testing.T) {
 		t.Error("origin read EOF after the application's reset, expected a reset")
 	}
 }
+
+func TestUploadLostAfterTheResponseEndsWithReset(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	url, originConns := startManualOrigin(t)
+	conn := sendRequest(t, server, "PUT "+url+" HTTP/1.1\r\nHost: h\r\nContent-Length: 9\r\n\r\nhalf")
+	origin := <-originConns
+	clienttest.RequireValue(io.WriteString(origin, okResponse))
+	checkBytes(t, conn, okResponse)
+	_, _ = origin.SetLinger(0), origin.Close()
+	checkReset(t, conn)
+}
