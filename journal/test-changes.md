@@ -232,3 +232,23 @@ The reviewer changed two fallback tests itself. `TestSilentConnectionIsReplaced`
 
 Fourteen scratch tests with round trips of up to 2 s, loss, pauses and NAT ran 40 seeds each before and after these commits. They found one regression, bisected to `5696ff6`:
 at 1.2 s with 3% loss, honest relays were evicted in 9 runs instead of none. `8225f1c` fixes it.
+
+## Changes after `327d0ea`
+
+A model that changed no product code read every changed line of the system tests, end-to-end tests and scenarios, and the list of removed unit tests.
+It could not review its own changes, which are marked. No scenario's limit or seed was loosened.
+
+| Change | Verdict |
+|---|---|
+| An unanswered open may connect once per gateway (`ef6e87d`) | **Weaker**, because the guarantee is: such an open now moves to the standby. The system tests still reject a second connect by one gateway, and any byte on the withdrawn connection |
+| The fleet excuses one connection without bytes per moved open (`ef6e87d`) | **Weaker** for the same reason, and it trusts the senders' own counter. A second connection with bytes is still an integrity error |
+| The tests of gateway ranking, shedding and returns left with their mechanisms | The placement function has its own. One property is **gone**: that heavily loaded relays move last |
+| The tests of per-flow notices, partial acknowledgments and restricted paths (`48e15a7`) | Replaced by tests of the new states. The allowance is now checked as a token bucket, which is stricter. Two recheck tests allow the probe **3 s later**; the system tests' eviction bound is unchanged |
+| `TestDegradedGatewayRegressions` is deleted | Right: [its seeds no longer reached their defects](#the-regression-seeds-no-longer-reach-their-defects). The seeds of `TestRandomFaultRegressions` only moved |
+| The degraded-gateway tests require progress; the slow failover test is back at 1,500 ms | Stricter |
+| A drain may last 21 s instead of 5 s beyond its round trips (`35731a1`) | **Weaker** for the drain's length, in a test that was minutes old. The bound on the user's next flow is unchanged |
+| The store applies a manifest that it cannot write; DNS has no global limit; the HTTP proxy keeps framing; bytes before a reset are read | The old tests required the faults. Each has a replacement for the right behavior |
+| Own: a delivered count below 4 bytes is not compared (`065661f`) | **Weaker** by up to 3 bytes per flow. The origin cannot attribute part of a tag, and progress rounds now deliver so few bytes |
+| Own: the fake system of the delivery test claims its bytes at the flow's end | A new case covers the earlier claim, which mid-flow sampling now rejects |
+
+Progress rounds give each flow as little as 1 to 12 bytes. Under overload, `stall_s` therefore no longer shows that flows are usable: read it with goodput and starved users.

@@ -124,7 +124,7 @@ func (r *Result) ListHeadlines() []string {
 	)
 }
 
-// WriteTable writes the tables, the main figures and the reason for a terminal.
+// WriteTable writes the tables, the main figures and the verdict for a terminal.
 func (r *Result) WriteTable(writer io.Writer) error {
 	var lines []string
 	for _, table := range append(r.BuildDetailTables(), r.BuildCriteriaTable()) {
