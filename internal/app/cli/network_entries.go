@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"strings"
 	"unicode/utf8"
 
@@ -57,14 +58,25 @@ func readEntries(command *cobra.Command, arguments []string, check func(entry st
 	return entries, nil
 }
 
-// unquoteCell removes the quotes that a spreadsheet writes around a cell such as "Doe, John".
-func unquoteCell(line string) string {
-	if strings.HasPrefix(line, `"`) {
-		if cells, err := csv.NewReader(strings.NewReader(line)).Read(); err == nil && len(cells) == 1 {
-			return unquoteCell(strings.TrimSpace(cells[0]))
-		}
+var (
+	// ignoredLinePattern matches a comment or a Markdown code fence. A name may start with "#", but not with "# ".
+	ignoredLinePattern = regexp.MustCompile("^(#+(\\s|$)|```)")
+	// columnPattern matches a spreadsheet's separator, which unlike punctuation has no space after it.
+	columnPattern = regexp.MustCompile(`^[^#]*[,;](\S|$)`)
+)
+
+// extractEntry returns the empty string for a line without one. It removes the quotes that a spreadsheet writes around "Doe, John".
+func extractEntry(line string) (string, error) {
+	if line = strings.TrimSpace(line); ignoredLinePattern.MatchString(line) {
+		return "", nil
+	} else if !strings.HasPrefix(line, `"`) && !columnPattern.MatchString(line) {
+		return line, nil
 	}
-	return line
+	cells, err := csv.NewReader(strings.NewReader(line)).Read()
+	if err != nil || len(cells) != 1 || cells[0] == line {
+		return "", errors.New("expected one column; put an entry that contains a comma or semicolon in double quotes")
+	}
+	return strings.TrimSpace(cells[0]), nil
 }
 
 func parseEntries(input io.Reader, check func(entry string) error) (entries []string, err error) {
@@ -75,16 +87,16 @@ func parseEntries(input io.Reader, check func(entry string) error) (entries []st
 		return nil, fmt.Errorf("the file has more than %d bytes: split it", maxEntryFileSize)
 	}
 	for index, line := range strings.Split(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(content)), "\n") {
-		if line = unquoteCell(strings.TrimSpace(line)); line == "" {
-			continue
-		}
 		if !utf8.ValidString(line) || strings.Contains(line, "\x00") {
 			return nil, fmt.Errorf("line %d is not UTF-8 text: save the file in that encoding", index+1)
 		}
-		if err := check(line); err != nil {
+		entry, err := extractEntry(line)
+		if entry != "" {
+			entries, err = append(entries, entry), check(entry)
+		}
+		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", index+1, err)
 		}
-		entries = append(entries, line)
 	}
 	if len(entries) == 0 {
 		return nil, errors.New("the file has no entries")

@@ -10,20 +10,24 @@ import (
 )
 
 func FuzzParseEntries(f *testing.F) {
-	for _, content := range []string{"a\né", "\ufeffa \r\n\r\né\r\n", "a\ré\r", "\"a\"\r\n\"\"\r\n\" é\"", "\xff\xfea\x00\n\x00\xe9\x00"} {
+	for _, content := range []string{"a\né", "\ufeffa \r\n\r\né\r\n", "a\ré\r", "```csv\n# a,b\na\né\n```", "\"a\"\r\n\"\"\r\n\" é\"", "\xff\xfea\x00\n\x00\xe9\x00"} {
 		if entries, err := parseEntries(strings.NewReader(content), operator.ValidateName); err != nil || !slices.Equal(entries, []string{"a", "é"}) {
 			f.Errorf("%q returned %q, %v", content, entries, err)
 		}
 		f.Add(content)
 	}
-	for content, expected := range map[string]string{"a\n\xe9": "line 2 is not UTF-8", "a\x00": "line 1 is not UTF-8", "\n\na\tb": "line 3: name", " \n": "no entries"} {
+	for content, expected := range map[string]string{
+		"a\n\xe9": "line 2 is not UTF-8", "a\x00": "line 1 is not UTF-8", "\n\na\tb": "line 3: name", " \n": "no entries",
+		"a,b": "one column", "a;": "one column", "\"a\nb\"": "one column",
+	} {
 		if _, err := parseEntries(strings.NewReader(content), operator.ValidateName); err == nil || !strings.Contains(err.Error(), expected) {
 			f.Errorf("%q returned %v, expected %q", content, err, expected)
 		}
 	}
 	f.Fuzz(func(t *testing.T, content string) {
 		entries, err := parseEntries(strings.NewReader(content), operator.ValidateName)
-		if again, _ := parseEntries(strings.NewReader(strings.Join(entries, "\n")), operator.ValidateName); err == nil && !slices.Equal(again, entries) {
+		quoted := `"` + strings.ReplaceAll(strings.ReplaceAll(strings.Join(entries, "\n"), `"`, `""`), "\n", "\"\n\"") + `"`
+		if again, _ := parseEntries(strings.NewReader(quoted), operator.ValidateName); err == nil && !slices.Equal(again, entries) {
 			t.Errorf("%q does not round-trip", entries)
 		}
 	})
