@@ -17,13 +17,13 @@ import (
 )
 
 // parseDestinationFilter accepts IP:PORT, an IP address or a prefix.
-func parseDestinationFilter(text string) (func(flowlog.Record) bool, error) {
+func parseDestinationFilter(text string) (func(netip.AddrPort) bool, error) {
 	if address, err := netip.ParseAddrPort(text); err == nil {
 		address = netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
-		return func(record flowlog.Record) bool { return record.Destination == address }, nil
+		return func(destination netip.AddrPort) bool { return destination == address }, nil
 	}
 	prefix, err := config.ParsePrefix(text)
-	return func(record flowlog.Record) bool { return prefix.Contains(record.Destination.Addr()) }, err
+	return func(destination netip.AddrPort) bool { return prefix.Contains(destination.Addr()) }, err
 }
 
 func newFlowsCommand(node *lifecycle.NodeConfig) *cobra.Command {

@@ -57,7 +57,7 @@ func TestFlowLogHasEachConnectionAndNotEachDatagram(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 	defer cancel()
 	f.config.FlowLog.Run(ctx)
-	records, _, err := flowlog.Search(directory, startTime, time.Now(), func(flowlog.Record) bool { return true })
+	records, _, err := flowlog.Search(directory, startTime, time.Now(), func(netip.AddrPort) bool { return true })
 	// A datagram is recorded again if a new minute has begun.
 	if err != nil || len(records) < 2 || len(records) > 3 || records[0].Destination.String() != "192.0.2.1:80" || records[1].Destination.String() != "192.0.2.2:53" {
 		t.Errorf("the log has %v, with error %v", records, err)

@@ -3,6 +3,7 @@ package flowlog
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,7 +18,7 @@ import (
 
 func searchAll(t *testing.T, directory string, start, end time.Time) []Record {
 	t.Helper()
-	records, _, err := Search(directory, start, end, func(Record) bool { return true })
+	records, _, err := Search(directory, start, end, func(netip.AddrPort) bool { return true })
 	if err != nil {
 		t.Fatal(err)
 	}

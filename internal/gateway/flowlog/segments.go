@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"math"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -69,9 +70,9 @@ func removeExpiredSegments(directory string, now time.Time, retention time.Durat
 	return err
 }
 
-// Search returns the records in directory from start to end that isMatch accepts.
+// Search returns the records in directory from start to end whose destination isMatch accepts.
 // It also returns the time at which the log begins, which is zero if it is empty.
-func Search(directory string, start, end time.Time, isMatch func(Record) bool) (records []Record, logStart time.Time, err error) {
+func Search(directory string, start, end time.Time, isMatch func(netip.AddrPort) bool) (records []Record, logStart time.Time, err error) {
 	segments, err := listSegments(directory)
 	if len(segments) == 0 {
 		return nil, time.Time{}, err
@@ -81,8 +82,8 @@ func Search(directory string, start, end time.Time, isMatch func(Record) bool) (
 		if segment.startTime.After(end) || index+1 < len(segments) && segments[index+1].startTime.Add(maxSegmentDuration).Before(start) {
 			continue
 		}
-		err = errors.Join(err, segment.readRecords(func(record Record) {
-			if !record.Time.Before(start) && !record.Time.After(end) && isMatch(record) {
+		err = errors.Join(err, segment.readRecords(isMatch, func(record Record) {
+			if !record.Time.Before(start) && !record.Time.After(end) {
 				records = append(records, record)
 			}
 		}))
@@ -90,8 +91,16 @@ func Search(directory string, start, end time.Time, isMatch func(Record) bool) (
 	return records, segments[0].startTime, err
 }
 
+// findDestination reads one field of an encoded Record, in a small part of the time that decoding it takes.
+func findDestination(line []byte) (destination netip.AddrPort) {
+	_, text, _ := bytes.Cut(line, []byte(`"destination":"`))
+	text, _, _ = bytes.Cut(text, []byte(`"`))
+	_ = destination.UnmarshalText(text) // Decoding an incomplete record fails too.
+	return destination
+}
+
 // readRecords skips incomplete records.
-func (s segment) readRecords(handleRecord func(Record)) error {
+func (s segment) readRecords(isMatch func(netip.AddrPort) bool, handleRecord func(Record)) error {
 	file, err := os.Open(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // It has just expired.
@@ -103,7 +112,7 @@ func (s segment) readRecords(handleRecord func(Record)) error {
 	lines.Buffer(nil, math.MaxInt) // A power loss can leave a long run of zero bytes.
 	for lines.Scan() {
 		var record Record
-		if json.Unmarshal(lines.Bytes(), &record) == nil {
+		if isMatch(findDestination(lines.Bytes())) && json.Unmarshal(lines.Bytes(), &record) == nil {
 			handleRecord(record)
 		}
 	}
