@@ -20,8 +20,11 @@ type Route struct{ Domain, Region string }
 // browserProfile converts names as the URL standard does, which permits underscores and hyphens anywhere.
 var browserProfile = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
 
-// EncodeHost returns an internationalized name in its ASCII form, and any other host unchanged.
+// EncodeHost returns an internationalized name in its ASCII form, an IPv4 address in dotted decimal, and any other host unchanged.
 func EncodeHost(host string) string {
+	if address := parseNumericHost(host); address.IsValid() {
+		return address.String()
+	}
 	if strings.ContainsFunc(host, func(r rune) bool { return r > unicode.MaxASCII }) {
 		if encoded, err := browserProfile.ToASCII(host); err == nil && encoded != "" && len(encoded) <= wire.MaxHostLength {
 			return encoded

@@ -18,6 +18,9 @@ const connectReply = "HTTP/1.1 200 Connection established\r\n\r\n"
 // absoluteURLPattern captures the "s" of a secure scheme, the host, the port, and the rest of the URL.
 var absoluteURLPattern = regexp.MustCompile(`(?i)^(?:http|ws)(s?)://(?:[^/?#]*@)?(\[[^\]/]+\]|[^:/?#]+)(?::([^/?#]*))?([/?#].*)?$`)
 
+// bareIPv6Pattern matches an IPv6 address and port without brackets, as the http.client of Python 3.11.7 sends them.
+var bareIPv6Pattern = regexp.MustCompile(`^([[:xdigit:]]*:[[:xdigit:]]*:[[:xdigit:]:.]*)(:\d+)$`)
+
 // statusError is a request that the proxy itself refuses.
 type statusError struct {
 	status int
@@ -63,7 +66,7 @@ func (s *Server) readRequest(reader *bufio.Reader) (request proxyRequest, err er
 // convertToOriginForm sets the origin, and removes exactly what a client adds because it uses a proxy.
 func (r *proxyRequest) convertToOriginForm() (err error) {
 	if r.Method == http.MethodConnect {
-		r.origin.target, err = wire.ParseTarget(r.Target)
+		r.origin.target, err = wire.ParseTarget(bareIPv6Pattern.ReplaceAllString(r.Target, "[$1]$2"))
 		return err
 	}
 	match := absoluteURLPattern.FindStringSubmatch(r.Target)

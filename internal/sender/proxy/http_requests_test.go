@@ -151,6 +151,15 @@ func TestAbsoluteHTTPSURLVerifiesTheOrigin(t *testing.T) {
 	}
 }
 
+func TestConnectAcceptsIPv6WithoutBrackets(t *testing.T) {
+	for authority, host := range map[string]string{"2001:db8::1:443": "2001:db8::1", "[::1]:443": "::1", "cafe:443": "cafe"} {
+		request, err := new(Server).readRequest(bufio.NewReader(strings.NewReader("CONNECT " + authority + " HTTP/1.0\r\n\r\n")))
+		if target := request.origin.target; err != nil || target.Host != host || target.Port != 443 {
+			t.Errorf("%s gave %v, %v", authority, target, err)
+		}
+	}
+}
+
 func FuzzReadRequest(f *testing.F) {
 	f.Add("GET http://u@h:1/p HTTP/1.1\r\nProxy-Authorization: x\r\n y\r\n\r\n")
 	f.Fuzz(func(t *testing.T, input string) {

@@ -14,6 +14,7 @@ var sampleResponses = []string{
 	"http/1.0 200\nA: 1\n\tfolded\nCONTENT-LENGTH:\n 1\nContent-Length: 1\n\nb",
 	"HTTP/1.1 200 OK\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n2;x\r\nab\r\n0\r\nA: 1\r\n\r\n",
 	"HTTP/1.1 200 OK\r\nTransfer-Encoding: identity\r\nContent-Length: 1\r\n\r\nb",
+	"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2 bytes\r\nab\r\n0\t\r\n\r\n",
 	"HTTP/1.1 204 No Content\r\nContent-Length: 4\r\n\r\n",
 }
 
