@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -173,6 +174,19 @@ func TestRelayStreamsClosesOutputOnlyAfterTheLastByte(t *testing.T) {
 	}
 	if err := RelayStreams(t.Context(), opener, echo, iotest.ErrReader(syscall.EIO), &brokenOutput); !errors.Is(err, syscall.EIO) || brokenOutput.closed {
 		t.Errorf("failed input: error %v, closed %t", err, brokenOutput.closed)
+	}
+}
+
+func TestRelayStreamsStopsWhileItsOutputIsBlocked(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	reader, output := io.Pipe()
+	defer reader.Close()
+	go func() {
+		_, _ = reader.Read(make([]byte, 1))
+		cancel()
+	}()
+	if err := RelayStreams(ctx, clienttest.StartClient(t).Opener, startTarget(t, clienttest.EchoBytes), strings.NewReader("data"), output); !errors.Is(err, context.Canceled) {
+		t.Errorf("the error is %v, expected the context's", err)
 	}
 }
 

@@ -13,7 +13,7 @@ const streamBufferSize = 256 << 10
 
 // RelayStreams connects input and output to target, as ssh's ProxyCommand expects.
 // It closes output only after the origin's last byte, and returns nil only once both
-// directions are delivered in full. After an error, a Read of input may still be pending.
+// directions are delivered in full. After an error, a Read of input, or after the end of ctx a Write to output, may still be pending.
 func RelayStreams(ctx context.Context, opener *client.Opener, target wire.Target, input io.Reader, output io.WriteCloser) error {
 	return copyStreams(ctx, opener.StartConn(target, nil), input, output)
 }
@@ -36,8 +36,18 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 			_ = conn.CloseWrite()
 		}
 	}()
-	// The ReadFrom method of a file would use a smaller buffer.
-	if _, err = io.CopyBuffer(struct{ io.Writer }{output}, conn, make([]byte, streamBufferSize)); err == nil {
+	copied := make(chan error, 1)
+	go func() {
+		// The ReadFrom method of a file would use a smaller buffer.
+		_, err := io.CopyBuffer(struct{ io.Writer }{output}, conn, make([]byte, streamBufferSize))
+		copied <- err
+	}()
+	select {
+	case err = <-copied:
+	case <-ctx.Done():
+		err = ctx.Err()
+	}
+	if err == nil {
 		err = output.Close()
 	}
 	if err == nil {
