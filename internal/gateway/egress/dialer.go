@@ -4,11 +4,14 @@ package egress
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"net"
 	"net/netip"
 	"slices"
 	"time"
+
+	"golang.org/x/net/dns/dnsmessage"
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/gateway/egress/dns"
@@ -55,7 +58,10 @@ type Dialer struct {
 	policy    *policy
 	connect   connectFunc
 	listenUDP func(source netip.Addr) (packetConn, error)
-	sockets   []*originSocket
+	query     func(ctx context.Context, name string, recordType dnsmessage.Type) (*dnsmessage.Message, error)
+
+	sockets     []*originSocket
+	queryCounts map[wire.UserID]int
 }
 
 // NewDialer returns a Dialer for loop.
@@ -68,7 +74,7 @@ func NewDialer(loop *netio.Loop, config Config) *Dialer {
 	config.Sources = slices.DeleteFunc(slices.Clone(config.Sources), netip.Addr.IsUnspecified)
 	return &Dialer{
 		loop: loop, config: config, policy: newPolicy(config, net.InterfaceAddrs),
-		connect: loop.DialTCP, listenUDP: listenUDP,
+		connect: loop.DialTCP, listenUDP: listenUDP, query: dns.QuerySystem, queryCounts: map[wire.UserID]int{},
 	}
 }
 

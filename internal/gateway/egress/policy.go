@@ -54,22 +54,29 @@ func translateAddress(address netip.Addr) netip.Addr {
 
 func (p *policy) isNameDenied(name string) bool { return p.getManifest().Policy.IsDomainDenied(name) }
 
-// isListed reports whether the deny list has host, which may be empty, or the address or the port of destination.
+func (p *policy) isAddressListed(address netip.Addr) bool {
+	denials := &p.getManifest().Policy
+	return denials.IsAddressDenied(address) || denials.IsAddressDenied(translateAddress(address))
+}
+
+// isListed reports whether the deny list has host, or the address or the port of destination.
 func (p *policy) isListed(host string, destination netip.AddrPort) bool {
-	denials, address := &p.getManifest().Policy, destination.Addr()
-	return denials.IsDomainDenied(host) || denials.IsPortDenied(destination.Port()) || denials.IsAddressDenied(address) || denials.IsAddressDenied(translateAddress(address))
+	return p.isNameDenied(host) || p.isAddressListed(destination.Addr()) || p.getManifest().Policy.IsPortDenied(destination.Port())
+}
+
+// isAddressAllowed is isAllowed for a port without restrictions.
+func (p *policy) isAddressAllowed(address netip.Addr) bool {
+	if address = address.Unmap(); address.IsUnspecified() || address.Zone() != "" || p.isAddressListed(address) {
+		return false
+	}
+	translated := translateAddress(address)
+	return containsAddress(p.allowedPrefixes, address) || isPublic(translated) && !p.operator.contains(p.getManifest(), translated)
 }
 
 func (p *policy) isAllowed(destination netip.AddrPort) bool {
-	switch address, port := destination.Addr().Unmap(), destination.Port(); {
-	case port == 0 || port == smtpPort || address.IsUnspecified() || address.Zone() != "" || p.isListed("", destination):
-		return false
-	case containsAddress(p.allowedPrefixes, address):
-		return true
-	default:
-		translated := translateAddress(address)
-		return isPublic(translated) && !slices.Contains(windowsServicePorts, port) && !p.operator.contains(p.getManifest(), translated)
-	}
+	address, port := destination.Addr().Unmap(), destination.Port()
+	return port != 0 && port != smtpPort && !p.getManifest().Policy.IsPortDenied(port) && p.isAddressAllowed(address) &&
+		(!slices.Contains(windowsServicePorts, port) || containsAddress(p.allowedPrefixes, address))
 }
 
 func isPublic(address netip.Addr) bool {

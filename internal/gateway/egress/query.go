@@ -16,8 +16,8 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// webPort stands for an unrestricted port where the policy is asked about an address alone.
-const webPort = 443
+// maxUserQueryCount bounds one user's pending queries for records other than addresses, each of which holds up to three sockets.
+const maxUserQueryCount = 128
 
 // privateDomains hold the records of the operator's own network.
 var privateDomains = []string{"internal", "local", "localhost", "lan", "home.arpa"}
@@ -39,14 +39,27 @@ func (d *Dialer) startQuery(user wire.UserID, target wire.Target, done doneFunc)
 		respond(buildEmptyResponse(dnsmessage.RCodeNameError))
 	case family != wire.FamilyAny:
 		d.config.Names.Resolve(user, dns.Question{Name: name, Family: family}, func(answer dns.Answer) {
-			answer.Addresses = d.removeDenied(resolution{family: family, addresses: answer.Addresses}, webPort)
+			answer.Addresses = slices.DeleteFunc(slices.Clone(answer.Addresses), func(address netip.Addr) bool {
+				return wire.GetFamily(address) != family || !d.policy.isAddressAllowed(address)
+			})
 			respond(buildAddressResponse(name, answer))
 		})
 	case recordType >= 128 && recordType <= dnsmessage.TypeALL:
 		// RFC 6895 reserves this range for zone transfers and other meta types.
 		respond(buildEmptyResponse(dnsmessage.RCodeNotImplemented))
+	case d.queryCounts[user] == maxUserQueryCount:
+		respond(buildEmptyResponse(dnsmessage.RCodeServerFailure))
 	default:
-		go func() { respond(d.queryRecords(name, recordType)) }()
+		d.queryCounts[user]++
+		go func() {
+			response := d.queryRecords(name, recordType)
+			d.loop.Post(func(machine.Time) {
+				if d.queryCounts[user]--; d.queryCounts[user] == 0 {
+					delete(d.queryCounts, user)
+				}
+			})
+			respond(response)
+		}()
 	}
 }
 
@@ -74,7 +87,7 @@ func buildAddressResponse(name string, answer dns.Answer) (response dnsmessage.M
 func (d *Dialer) queryRecords(name string, recordType dnsmessage.Type) dnsmessage.Message {
 	ctx, cancel := context.WithTimeout(context.Background(), d.config.Timeout)
 	defer cancel()
-	response, err := dns.QuerySystem(ctx, name, recordType)
+	response, err := d.query(ctx, name, recordType)
 	if err != nil {
 		return buildEmptyResponse(dnsmessage.RCodeServerFailure)
 	}
@@ -84,7 +97,7 @@ func (d *Dialer) queryRecords(name string, recordType dnsmessage.Type) dnsmessag
 // isPrivateName reports whether name is in privateDomains, or is the reverse name of a denied address.
 func (d *Dialer) isPrivateName(name string) bool {
 	if address, isReverse := parseReverseName(name); isReverse {
-		return !d.policy.isAllowed(netip.AddrPortFrom(address, webPort))
+		return !d.policy.isAddressAllowed(address)
 	}
 	return slices.ContainsFunc(privateDomains, func(domain string) bool { return wire.IsInDomain(name, domain) })
 }

@@ -1,55 +1,68 @@
 package egress
 
 import (
-	"errors"
-	"io"
+	"context"
 	"strings"
 	"testing"
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
-// responseCollector reads a socket until its EOF.
-type responseCollector struct {
-	socket    machine.Socket
-	encoded   []byte
-	responses chan []byte
+func (f *fixture) sendQuery(name string, recordType dnsmessage.Type) (response dnsmessage.Message) {
+	flow := &udpFlow{fixture: f, received: make(chan []byte, 1), ended: make(chan error, 1)}
+	flow.socket = f.dialTarget(wire.Target{Network: wire.NetworkDNS, Host: name, Port: uint16(recordType)}).socket
+	f.loop.Post(func(machine.Time) { flow.socket.SetHandler(flow) })
+	if err := response.Unpack(receiveValue(f.t, flow.received)); err != nil {
+		f.t.Fatal(err)
+	}
+	return response
 }
 
-func (c *responseCollector) HandleSocketEvents(machine.Time, machine.SocketEvents) {
-	buffer := make([]byte, 512)
-	count, err := c.socket.Read([][]byte{buffer})
-	for ; err == nil; count, err = c.socket.Read([][]byte{buffer}) {
-		c.encoded = append(c.encoded, buffer[:count]...)
+func TestAnswersOmitDeniedAddressesWhateverPortIsDenied(t *testing.T) {
+	manifest := &identity.Manifest{Policy: identity.Policy{Restrictions: identity.Restrictions{DeniedPorts: []uint16{443}}}}
+	f := newFixture(t, Config{GetManifest: func() *identity.Manifest { return manifest }})
+	if answers := f.sendQuery("name/2001:db8::1/fd00::1", dnsmessage.TypeAAAA).Answers; len(answers) != 1 {
+		t.Errorf("the answers are %v, expected the public address", answers)
 	}
-	if errors.Is(err, io.EOF) {
-		c.socket.Close()
-		c.responses <- c.encoded
-	}
-}
-
-func TestQueryOmitsDeniedAddresses(t *testing.T) {
-	f := newFixture(t, Config{})
-	result := f.dialTarget(wire.Target{Network: wire.NetworkDNS, Host: "name/10.0.0.1/192.0.2.7/203.0.113.1.", Port: uint16(dnsmessage.TypeA)})
-	collector := &responseCollector{socket: result.socket, responses: make(chan []byte, 1)}
-	f.loop.Post(func(machine.Time) { result.socket.SetHandler(collector) })
-	var response dnsmessage.Message
-	if err := response.Unpack(receiveValue(t, collector.responses)); err != nil || len(response.Answers) != 1 || response.Answers[0].Body.(*dnsmessage.AResource).A != [4]byte{192, 0, 2, 7} {
-		t.Errorf("the answers are %v with error %v, expected only 192.0.2.7", response.Answers, err)
-	}
-}
-
-func TestPrivateNames(t *testing.T) {
-	f := newFixture(t, Config{})
-	for name, expected := range map[string]bool{
-		"1.0.0.10.in-addr.arpa": true, "7.2.0.192.in-addr.arpa": false, "_db._tcp.cluster.local": true, "local.test": false,
-		strings.Repeat("0.", 30) + "d.f.ip6.arpa": true, strings.Repeat("0.", 24) + "8.b.d.0.1.0.0.2.ip6.arpa": false,
-	} {
-		if f.isPrivateName(name) != expected {
-			t.Errorf("isPrivateName(%q) is not %t", name, expected)
+	for _, name := range []string{"1.0.0.10.in-addr.arpa", "db.internal"} {
+		if code := f.sendQuery(name, dnsmessage.TypePTR).RCode; code != dnsmessage.RCodeNameError {
+			t.Errorf("%s gave %v", name, code)
 		}
 	}
+}
+
+func TestUnansweredQueriesAreLimitedPerUser(t *testing.T) {
+	f := newFixture(t, Config{})
+	f.loop.Call(func(machine.Time) {
+		for range maxUserQueryCount {
+			f.Dial(f.user, wire.Target{Network: wire.NetworkDNS, Host: "slow", Port: uint16(dnsmessage.TypeTXT)}, func(machine.Time, machine.Socket, wire.Reason) {})
+		}
+	})
+	for _, expected := range []dnsmessage.RCode{dnsmessage.RCodeServerFailure, dnsmessage.RCodeSuccess} {
+		if code := f.sendQuery("name", dnsmessage.TypeTXT).RCode; code != expected {
+			t.Errorf("user %d got %v, expected %v", f.user, code, expected)
+		}
+		f.user++
+	}
+}
+
+func (f *fixture) queryMock(_ context.Context, name string, _ dnsmessage.Type) (*dnsmessage.Message, error) {
+	if name == "slow" {
+		<-f.t.Context().Done()
+	}
+	return &dnsmessage.Message{}, nil
+}
+
+func FuzzParseReverseName(f *testing.F) {
+	f.Add("1.2.0.192.in-addr.arpa")
+	f.Add(strings.Repeat("1.", 32) + "ip6.arpa")
+	f.Fuzz(func(t *testing.T, name string) {
+		if address, isReverse := parseReverseName(name); isReverse && !strings.HasSuffix(name, ".arpa") || name == "1.2.0.192.in-addr.arpa" && address.String() != "192.0.2.1" {
+			t.Errorf("%q gave %v", name, address)
+		}
+	})
 }
