@@ -116,8 +116,8 @@ func (r *Relay) enforceDataCap(ctx context.Context) {
 		case <-r.dataCap.updateRequests:
 		}
 		var counter uint64
-		if r.callOnLoop(func(machine.Time) { counter = r.core.GetTrafficBytes() }) {
-			r.callOnLoop(r.updateLedger(counter))
+		if r.loop.Call(func(machine.Time) { counter = r.core.GetTrafficBytes() }) {
+			r.loop.Call(r.updateLedger(counter))
 		}
 	}
 }

@@ -40,7 +40,7 @@ func (c meteredConn) transfer(call func([]byte) (int, error), buffer []byte) (in
 
 // addTraffic counts bytes outside the relay's UDP socket, and reports whether the data cap allows more.
 func (r *Relay) addTraffic(byteCount int) (isAllowed bool) {
-	r.callOnLoop(func(machine.Time) {
+	r.loop.Call(func(machine.Time) {
 		r.core.AddTraffic(uint64(byteCount))
 		isAllowed = r.state.ledger == nil || r.core.GetTrafficBytes() < r.dataCap.allowance.CapLimit
 	})
@@ -78,7 +78,7 @@ func (r *Relay) pollManifest(ctx context.Context) {
 		}
 	})
 	isUrgent := func() (hasNoNetwork bool) {
-		r.callOnLoop(func(now machine.Time) { hasNoNetwork = r.buildStatus(now).State == StateNoNetwork })
+		r.loop.Call(func(now machine.Time) { hasNoNetwork = r.buildStatus(now).State == StateNoNetwork })
 		return hasNoNetwork
 	}
 	r.buildManifestFetcher().Poll(ctx, isUrgent, r.config.Logger)

@@ -81,7 +81,7 @@ type Status struct {
 // GetStatus returns the current Status, also after the relay has stopped.
 func (r *Relay) GetStatus() Status {
 	var status Status
-	if !r.callOnLoop(func(now machine.Time) { status = r.buildStatus(now) }) {
+	if !r.loop.Call(func(now machine.Time) { status = r.buildStatus(now) }) {
 		<-r.done
 		status = r.buildStatus(netio.Now())
 		status.State, status.Registered, status.ActiveUserCount = StateStopped, false, 0

@@ -135,19 +135,6 @@ func (r *Relay) runLoop(ctx context.Context) {
 	logqueue.FlushLogger(r.config.Logger)
 }
 
-// callOnLoop runs callback on the event loop and reports whether the loop was still running.
-func (r *Relay) callOnLoop(callback func(now machine.Time)) bool {
-	finished := make(chan struct{})
-	isPosted := r.loop.Post(func(now machine.Time) {
-		defer close(finished)
-		callback(now)
-	})
-	if isPosted {
-		<-finished
-	}
-	return isPosted
-}
-
 // Pause leaves the network gracefully, for example on battery power or a metered
 // connection. Forwarding ends one second later.
 func (r *Relay) Pause() { r.setPaused(true) }
@@ -156,7 +143,7 @@ func (r *Relay) Pause() { r.setPaused(true) }
 func (r *Relay) Resume() { r.setPaused(false) }
 
 func (r *Relay) setPaused(isPaused bool) {
-	r.callOnLoop(func(now machine.Time) {
+	r.loop.Call(func(now machine.Time) {
 		r.isPaused = isPaused
 		r.applyPause(now)
 	})
@@ -173,7 +160,7 @@ func (r *Relay) applyPause(now machine.Time) {
 // port mapping and stores the usage count. It can be called more than once.
 func (r *Relay) Close() error {
 	var delay time.Duration
-	r.callOnLoop(func(now machine.Time) {
+	r.loop.Call(func(now machine.Time) {
 		if r.core.Leave(now); r.core.GetStatus(now).AttachmentCount > 0 {
 			delay = relay.LeaveDuration
 		}

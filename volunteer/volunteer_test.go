@@ -197,7 +197,7 @@ func TestRelayPausesVisiblyWhileTheDiskIsBehind(t *testing.T) {
 	r := startRelay(t, config)
 	waitForState(t, r, StateNoDemand)
 	// No result of a write can reach the event loop during this call.
-	r.callOnLoop(func(now machine.Time) {
+	r.loop.Call(func(now machine.Time) {
 		r.core.AddTraffic(r.dataCap.allowance.CounterLimit + 1)
 		meteredMachine{r.core, r}.Advance(now)
 		r.dataCap.requestTime = r.dataCap.requestTime.Add(-slowWriteDuration)

@@ -132,13 +132,13 @@ func TestPollManifestBootstrapsAndFollowsUpdates(t *testing.T) {
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)
 	group.Go(func() {
-		discovery.PollManifest(t.Context(), store, c.Manifest.Directories, func() bool { return true }, slog.New(slog.DiscardHandler))
+		discovery.ManifestFetcher{Store: store, Bootstrap: c.Manifest.Directories}.Poll(t.Context(), func() bool { return true }, slog.New(slog.DiscardHandler))
 	})
 	c.waitUntil("the first manifest arrives", func() bool { return store.Get() != nil })
 	c.publishManifest(1, c.SignManifest(3))
 	c.waitUntil("serial 3 arrives", func() bool { return store.Get().Serial == 3 })
 	foreign := identitytest.RequireValue(identity.OpenManifestStore("", identitytest.NewNetwork(2).Manifest.RootKey))
-	if err := discovery.FetchManifest(t.Context(), foreign, c.Manifest.Directories); err == nil || foreign.Get() != nil {
+	if err := (discovery.ManifestFetcher{Store: foreign, Bootstrap: c.Manifest.Directories}).Fetch(t.Context()); err == nil || foreign.Get() != nil {
 		t.Error("a store accepted another network's manifest")
 	}
 }

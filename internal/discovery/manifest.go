@@ -52,17 +52,6 @@ func (r *Replica) downloadManifest(ctx context.Context, knownRevision uint64) ([
 	return io.ReadAll(io.LimitReader(reader, r.getResponseLimit()))
 }
 
-// FetchManifest updates store from the first directory that answers and is not known to be outdated. It asks
-// the directories of the stored manifest in random order, then those in bootstrap. It sends no credential.
-func FetchManifest(ctx context.Context, store *identity.ManifestStore, bootstrap []identity.DirectoryEntry) error {
-	return ManifestFetcher{Store: store, Bootstrap: bootstrap}.Fetch(ctx)
-}
-
-// PollManifest is ManifestFetcher.Poll with the dialer of package net.
-func PollManifest(ctx context.Context, store *identity.ManifestStore, bootstrap []identity.DirectoryEntry, isUrgent func() bool, logger *slog.Logger) {
-	ManifestFetcher{Store: store, Bootstrap: bootstrap}.Poll(ctx, isUrgent, logger)
-}
-
 // ManifestFetcher downloads the manifest.
 type ManifestFetcher struct {
 	Store     *identity.ManifestStore
@@ -73,7 +62,8 @@ type ManifestFetcher struct {
 	Dial DialFunc
 }
 
-// Fetch implements FetchManifest.
+// Fetch updates Store from the first directory that answers and is not known to be outdated. It asks
+// the directories of the stored manifest in random order, then those in Bootstrap. It sends no user's credential.
 func (f ManifestFetcher) Fetch(ctx context.Context) error {
 	var known []identity.DirectoryEntry
 	var knownRevision uint64

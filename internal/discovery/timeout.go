@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// StallTimeout is the time without progress after which either end of a directory connection gives up.
+	// StallTimeout is the time without progress after which either end closes a directory connection.
 	// At a round trip of 3 s, TCP's first retransmission timeout is 9 s, so one lost segment costs 12 s.
 	// Failover does not wait for it: see hedgeRequest.
 	StallTimeout = 20 * time.Second

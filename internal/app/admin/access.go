@@ -7,6 +7,8 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+
+	"lirra.example/lirra/internal/wire"
 )
 
 // privateSuffixes are reserved for local use, so no web site can register a name under them.
@@ -31,12 +33,11 @@ func restrictAccess(next http.Handler, hostNames []string) http.Handler {
 
 // isTrustedHost prevents DNS rebinding, by which a web page would make same-origin requests to this port.
 func isTrustedHost(authority string, hostNames []string) bool {
-	normalizeName := func(name string) string { return strings.ToLower(strings.TrimSuffix(name, ".")) }
-	host := normalizeName((&url.URL{Host: authority}).Hostname())
+	host := wire.NormalizeHost((&url.URL{Host: authority}).Hostname())
 	_, err := netip.ParseAddr(host)
 	return err == nil || !strings.Contains(host, ".") ||
 		slices.ContainsFunc(privateSuffixes, func(suffix string) bool { return strings.HasSuffix(host, suffix) }) ||
-		slices.ContainsFunc(hostNames, func(name string) bool { return normalizeName(name) == host })
+		slices.ContainsFunc(hostNames, func(name string) bool { return wire.NormalizeHost(name) == host })
 }
 
 // isCrossOrigin, unlike http.CrossOriginProtection, also covers GET, which can start a profile.

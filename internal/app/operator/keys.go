@@ -77,8 +77,8 @@ func ListSigningKeys(directory string) (keys []ed25519.PrivateKey) {
 	return keys
 }
 
-// settleKeyFiles gives the keys that the manifest names their plain file names.
-func (n *Network) settleKeyFiles() error {
+// promoteKeyFiles gives the keys that the manifest names their plain file names.
+func (n *Network) promoteKeyFiles() error {
 	for _, role := range []keyRole{rootRole, successorRole, policyRole} {
 		path := n.getPath(role.fileName)
 		if _, err := role.readKey(path+newSuffix, n.manifest); err != nil {

@@ -59,7 +59,7 @@ func OpenNetwork(directory string) (*Network, error) {
 		if n.manifest, n.signed, err = ReadManifest(n.GetManifestPath()); err != nil {
 			return err
 		}
-		return n.settleKeyFiles()
+		return n.promoteKeyFiles()
 	})
 }
 
@@ -162,7 +162,7 @@ func (n *Network) storeManifest(signed []byte) error {
 		return err
 	}
 	n.manifest, n.signed = manifest, signed
-	return n.settleKeyFiles()
+	return n.promoteKeyFiles()
 }
 
 // Import replaces the manifest with signed, unless it already has all changes of signed. If both have
