@@ -3,7 +3,6 @@ package relaywire
 import (
 	"encoding/binary"
 	"hash"
-	"math/rand/v2"
 	"net/netip"
 
 	"golang.org/x/crypto/blake2s"
@@ -22,12 +21,6 @@ type AddressMAC struct {
 func NewAddressMAC(key [32]byte) *AddressMAC {
 	digest, _ := blake2s.New256(key[:]) // Only a key of more than 32 bytes is an error.
 	return &AddressMAC{digest: digest}
-}
-
-// DrawSeed returns 32 bytes from random.
-func DrawSeed(random *rand.ChaCha8) (seed [32]byte) {
-	_, _ = random.Read(seed[:]) // ChaCha8.Read never fails.
-	return seed
 }
 
 // Compute returns the nonzero MAC of its arguments without allocating.

@@ -22,7 +22,6 @@ import (
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/wire"
-	"lirra.example/lirra/internal/wire/relaywire"
 )
 
 const (
@@ -207,7 +206,7 @@ func (g *Gateway) Restart() {
 	probeHost := n.Listen(g.Process, netip.AddrPortFrom(g.Address.Addr(), ProbePort))
 	g.Registry = registry.NewRegistry(g.Data.Endpoint, registry.Config{
 		Gateway: g.ID, Key: g.key, Manifest: n.Manifest, State: relaystate.NewCell(), ProbeHost: probeHost,
-		SeparateAddresses: n.separateAddresses, Seed: relaywire.DrawSeed(n.Entropy),
+		SeparateAddresses: n.separateAddresses, Seed: machine.Entropy{Reader: n.Entropy}.DrawSeed(),
 	})
 	g.Data.Start(g)
 }
@@ -241,7 +240,7 @@ func (n *Network) CompleteConfig(config relay.Config) relay.Config {
 	if config.Manifest == nil {
 		config.Manifest = n.Manifest
 	}
-	config.Seed = relaywire.DrawSeed(n.Entropy)
+	config.Seed = machine.Entropy{Reader: n.Entropy}.DrawSeed()
 	return config
 }
 
