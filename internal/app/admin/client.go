@@ -32,7 +32,9 @@ func SendRequest(ctx context.Context, method string, address netip.AddrPort, pat
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
-	if err == nil && response.StatusCode != http.StatusOK {
+	if string(bytes.TrimSpace(body)) == ErrStarting.Error() {
+		return nil, fmt.Errorf("admin address %s: %w", address, ErrStarting)
+	} else if err == nil && response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("%s %s: %s: %.200s", method, request.URL, response.Status, bytes.TrimSpace(body))
 	}
 	return body, err

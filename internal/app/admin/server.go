@@ -4,6 +4,7 @@ package admin
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -21,7 +22,14 @@ const (
 	ReadinessPath = "/readyz"
 )
 
-const profilePath = "/debug/pprof/"
+const (
+	profilePath = "/debug/pprof/"
+	// startTimeout is how long a request waits for Start. It is below requestTimeout.
+	startTimeout = 3 * time.Second
+)
+
+// ErrStarting is the answer of a port whose node has not finished its start.
+var ErrStarting = errors.New("the node is still starting; a first start waits for a directory")
 
 // Content is what a node exposes. Its functions must be safe for concurrent use.
 type Content struct {
@@ -41,17 +49,35 @@ type Content struct {
 type Server struct {
 	listener net.Listener
 	server   http.Server
+	// handler is valid once started is closed.
+	started chan struct{}
+	handler http.Handler
 }
 
-// Listen binds address. Connections wait until Start.
+// Listen binds address. Until Start, requests wait briefly and then fail with ErrStarting.
 func Listen(address netip.AddrPort) (*Server, error) {
 	listener, err := net.Listen("tcp", address.String())
 	if err != nil {
 		return nil, err
 	}
-	return &Server{listener: listener, server: http.Server{
-		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute, ConnState: new(connectionLimiter).handleStateChange,
-	}}, nil
+	s := &Server{listener: listener, started: make(chan struct{})}
+	s.server = http.Server{
+		Handler: http.HandlerFunc(s.serveRequest), ConnState: new(connectionLimiter).handleStateChange,
+		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: time.Minute,
+	}
+	// Serve retries temporary errors, so it returns only after Close.
+	go func() { _ = s.server.Serve(listener) }()
+	return s, nil
+}
+
+func (s *Server) serveRequest(writer http.ResponseWriter, request *http.Request) {
+	select {
+	case <-s.started:
+		s.handler.ServeHTTP(writer, request)
+	case <-time.After(startTimeout):
+		writer.Header().Set("Refresh", "1")
+		http.Error(writer, ErrStarting.Error(), http.StatusServiceUnavailable)
+	}
 }
 
 // GetAddress returns the bound address.
@@ -59,15 +85,14 @@ func (s *Server) GetAddress() netip.AddrPort { return s.listener.Addr().(*net.TC
 
 // Start serves content in the background until Close.
 func (s *Server) Start(content Content) {
-	s.server.Handler = restrictAccess(buildHandler(content), content.HostNames)
-	// Serve retries temporary errors, so it returns only after Close.
-	go func() { _ = s.server.Serve(s.listener) }()
+	s.handler = restrictAccess(buildHandler(content), content.HostNames)
+	close(s.started)
 }
 
 // Close releases the port and closes all connections.
 func (s *Server) Close() {
 	_ = s.server.Close()
-	_ = s.listener.Close() // Before Start, the server does not own the listener.
+	_ = s.listener.Close() // Serve may not have taken it yet.
 }
 
 func buildHandler(content Content) http.Handler {

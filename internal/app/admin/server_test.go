@@ -113,3 +113,15 @@ func TestStalledClientsDoNotBlockHealthChecks(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestDuringASlowStartNamesTheCause(t *testing.T) {
+	t.Parallel()
+	server, err := Listen(netip.MustParseAddrPort("127.0.0.1:0"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer server.Close()
+	if _, err := SendRequest(t.Context(), http.MethodGet, server.GetAddress(), StatusPath); !errors.Is(err, ErrStarting) {
+		t.Errorf("the error is %v, expected %v", err, ErrStarting)
+	}
+}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sync/errgroup"
 
+	"lirra.example/lirra/internal/app/admin"
 	"lirra.example/lirra/internal/app/lifecycle"
 )
 
@@ -99,12 +100,18 @@ func (s *NodeSelector) FetchReports(ctx context.Context) ([]NodeReport, error) {
 	}
 	var requests errgroup.Group
 	requests.SetLimit(maxParallelRequestCount)
+	failures := make([]error, len(reports))
 	for index := range reports {
-		requests.Go(func() error { return s.fillReport(ctx, &reports[index]) })
+		requests.Go(func() error {
+			failures[index] = s.fillReport(ctx, &reports[index])
+			return failures[index]
+		})
 	}
 	err = requests.Wait()
 	answered := slices.DeleteFunc(slices.Clone(reports), func(report NodeReport) bool { return report.Status == nil })
 	switch {
+	case len(answered) == 0 && errors.Is(errors.Join(failures...), admin.ErrStarting):
+		return nil, admin.ErrStarting
 	case len(answered) == 0 && (isDefault || err == nil):
 		return nil, errors.New("no running node found: start one, or select it with --admin or --state-dir")
 	case len(answered) == 0:
