@@ -23,3 +23,13 @@ func TestGatewayWithACorruptManifestWaitsForItsDirectory(t *testing.T) {
 	local.startProcess("lirra directory --manifest %s --admin 0 --listen %s", manifestPath, addresses[0])
 	local.waitForOutput("lirra status --json --state-dir gateway", readyField)
 }
+
+func TestSendersFirstStartNeedsNoWritableDisk(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	d.startPublicRelays(2)
+	user := d.addPublicHost()
+	user.runScript("mkdir disk")
+	user.startProcess("unshare --mount sh -c 'mount -t tmpfs -o ro none disk && exec lirra sender --state-dir disk/sender --invitation %s'", d.operator.runScript("lirra network invite read-only"))
+	user.waitForOutput(statusScript, readyField)
+	requireText(t, user.runScript("lirra status"), "the disk was not writable")
+}

@@ -6,7 +6,13 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"syscall"
 )
+
+// IsDiskUnwritable reports whether err is that of a full or read-only disk.
+func IsDiskUnwritable(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS)
+}
 
 // WriteFileAtomically replaces the file at path with data, readable only by its
 // owner. After it returns, the new content survives a power loss.

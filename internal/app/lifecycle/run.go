@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/app/admin"
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/logqueue"
 )
 
@@ -62,11 +63,12 @@ type Service struct {
 
 // Run runs a node until ctx ends, and then shuts it down gracefully.
 func Run(ctx context.Context, node NodeConfig, role RoleConfig) error {
-	lock, err := LockStateDirectory(node.StateDirectory)
-	if err != nil {
+	// A sender's state directory is only a cache.
+	if lock, err := LockStateDirectory(node.StateDirectory); err == nil {
+		defer lock.Close()
+	} else if role.GetRole() != RoleSender || !identity.IsDiskUnwritable(err) {
 		return err
 	}
-	defer lock.Close()
 	server, err := admin.Listen(node.AdminAddress)
 	if err != nil {
 		return fmt.Errorf("--admin: %w", err)

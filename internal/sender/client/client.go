@@ -137,7 +137,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 func openManifestStore(stateDirectory string, network identity.Network) (*identity.ManifestStore, error) {
 	path := ""
 	if stateDirectory != "" {
-		if err := os.MkdirAll(stateDirectory, 0o700); err != nil {
+		if err := os.MkdirAll(stateDirectory, 0o700); err != nil && !identity.IsDiskUnwritable(err) {
 			return nil, fmt.Errorf("create the state directory: %w", err)
 		}
 		path = filepath.Join(stateDirectory, identity.ManifestFileName)
