@@ -18,6 +18,9 @@ import (
 	"lirra.example/lirra/internal/identity"
 )
 
+// maxClockSkew is how far the clock that dated an unrecorded invitation may have been ahead of this machine's.
+const maxClockSkew = 48 * time.Hour
+
 // InviteOptions holds the parameters of InviteUsers.
 type InviteOptions struct {
 	// ExpiryTime is zero for invitations that never expire.
@@ -137,13 +140,13 @@ func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 	key, keyError := n.loadIssuingKey()
 	var revocations []identity.Revocation
 	for _, users := range groups {
-		if valid := n.selectValid(users, now); len(valid) > 0 {
+		latest := users[len(users)-1]
+		if valid := n.selectValid(users, now); len(valid) > 0 && latest.Name != "" {
 			revocations = append(revocations, buildRevocations(valid, now)...)
 			continue
 		}
 		// The operator means an invitation whose record is lost, so its expiry is unknown.
 		invalidCount++
-		latest := users[len(users)-1]
 		unrecorded := []User{{ID: latest.ID}}
 		if keyError == nil && latest.Name != "" {
 			unrecorded = append(unrecorded, User{ID: prepareCertificate(key, latest.Name).User})
@@ -152,7 +155,7 @@ func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 			// An invitation is never older than the revocation before it, even if a clock was ahead.
 			unrecorded[index].IssueTime = n.manifest.Policy.Revocations.Find(user.ID).IssuedBefore.Time()
 		}
-		revocations = append(revocations, buildRevocations(unrecorded, now)...)
+		revocations = append(revocations, buildRevocations(unrecorded, now.Add(maxClockSkew))...)
 	}
 	return invalidCount, n.updatePolicy(func(policy *identity.Policy) error {
 		policy.Revocations.Add(revocations...)

@@ -229,3 +229,17 @@ func TestNodeInTheOperatorsDirectoryKeepsUnpublishedRevocations(t *testing.T) {
 	expectError(t, store.Flush(), "its own state directory")
 	openCopy(t, network.directory).expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
 }
+
+func TestRevocationByIDCoversAnIssuerWhoseClockIsAhead(t *testing.T) {
+	network := createNetwork(t)
+	key := identitytest.RequireValue(network.loadIssuingKey())
+	certificate := prepareCertificate(key, "alice")
+	certificate.IssueTime = identity.NewTimestamp(time.Now().Add(26 * time.Hour))
+	invitation := identitytest.RequireValue(signInvitations(network.manifest.GetNetwork(), key, []identity.Certificate{certificate}))[0]
+	for range 2 {
+		network.expectResults(t, time.Now(), nil, invitation)
+		identitytest.RequireValue(network.RevokeUsers([][]User{{{ID: certificate.User}}}))
+		network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
+		invitation = network.inviteUser("alice", InviteOptions{})
+	}
+}
