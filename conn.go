@@ -18,22 +18,22 @@ var _ net.Conn = (*Conn)(nil)
 // Read returns io.EOF only after the origin's last byte. If the connection breaks, it returns a [*FlowError].
 func (c *Conn) Read(buffer []byte) (int, error) {
 	count, err := c.conn.Read(buffer)
-	return count, exportError(err)
+	return count, exportNetError("read", "tcp", err)
 }
 
 // Write queues data. Its success does not imply delivery: see [Conn.WaitForDelivery].
 func (c *Conn) Write(data []byte) (int, error) {
 	count, err := c.conn.Write(data)
-	return count, exportError(err)
+	return count, exportNetError("write", "tcp", err)
 }
 
 // CloseWrite sends EOF after the written bytes.
-func (c *Conn) CloseWrite() error { return exportError(c.conn.CloseWrite()) }
+func (c *Conn) CloseWrite() error { return exportNetError("close", "tcp", c.conn.CloseWrite()) }
 
 // Close returns at once, and the written bytes continue to the origin. After their delivery, unread
 // or further input resets the connection. Close reports written bytes that are already
 // lost, and [Dialer.Shutdown] those that are lost later.
-func (c *Conn) Close() error { return exportError(c.conn.Close()) }
+func (c *Conn) Close() error { return exportNetError("close", "tcp", c.conn.Close()) }
 
 // Abort resets the connection, and discards its undelivered bytes without an error.
 func (c *Conn) Abort() { c.conn.Abort() }
@@ -57,7 +57,7 @@ func (c *Conn) WaitForDelivery(ctx context.Context) error {
 // in full. Otherwise it returns a [*FlowError] or ctx's error.
 func (c *Conn) WaitForEnd(ctx context.Context) error { return exportError(c.conn.WaitForEnd(ctx)) }
 
-// LocalAddr returns a placeholder, because the connection has no local socket.
+// LocalAddr returns the *net.TCPAddr 0.0.0.0:0, because the connection has no local socket.
 func (c *Conn) LocalAddr() net.Addr { return c.conn.LocalAddr() }
 
 // RemoteAddr returns the dialed address: a *net.TCPAddr for an IP address. A name stays unresolved.

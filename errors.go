@@ -2,6 +2,7 @@ package lirra
 
 import (
 	"errors"
+	"io"
 	"net"
 
 	"lirra.example/lirra/internal/sender/client"
@@ -37,6 +38,14 @@ func exportError(err error) error {
 		return (*FlowError)(flowError)
 	}
 	return err
+}
+
+// exportNetError is exportError for the methods that package net also has. Like those, it wraps other errors in a *net.OpError.
+func exportNetError(operation, network string, err error) error {
+	if _, isFlowError := errors.AsType[*client.FlowError](err); err == nil || isFlowError || errors.Is(err, io.EOF) {
+		return exportError(err)
+	}
+	return &net.OpError{Op: operation, Net: network, Err: err}
 }
 
 // Reason is the cause in a FlowError.

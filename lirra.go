@@ -88,18 +88,18 @@ func parseTarget(network, address string) (wire.Target, error) {
 func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.Conn, error) {
 	target, err := parseTarget(network, address)
 	if err != nil {
-		return nil, err
+		return nil, exportNetError("dial", network, err)
 	}
 	if strings.HasPrefix(network, "udp") {
 		conn, err := d.client.DialUDP(ctx, target)
 		if err != nil {
-			return nil, exportError(err)
+			return nil, exportNetError("dial", network, err)
 		}
 		return conn, nil
 	}
 	conn, err := d.client.Dial(ctx, target)
 	if err != nil {
-		return nil, exportError(err)
+		return nil, exportNetError("dial", network, err)
 	}
 	return &Conn{conn}, nil
 }
@@ -113,7 +113,7 @@ func (d *Dialer) DialEarly(ctx context.Context, network, address string) (net.Co
 	}
 	target, err := parseTarget(network, address)
 	if err = cmp.Or(err, ctx.Err()); err != nil {
-		return nil, err
+		return nil, exportNetError("dial", network, err)
 	}
 	return &Conn{d.client.StartConn(target, nil)}, nil
 }

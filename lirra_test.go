@@ -238,3 +238,23 @@ func TestDialerSupportsFamiliesAndUDP(t *testing.T) {
 		t.Errorf("the origin received %d bytes, error %v", size, err)
 	}
 }
+
+func TestErrorsAndAddressesHaveTheTypesOfPackageNet(t *testing.T) {
+	t.Parallel()
+	dialer := startDialer(t, lirra.Config{})
+	conn := dialOrigin(t, dialer, clienttest.EchoBytes)
+	if _, isTCP := conn.LocalAddr().(*net.TCPAddr); !isTCP {
+		t.Errorf("the local address is a %T", conn.LocalAddr())
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	_, dialError := dialer.DialContext(ctx, "tcp", conn.RemoteAddr().String())
+	_ = conn.SetDeadline(time.Now())
+	_, readError := conn.Read(make([]byte, 1))
+	_ = conn.Close()
+	for cause, err := range map[error]error{context.Canceled: dialError, os.ErrDeadlineExceeded: readError, net.ErrClosed: conn.Close()} {
+		if _, isOpError := errors.AsType[*net.OpError](err); !isOpError || !errors.Is(err, cause) {
+			t.Errorf("the error is %#v, expected a *net.OpError with %v", err, cause)
+		}
+	}
+}

@@ -200,6 +200,9 @@ func (c *Conn) WaitForEnd(ctx context.Context) error {
 	}
 }
 
+// LocalAddr returns 0.0.0.0:0, because callers expect a *net.TCPAddr although a flow has no local socket.
+func (*Conn) LocalAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero} }
+
 // RemoteAddr returns the dialed address: a *net.TCPAddr for an IP address. A name stays unresolved.
 func (c *Conn) RemoteAddr() net.Addr {
 	if address, err := netip.ParseAddrPort(c.target.String()); err == nil {

@@ -93,6 +93,9 @@ func (c *UDPConn) Write(payload []byte) (int, error) {
 // WriteTo fails, as it does on a connected *net.UDPConn.
 func (*UDPConn) WriteTo([]byte, net.Addr) (int, error) { return 0, net.ErrWriteToConnected }
 
+// LocalAddr returns 0.0.0.0:0.
+func (*UDPConn) LocalAddr() net.Addr { return &net.UDPAddr{IP: net.IPv4zero} }
+
 // RemoteAddr returns the dialed address: a *net.UDPAddr for an IP address. A name stays unresolved.
 func (c *UDPConn) RemoteAddr() net.Addr {
 	if address, isLiteral := c.Conn.RemoteAddr().(*net.TCPAddr); isLiteral {
