@@ -23,6 +23,7 @@ const (
 // kernelBuffers holds the limits of a TCP socket's kernel buffers.
 type kernelBuffers struct {
 	window      readWindow
+	roundTrip   time.Duration
 	unsentLimit int32
 	// writeBlockedAt is the time of the last write if that was short, else zero.
 	writeBlockedAt machine.Time
@@ -52,11 +53,12 @@ func (s *tcpSocket) resizeReadWindow(requested int) {
 }
 
 func (s *tcpSocket) getRoundTrip() time.Duration {
-	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
+	if s.buffers.roundTrip == 0 {
+		if info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			s.buffers.roundTrip = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+		}
 	}
-	return time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
+	return s.buffers.roundTrip
 }
 
 func (s *tcpSocket) recordWrite(isShort bool) {

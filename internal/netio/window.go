@@ -7,12 +7,13 @@ import (
 )
 
 const (
-	minReadWindow     = 32 << 10
-	initialReadWindow = 64 << 10
-	maxReadWindow     = 16 << 20
-	// A window holds the bytes read in readSampleInterval, up to maxBatchWindow, so that reads are large.
-	// Below initialReadWindow it holds those of slowWindowDuration.
+	minReadWindow      = 32 << 10
+	initialReadWindow  = 64 << 10
+	maxReadWindow      = 16 << 20
 	readSampleInterval = 100 * time.Millisecond
+	// A window holds the bytes read in batchDuration, up to maxBatchWindow, so that reads are large.
+	// Below initialReadWindow it holds those of slowWindowDuration.
+	batchDuration      = 250 * time.Millisecond
 	maxBatchWindow     = 2 << 20
 	slowWindowDuration = time.Second
 	// roundTripsPerWindow lets a window that limits the rate triple, even if half of it is the kernel's overhead.
@@ -69,7 +70,7 @@ func (w *readWindow) computeSize(elapsed, roundTrip time.Duration) int {
 		return int(min(float64(w.sampleBytes)*duration.Seconds()/elapsed.Seconds(), float64(limit)))
 	}
 	target := max(minReadWindow, countBytes(slowWindowDuration, initialReadWindow),
-		countBytes(readSampleInterval, maxBatchWindow), countBytes(roundTripsPerWindow*roundTrip, maxReadWindow))
+		countBytes(batchDuration, maxBatchWindow), countBytes(roundTripsPerWindow*roundTrip, maxReadWindow))
 	if w.backlogDuration < elapsed/2 {
 		// The writer limited the rate, so the sample is only a lower bound.
 		return max(target, w.size)
