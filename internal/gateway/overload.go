@@ -85,11 +85,12 @@ func (c *overloadController) update(totals relaystate.Totals, status Status, can
 	change := (pressure - c.pressure) / 4
 	c.pressure += change
 	c.admittedRate += (float64(c.admittedCount)/relaystate.UpdateInterval.Seconds() - c.admittedRate) / 16
-	c.attemptRate += (float64(c.attemptCount)/relaystate.UpdateInterval.Seconds() - c.attemptRate) / 2
+	c.attemptRate += (float64(c.attemptCount)/relaystate.UpdateInterval.Seconds() - c.attemptRate) / 4
 	c.meanAttemptRate += (c.attemptRate - c.meanAttemptRate) / 64
 	c.admittedCount, c.attemptCount = 0, 0
 
-	if c.excessCount++; c.pressure <= 1 {
+	hasDemandEnded := c.attemptRate < c.meanAttemptRate/2 && (c.pressure < 1 || change < 0)
+	if c.excessCount++; c.pressure <= 1 || hasDemandEnded {
 		c.excessCount = 0
 	}
 
@@ -98,7 +99,7 @@ func (c *overloadController) update(totals relaystate.Totals, status Status, can
 	case rate == 0 && c.excessCount > c.getOnsetCount(canShed) && totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate*wire.Rate(backloggedCount):
 		c.onsetRate = c.admittedRate
 		rate = c.admittedRate * math.Exp(-proportionalGain*(min(c.pressure, 1.2)-targetPressure))
-	case rate == 0 || c.pressure < targetPressure/3 || c.pressure < 1 && c.attemptRate < c.meanAttemptRate/2:
+	case rate == 0 || c.pressure < targetPressure/3 || hasDemandEnded:
 		c.limit, c.lightRate = machine.RateLimit{}, 0
 		return
 	default:

@@ -70,7 +70,7 @@ func (f *Flow) startSending() {
 // markAccepted records, at the sender, evidence that the origin has accepted.
 func (f *Flow) markAccepted() {
 	if !f.isAccepted && !f.session.isGateway() {
-		f.isAccepted = true
+		f.isAccepted, f.session.wasLastOpenRefused = true, false
 		f.confirmState(1)
 		f.requestProcessing()
 	}

@@ -37,6 +37,9 @@ func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
 		return
 	}
 	f.isResetByPeer = true
+	if reason == wire.ReasonOverloaded && !f.session.isGateway() {
+		f.session.wasLastOpenRefused = true
+	}
 	if reason != wire.ReasonConnectionReset || !f.isAccepted || f.datagrams != nil || f.pendingReset != wire.ReasonNone {
 		f.Fail(now, reason)
 		return
