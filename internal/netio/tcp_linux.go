@@ -158,11 +158,16 @@ func (s *tcpSocket) Read(buffers [][]byte) (int, error) {
 	if s.closed {
 		return 0, s.err
 	}
+	isSlow := s.buffers.window.isSlow(s.loop.now)
 	// After the read, the kernel would have advertised the old window again.
 	s.resizeReadWindow(s.buffers.window.getNextSize(s.loop.now, s.getRoundTrip))
 	count, err := s.transfer(unix.SYS_RECVMSG, "recvmsg", buffers, machine.Readable)
 	if count == 0 {
 		return 0, cmp.Or(s.err, err, io.EOF)
+	}
+	if isSlow {
+		// BBR would take a delayed acknowledgment for the round-trip time, and enlarge the writer's send buffer.
+		_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, int32(1))
 	}
 	s.buffers.window.recordRead(s.loop.now, count, count < countBytes(buffers))
 	if s.hasUrgentData {

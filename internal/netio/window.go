@@ -26,6 +26,8 @@ type readWindow struct {
 	size        int
 	sampleBytes int
 	sampleStart machine.Time
+	// batchLimit grows with the bytes read, because the first reads only fill the reader's own buffer.
+	batchLimit int
 	// readableSince is zero while no byte waits. backlogDuration is the part of the sample in which bytes waited.
 	readableSince   machine.Time
 	backlogDuration time.Duration
@@ -35,6 +37,11 @@ func (w *readWindow) markReadable(now machine.Time) {
 	if w.readableSince == 0 {
 		w.readableSince = now
 	}
+}
+
+// isSlow reports whether the waiting bytes are older than batchDuration.
+func (w *readWindow) isSlow(now machine.Time) bool {
+	return w.readableSince != 0 && now.Sub(w.readableSince) > batchDuration
 }
 
 func (w *readWindow) recordRead(now machine.Time, byteCount int, isDrained bool) {
@@ -60,6 +67,7 @@ func (w *readWindow) getNextSize(now machine.Time, getRoundTrip func() time.Dura
 		return w.size
 	}
 	w.updateBacklog(now)
+	w.batchLimit = min(w.batchLimit+w.sampleBytes/4, maxBatchWindow)
 	size := w.computeSize(elapsed, getRoundTrip())
 	w.sampleBytes = 0
 	return size
@@ -70,7 +78,7 @@ func (w *readWindow) computeSize(elapsed, roundTrip time.Duration) int {
 		return int(min(float64(w.sampleBytes)*duration.Seconds()/elapsed.Seconds(), float64(limit)))
 	}
 	target := max(minReadWindow, countBytes(slowWindowDuration, initialReadWindow),
-		countBytes(batchDuration, maxBatchWindow), countBytes(roundTripsPerWindow*roundTrip, maxReadWindow))
+		countBytes(batchDuration, w.batchLimit), countBytes(roundTripsPerWindow*roundTrip, maxReadWindow))
 	if w.backlogDuration < elapsed/2 {
 		// The writer limited the rate, so the sample is only a lower bound.
 		return max(target, w.size)
