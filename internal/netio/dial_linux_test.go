@@ -88,3 +88,17 @@ func TestWindowBudgetBoundsAllWindows(t *testing.T) {
 		t.Errorf("granted %d bytes, %d to the first window, and freed %d of %d", extraBytes, sizes[0], budget.freeBytes, limit)
 	}
 }
+
+func TestGrownWindowCanBeAdvertised(t *testing.T) {
+	const size = 1 << 20
+	for _, kind := range []string{"dialed", "accepted"} {
+		pair := openSocketPair(t, kind)
+		callOnLoop(t, pair.loop, func() {
+			socket := pair.socket.(*tcpSocket)
+			socket.resizeReadWindow(size)
+			if clamp := requireValue(unix.GetsockoptInt(socket.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP)); clamp < size/2 {
+				t.Errorf("%s: TCP_WINDOW_CLAMP = %d for a window of %d bytes", kind, clamp, size)
+			}
+		})
+	}
+}

@@ -3,6 +3,9 @@
 package netio
 
 import (
+	"fmt"
+	"os"
+	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,7 +14,9 @@ import (
 )
 
 const (
-	defaultReadWindowBytes = 1 << 30
+	// defaultMaxReceiveBuffer is the default of net.core.rmem_max, which a network namespace may hide.
+	defaultMaxReceiveBuffer = 212992
+	defaultReadWindowBytes  = 1 << 30
 	// The bytes that the kernel buffers before it can transmit them are limited to between these sizes.
 	minUnsentBytes = 16 << 10
 	maxUnsentBytes = 128 << 10
@@ -35,19 +40,25 @@ func (s *tcpSocket) initializeBuffers(windowSize int) {
 	s.limitUnsentBytes(int32(windowSize))
 }
 
+// getMaxLockedWindow returns the largest buffer that SO_RCVBUF can set.
+var getMaxLockedWindow = sync.OnceValue(func() int {
+	limit := defaultMaxReceiveBuffer
+	text, _ := os.ReadFile("/proc/sys/net/core/rmem_max")
+	_, _ = fmt.Sscan(string(text), &limit)
+	return min(limit, maxReadWindow) * receiveBufferFactor
+})
+
 func (s *tcpSocket) resizeReadWindow(requested int) {
-	window := &s.buffers.window
-	size := s.loop.poller.windowBudget.resizeWindow(window.size, requested)
-	if size == window.size {
+	previous, limit := s.buffers.window.size, getMaxLockedWindow()
+	size := s.loop.poller.windowBudget.resizeWindow(previous, requested)
+	if s.buffers.window.size = size; size == previous || min(size, previous) > limit {
 		return
 	}
-	window.size = size
 	_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, int32(size/receiveBufferFactor))
-	if size <= initialReadWindow {
-		return
-	}
-	// Only automatic tuning can exceed net.core.rmem_max.
-	if actual, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF); actual <= size-receiveBufferFactor {
+	// Without automatic tuning, the kernel keeps the clamp of an earlier, smaller buffer.
+	_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, int32(size))
+	if size > limit {
+		// Only automatic tuning can exceed the limit.
 		_ = unlockBuffers(s.fd)
 	}
 }
