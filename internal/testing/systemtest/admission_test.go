@@ -41,14 +41,19 @@ func TestSaturatedCellAdmitsLightUser(t *testing.T) {
 			n.addUser(config)
 		}
 		light, plan := n.users[40], []flowPlan{planDownload(400_000), planUpload(400_000)}[seed%2]
+		saturatedCount := 0
 		for second := range 45 {
 			for _, heavy := range n.users[second%4*10:][:10] {
 				heavy.openFlow(plan)
 			}
-			if n.world.RunFor(time.Second); second >= 35 {
+			if n.world.RunFor(time.Second); second >= 5 {
 				f := light.openFlow(planDownload(2000)).expectSuccess(2 * time.Second)
-				n.require(f.gateway.Machine.GetStatus().Saturated, "the cell is not saturated")
+				if f.gateway.Machine.GetStatus().Saturated {
+					saturatedCount++
+				}
 			}
 		}
+		refusedCount := n.deployment.Gateways[0].Machine.GetStatus().Transport.RefusedFlows
+		n.require(saturatedCount >= 10 && refusedCount >= 100, "%d requests met a saturated cell and %d opens were refused", saturatedCount, refusedCount)
 	})
 }

@@ -1,0 +1,56 @@
+# Flow buffers and resets
+
+All real-time figures are single runs on a 32-core machine with a load average of 60 to 120, Linux with BBR.
+
+## Buffers hid progress from the writer
+
+Sixteen downloads from a default nginx shared 2 Mbit/s. At `327d0ea` nginx closed 13 of them within 200 s, because a write had blocked for 60 s.
+Linux wakes a writer only after a third of its send buffer has drained, and it sizes that buffer by the congestion window, which never shrinks it.
+The gateway's 224 KiB reads made the kernel's tuning open a large receive window, and the origin's buffer followed.
+
+The figure of the next table is the longest blocked write of 16 such downloads, and for an upload the time from the last write to its arrival. Each row adds to the one before.
+
+| Change | Download (s) | Upload (s) | Kept |
+|---|---|---|---|
+| `SO_RCVBUF` and `TCP_WINDOW_CLAMP` follow the read rate; segments of 3,400 bytes on loopback; smaller reads for slow flows | 48.9 | 5.6 | Partly |
+| A first read of 64 KiB; shrink only the clamp | 39.9 | 5.5 | The first read |
+| The window is the whole `SO_RCVBUF`, 64 KiB from the handshake on, resized before each read | 33.8 | 3.8 | Yes |
+| A window of 250 ms of the rate instead of 100 ms, for fewer reads | 37.7 | 4.8 | Yes |
+
+Wrong guesses:
+
+- `TCP_WINDOW_CLAMP` alone does not limit a window: with a clamp of 16 KiB, 117 kB were queued.
+- Without it, a larger `SO_RCVBUF` does not raise the window either. Every loopback test passed while a download from an origin 80 ms away ran at 3.9 Mbit/s.
+  With both options it gives 107 to 111 Mbit/s on a link of 120, against 113 at `327d0ea`, and a 1 MB request takes the same time within 10% at 20, 80 and 300 ms.
+- We expected a smaller window to give a smaller send buffer. That holds for CUBIC (160 to 430 kB). With BBR near the gateway, windows of 16, 32 and 64 KiB all ended at 1.1 to 2.6 MB,
+  and real nginx still closed one download of 16. BBR took delayed acknowledgments of 33 to 44 ms for the round trip. `TCP_QUICKACK` after each slow read gives 1.2 to 1.9 MB; before the read it does nothing.
+
+**Remaining limit.** A third of 1.6 MB in 60 s is 9 kB/s. Below that rate per flow, nginx with BBR still times out: 23 of 32 downloads on the same link, before the last change.
+Reading ahead faster than the path drains would only postpone that, and would delay every later byte of the flow.
+
+`SO_RCVBUF` stops at `net.core.rmem_max`, 208 KiB by default, so a larger window returns the socket to automatic tuning with `SO_BUF_LOCK`. That path gave 111, 111 and 97 Mbit/s at the three round trips.
+
+## The memory limit was no bound
+
+With `--buffer-memory 16MB` and 2,100 blocked readers, a gateway held 82 MB and its kernel 210 MB. Every flow could always read one more chunk, and bytes beyond the peer's credit stayed for as long as the reader was blocked.
+
+- A flow now reads only within its credit, and a paused flow still sends what it has read. So send buffers always drain.
+- Each user may hold a share of what is still *free*, like the dynamic thresholds of a shared-memory switch. That needs no count of active users, and k heavy users leave a part for the next one.
+- Beyond its share, a session's flows take turns with reads of half a second of its rate divided by their number, so all progress.
+- A receiver without memory writes in-order data straight to the socket, and suspends the peers of blocked readers.
+
+The case now uses 8.0 MB and 71 MB in the kernel, and another user completes 110 of 110 requests. With a window of 128 KiB per socket the kernel held 262 MB, so a socket starts with 32 KiB once half of the budget for windows is used.
+
+Reading only within the credit first broke the stall bound: the last segment looked like the end of a message, so the receiver did not time its wait. Each read now takes one byte more,
+which is stored outside the chunks. It also lets a flow without memory announce that it has data, and see an EOF.
+
+## Bytes before a reset
+
+An origin that answered 413 and closed with the request unread was heard in 0 of 30 runs. Now the end whose socket fails first sends what the kernel had received, for up to 2 s, and the other end writes it for up to 0.5 s.
+We rejected a reset frame with a final offset, because a flow would then be both ended and retransmitting, which every liveness check would have to know.
+The first version counted the stall bound from the end of the wait, and one of 200 degraded-gateway seeds exceeded it. It now counts from the socket's error.
+
+## The user rate limit
+
+`--user-rate` reserved 20 ms of the rate for every socket call. At 100 Mbit/s, 100-byte pushes to 600 flows took over 10 s. The limiter now charges the bytes transferred, and divides one second of the rate among the waiting
+sockets, so that 200 flows in both directions progress at 128 kbit/s.
