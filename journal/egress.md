@@ -22,7 +22,7 @@ A trailing dot fixes only the first. The gateway therefore has a stub resolver o
 ## Dead connections
 
 Keepalive probes start after 15 s and end a connection after 60 s. They are not sent while bytes are unacknowledged. `TCP_USER_TIMEOUT` covers that case, but it also ends the connection of a live origin that does not read,
-so the gateway's poll for delivered bytes checks `TCP_INFO` instead.
+so the gateway's poll for delivered bytes checks `TCP_INFO` instead. With all packets to an origin dropped, an idle flow and one with a pending byte were both reset after 61 s.
 
 ## Source addresses
 

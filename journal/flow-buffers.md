@@ -16,6 +16,9 @@ The figure of the next table is the longest blocked write of 16 such downloads, 
 | A first read of 64 KiB; shrink only the clamp | 39.9 | 5.5 | The first read |
 | The window is the whole `SO_RCVBUF`, 64 KiB from the handshake on, resized before each read | 33.8 | 3.8 | Yes |
 | A window of 250 ms of the rate instead of 100 ms, for fewer reads | 37.7 | 4.8 | Yes |
+| No floor of one second of the rate; applications start at 16 KiB | 33.9 | 4.8 | Yes |
+
+The last row matters at 1 Mbit/s, where an upload of 3 MB arrives 6.4 to 8.0 s after its last write instead of 12.3 to 14.4 s. Segments of 7,400 or 15,600 bytes alone gave 8.6 to 10.8 s.
 
 Wrong guesses:
 
@@ -24,8 +27,10 @@ Wrong guesses:
   With both options it gives 107 to 111 Mbit/s on a link of 120, against 113 at `327d0ea`, and a 1 MB request takes the same time within 10% at 20, 80 and 300 ms.
 - We expected a smaller window to give a smaller send buffer. That holds for CUBIC (160 to 430 kB). With BBR near the gateway, windows of 16, 32 and 64 KiB all ended at 1.1 to 2.6 MB,
   and real nginx still closed one download of 16. BBR took delayed acknowledgments of 33 to 44 ms for the round trip. `TCP_QUICKACK` after each slow read gives 1.2 to 1.9 MB; before the read it does nothing.
+  With the last row of the table, all 16 are at 1.25 to 1.34 MB.
 
-**Remaining limit.** A third of 1.6 MB in 60 s is 9 kB/s. Below that rate per flow, nginx with BBR still times out: 23 of 32 downloads on the same link, before the last change.
+**Remaining limit.** A third of 1.3 MB in 60 s is 7 kB/s. Below that rate per flow, nginx with BBR still times out: 23 of 32 downloads on the same link, before the last two changes.
+Likewise, a local application with BBR keeps about 0.9 MB in its own send buffer.
 Reading ahead faster than the path drains would only postpone that, and would delay every later byte of the flow.
 
 `SO_RCVBUF` stops at `net.core.rmem_max`, 208 KiB by default, so a larger window returns the socket to automatic tuning with `SO_BUF_LOCK`. That path gave 111, 111 and 97 Mbit/s at the three round trips.
@@ -39,7 +44,7 @@ With `--buffer-memory 16MB` and 2,100 blocked readers, a gateway held 82 MB and 
 - Beyond its share, a session's flows take turns with reads of half a second of its rate divided by their number, so all progress.
 - A receiver without memory writes in-order data straight to the socket, and suspends the peers of blocked readers.
 
-The case now uses 8.0 MB and 71 MB in the kernel, and another user completes 110 of 110 requests. With a window of 128 KiB per socket the kernel held 262 MB, so a socket starts with 32 KiB once half of the budget for windows is used.
+The case now uses 5.5 MB and 29 MB in the kernel, and another user completes 110 of 110 requests. With a window of 128 KiB per socket the kernel held 262 MB, so a socket starts with 16 KiB once half of the budget for windows is used.
 
 Reading only within the credit first broke the stall bound: the last segment looked like the end of a message, so the receiver did not time its wait. Each read now takes one byte more,
 which is stored outside the chunks. It also lets a flow without memory announce that it has data, and see an EOF.

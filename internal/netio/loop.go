@@ -38,7 +38,7 @@ type LoopConfig struct {
 	CoalesceInterval time.Duration
 	// NAT64, unless nil, translates the addresses of UDP peers and of DialTCP.
 	NAT64 *NAT64
-	// ReadWindowBytes bounds the sum of the TCP receive windows beyond 32 KiB each, by default
+	// ReadWindowBytes bounds the sum of the TCP receive windows beyond 16 KiB each, by default
 	// to 1 GiB. The portable implementation ignores it.
 	ReadWindowBytes int64
 }

@@ -25,7 +25,7 @@ type acceptFunc = func(now machine.Time, socket machine.Socket, remote netip.Add
 
 // ConfigureListener is the net.ListenConfig.Control function of a listener whose connections go to AdoptTCP.
 func ConfigureListener(_, _ string, rawConn syscall.RawConn) error {
-	return rawConn.Control(func(fd uintptr) { prepareHandshake(fd, initialReadWindow) })
+	return rawConn.Control(func(fd uintptr) { prepareHandshake(fd, minReadWindow) })
 }
 
 // AdoptTCP moves conn to the loop. It takes ownership of conn, and resets it on failure.

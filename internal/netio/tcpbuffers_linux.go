@@ -37,7 +37,7 @@ type kernelBuffers struct {
 // initializeBuffers replaces the kernel's automatic tuning, which takes each large read for a high rate.
 func (s *tcpSocket) initializeBuffers(windowSize int) {
 	s.resizeReadWindow(windowSize)
-	s.limitUnsentBytes(int32(windowSize))
+	s.limitUnsentBytes(int32(s.loop.poller.windowBudget.getFirstWindow()))
 }
 
 // getMaxLockedWindow returns the largest buffer that SO_RCVBUF can set.

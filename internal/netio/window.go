@@ -7,15 +7,14 @@ import (
 )
 
 const (
-	minReadWindow      = 32 << 10
+	minReadWindow = 16 << 10
+	// initialReadWindow is for a remote writer. An application, which is near, starts with minReadWindow.
 	initialReadWindow  = 64 << 10
 	maxReadWindow      = 16 << 20
 	readSampleInterval = 100 * time.Millisecond
 	// A window holds the bytes read in batchDuration, up to maxBatchWindow, so that reads are large.
-	// Below initialReadWindow it holds those of slowWindowDuration.
-	batchDuration      = 250 * time.Millisecond
-	maxBatchWindow     = 2 << 20
-	slowWindowDuration = time.Second
+	batchDuration  = 250 * time.Millisecond
+	maxBatchWindow = 2 << 20
 	// roundTripsPerWindow lets a window that limits the rate triple, even if half of it is the kernel's overhead.
 	roundTripsPerWindow = 6
 )
@@ -63,7 +62,7 @@ func (w *readWindow) updateBacklog(now machine.Time) {
 // returns the round-trip time to the writer, and is called only at the end of a sample.
 func (w *readWindow) getNextSize(now machine.Time, getRoundTrip func() time.Duration) int {
 	elapsed := now.Sub(w.sampleStart)
-	if elapsed < readSampleInterval || w.sampleBytes < minReadWindow/4 {
+	if elapsed < readSampleInterval || w.sampleBytes < minReadWindow/2 {
 		return w.size
 	}
 	w.updateBacklog(now)
@@ -77,8 +76,7 @@ func (w *readWindow) computeSize(elapsed, roundTrip time.Duration) int {
 	countBytes := func(duration time.Duration, limit int) int {
 		return int(min(float64(w.sampleBytes)*duration.Seconds()/elapsed.Seconds(), float64(limit)))
 	}
-	target := max(minReadWindow, countBytes(slowWindowDuration, initialReadWindow),
-		countBytes(batchDuration, w.batchLimit), countBytes(roundTripsPerWindow*roundTrip, maxReadWindow))
+	target := max(minReadWindow, countBytes(batchDuration, w.batchLimit), countBytes(roundTripsPerWindow*roundTrip, maxReadWindow))
 	if w.backlogDuration < elapsed/2 {
 		// The writer limited the rate, so the sample is only a lower bound.
 		return max(target, w.size)

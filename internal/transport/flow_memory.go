@@ -28,15 +28,15 @@ type memoryShare int64
 
 const (
 	// Above readAheadShare of send buffers, flows take turns with small reads, up to readTurnShare.
-	readAheadShare memoryShare = 8
-	readTurnShare  memoryShare = 16
+	readAheadShare memoryShare = 16
+	readTurnShare  memoryShare = 32
 
 	// Above these shares of receive buffers, a flow whose reader is blocked pauses its peer,
 	// then suspends it, then discards data. Above reorderingShare, every flow does.
 	pauseShare      memoryShare = 1
-	suspendShare    memoryShare = 6
-	blockedShare    memoryShare = 12
-	reorderingShare memoryShare = 16
+	suspendShare    memoryShare = 12
+	blockedShare    memoryShare = 24
+	reorderingShare memoryShare = 32
 )
 
 // MemoryAccount counts the flow buffers of one user's sessions. It is safe for concurrent use.
