@@ -11,11 +11,11 @@ import (
 const (
 	// minConnectTimeout is the least time that a gateway gets for its first delivering relay.
 	minConnectTimeout = 3 * time.Second
-	// failoverRoundTripCount has two round trips to notice an outage, two for an attach, a handshake and a probe.
-	failoverRoundTripCount = 6
-	// maxFailoverRTT is the round-trip time above which they exceed the promised 10 s.
+	// failoverBound is the time within which new flows must reach another gateway.
+	failoverBound = 10 * time.Second
+	// Above maxFailoverRTT it is shorter than a failover: two round trips to notice an outage, two for an attach, a handshake and a probe.
 	// A queue then explains an outage as well as a dead gateway does, and a second session would lengthen it.
-	maxFailoverRTT = 10 * time.Second / failoverRoundTripCount
+	maxFailoverRTT = failoverBound / 6
 	// idleFailoverSpread bounds the random delay of a failover for which no open waits. It
 	// spreads a cell's users over the time before their broken flows are opened again.
 	idleFailoverSpread = 5 * time.Second
@@ -63,8 +63,8 @@ func (c *gatewayConnection) hasFailed(now machine.Time, outageDelay time.Duratio
 	return c.window.GetReconnectDuration(now) > c.sender.getConnectTimeout(now)
 }
 
-// getIdleFailoverDelay leaves time for a keepalive interval and the round trips of a failover. c must have a session.
+// getIdleFailoverDelay leaves time for a keepalive interval and for a failover that needs a directory. c must have a session.
 func (c *gatewayConnection) getIdleFailoverDelay(now machine.Time) time.Duration {
 	rtt := max(c.session.GetMinRTT(), c.sender.signalRTT.Get(now))
-	return min(c.sender.idleFailoverDelay, max(failoverRoundTripCount*(maxFailoverRTT-rtt)-minConnectTimeout, 0))
+	return min(c.sender.idleFailoverDelay, max(failoverBound-minConnectTimeout-window.ConnectRoundTripCount*rtt, 0))
 }
