@@ -120,3 +120,12 @@ func TestProbeRateIsBoundedWhileAllPathsFail(t *testing.T) {
 		t.Errorf("SentPackets = %d in %v, expected %d to %d", count, duration, limit/2, limit)
 	}
 }
+
+func TestCommonLossNeedsMoreLostProbes(t *testing.T) {
+	for lossFraction, expectedCount := range map[float32]int32{0: maxProbeCount, 0.15: maxProbeCount, 0.5: 10} {
+		monitor := pathMonitor{loss: commonLoss{100 * lossFraction, 100}}
+		if monitor.hasFailed(&probeSchedule{count: expectedCount - 1}) || !monitor.hasFailed(&probeSchedule{count: expectedCount}) {
+			t.Errorf("at a loss of %v a path does not fail after exactly %d probes", lossFraction, expectedCount)
+		}
+	}
+}
