@@ -37,7 +37,6 @@ type pathLease struct {
 	peerSince machine.Time
 	// inheritedSince is the start of the lease of the relay's previous path, until a full-size echo arrives. Otherwise it is zero.
 	inheritedSince machine.Time
-	isListedByPeer bool
 	loss           unresolvedLoss
 	// lastLargeAt is the send time of the last packet above smallPacketSize.
 	lastLargeAt machine.Time
@@ -52,6 +51,8 @@ type unresolvedLoss struct {
 	size int32
 	// needsProbe is set from the loss of a large packet to the confirmation of another.
 	needsProbe bool
+	// includesPeer is set if packets of the peer, of any size, may be among them.
+	includesPeer bool
 }
 
 // add records lost packets of up to size bytes that were sent from oldestAt to newestAt.
@@ -101,7 +102,7 @@ func (p *Path) getLargeUnvalidatedTime() machine.Time {
 // getLeaseStart returns a time before which the relay has dropped no packet of either end.
 func (s *Session) getLeaseStart(now machine.Time, path *Path) machine.Time {
 	peerSince := path.lease.peerSince
-	if !path.lease.isListedByPeer {
+	if !path.isListedByPeer {
 		peerSince = max(peerSince, s.peer.unlistedSince)
 	}
 	return min(path.getUnvalidatedSince(now), peerSince)
@@ -158,7 +159,7 @@ func (s *Session) applyPathReport(now machine.Time, report *wire.PathReport) {
 
 func (s *Session) applyPathAge(now machine.Time, path *Path, report *wire.PathReport) {
 	index := slices.IndexFunc(report.Listed, func(entry wire.PathAge) bool { return entry.Path == path.getShortID() })
-	if path.lease.isListedByPeer = index >= 0; index >= 0 {
+	if path.isListedByPeer = index >= 0; index >= 0 {
 		path.lease.peerSince, s.peer.needsPathScan = max(path.lease.peerSince, s.peer.ackSentAt.Add(-report.Listed[index].Age.GetDuration())), true
 		// The packet may have arrived, and only its acknowledgment was lost.
 		path.received.requestReport()

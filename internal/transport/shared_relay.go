@@ -51,6 +51,8 @@ type unpooledState struct {
 	delivery, reception congestion.DeliveryMeter
 	// retiringUntil is the time up to which the gateway may still act on RequestRetirement.
 	retiringUntil machine.Time
+	// budget is set at a sender only.
+	budget *RelayBudget
 }
 
 func (p *Path) isPooled() bool { return p.shared != nil }

@@ -13,7 +13,7 @@ var regressionSeeds = map[string][]uint64{
 	"TestDegradedGatewayKeepsThePromises":        {1142, 1369},
 	"TestDegradedGatewayWithBlackholes":          {2910, 2989},
 	"TestDegradedGatewayWithLocalOutages":        {1081, 2952, 5303},
-	"TestDegradedGatewayWithLowSizeThresholds":   {179, 180},
+	"TestDegradedGatewayWithLowSizeThresholds":   {179, 180, 1542, 2087},
 	"TestHostileUserDoesNotDelayOthers":          {7000050},
 	"TestPauseOfBusiestRelay":                    {3009891},
 	"TestRandomFaults":                           {900, 1001, 9843, 12453},
