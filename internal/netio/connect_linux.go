@@ -40,7 +40,7 @@ func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket.initializeBuffers(minReadWindow)
+	socket.adoptBuffers()
 	// A write by the previous owner may have consumed a reset, which read would report as EOF.
 	if _, err := unix.Getpeername(duplicate); err != nil {
 		socket.err = unix.ECONNRESET

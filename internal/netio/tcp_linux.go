@@ -160,7 +160,9 @@ func (s *tcpSocket) Read(buffers [][]byte) (int, error) {
 	}
 	isSlow := s.buffers.window.isSlow(s.loop.now)
 	// After the read, the kernel would have advertised the old window again.
-	s.resizeReadWindow(s.buffers.window.getNextSize(s.loop.now, s.getRoundTrip))
+	if window := &s.buffers.window; window.size > 0 {
+		s.resizeReadWindow(window.getNextSize(s.loop.now, s.getRoundTrip))
+	}
 	count, err := s.transfer(unix.SYS_RECVMSG, "recvmsg", buffers, machine.Readable)
 	if count == 0 {
 		return 0, cmp.Or(s.err, err, io.EOF)

@@ -93,7 +93,8 @@ func (s *tcpSocket) copyUntilReadError() error {
 		if written, _ := s.pipeConn.Write(buffer[:count]); written < count {
 			return nil
 		}
-		if size := window.getNextSize(Now(), s.getRoundTrip); size != window.size {
+		// Loopback segments, which only Linux limits, may not fit a smaller window.
+		if size := max(window.getNextSize(Now(), s.getRoundTrip), initialReadWindow); size != window.size {
 			window.size = size
 			_ = s.conn.SetReadBuffer(size / receiveBufferFactor)
 		}

@@ -27,6 +27,7 @@ const (
 
 // kernelBuffers holds the limits of a TCP socket's kernel buffers.
 type kernelBuffers struct {
+	// window has size zero while the kernel tunes it.
 	window      readWindow
 	roundTrip   time.Duration
 	unsentLimit int32
@@ -38,6 +39,15 @@ type kernelBuffers struct {
 func (s *tcpSocket) initializeBuffers(windowSize int) {
 	s.resizeReadWindow(windowSize)
 	s.limitUnsentBytes(int32(s.loop.poller.windowBudget.getFirstWindow()))
+}
+
+// adoptBuffers starts from the window that the handshake advertised. Without ConfigureListener,
+// one segment may exceed minReadWindow, so the socket keeps the kernel's tuning.
+func (s *tcpSocket) adoptBuffers() {
+	segmentSize, _ := unix.GetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+	if size, err := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF); err == nil && segmentSize <= maxSegmentSize {
+		s.initializeBuffers(size)
+	}
 }
 
 // getMaxLockedWindow returns the largest buffer that SO_RCVBUF can set.

@@ -9,12 +9,12 @@ import (
 
 // runReads drains a full window for 3 minutes, at bytesPerSecond or one window per roundTrip, whichever is less.
 func runReads(window *readWindow, now *machine.Time, bytesPerSecond int, roundTrip time.Duration) {
+	readSize := window.size
 	for end := now.Add(3 * time.Minute); *now < end; {
 		window.markReadable(now.Add(roundTrip))
-		*now = now.Add(max(roundTrip, time.Duration(window.size)*time.Second/time.Duration(bytesPerSecond)))
-		size := window.getNextSize(*now, func() time.Duration { return roundTrip })
-		window.recordRead(*now, window.size, true)
-		window.size = size
+		*now = now.Add(max(roundTrip, time.Duration(readSize)*time.Second/time.Duration(bytesPerSecond)))
+		readSize, window.size = window.size, window.getNextSize(*now, func() time.Duration { return roundTrip })
+		window.recordRead(*now, readSize, true)
 	}
 }
 
