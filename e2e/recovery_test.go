@@ -33,3 +33,14 @@ func TestSendersFirstStartNeedsNoWritableDisk(t *testing.T) {
 	user.waitForOutput(statusScript, readyField)
 	requireText(t, user.runScript("lirra status"), "the disk was not writable")
 }
+
+func TestTUNRestoresItsRoutesAndReportsADeletedDevice(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	d.startTunnel("")
+	for _, command := range []string{"ip route flush table 27753", "ip link set lirra0 down", "ip address flush dev lirra0"} {
+		d.user.runScript("%s", command)
+		d.user.waitForOutput("curl -6 -fsS http://origin.test:8000/ && curl -4 -fsS http://origin.test:8000/", d.gateways[0].ip.String())
+	}
+	d.user.runScript("ip link delete lirra0")
+	d.user.waitForOutput("lirra status", "not connected (find the device")
+}

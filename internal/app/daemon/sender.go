@@ -129,6 +129,11 @@ func (s *senderService) close(ctx context.Context) (err error) {
 
 func (s *senderService) fillStatus(status *lifecycle.Status) {
 	snapshot := &SenderStatus{Status: s.client.GetStatus(), Proxy: s.server.GetCounters(), ForwardAddresses: s.forwardAddresses}
+	if s.tunnel != nil {
+		if err := s.tunnel.GetError(); err != nil {
+			snapshot.Connected, snapshot.LastError = false, err.Error()
+		}
+	}
 	status.Details, status.NotReadyReason = snapshot, snapshot.LastError
 	status.Warnings = append(status.Warnings, s.client.ListWarnings(status.Version)...)
 }

@@ -49,14 +49,18 @@ func createDevice() (rewrite.Device, error) {
 	return rewrite.Device{File: os.NewFile(uintptr(fd), devicePath), Framing: rewrite.FramingVirtio}, nil
 }
 
-// configureDevice assigns the addresses and the default routes. It omits IPv6 where that is disabled.
+// configureDevice assigns the addresses and the default routes, unless the IPv4 route exists. It omits IPv6 where that is disabled.
 func configureDevice() error {
 	link, err := netlink.LinkByName(deviceName)
 	if err != nil {
-		return err
+		return fmt.Errorf("find the device %s, which only a restart creates: %w", deviceName, err)
+	}
+	filter := &netlink.Route{Table: routingTable, LinkIndex: link.Attrs().Index}
+	if routes, _ := netlink.RouteListFiltered(unix.AF_INET, filter, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_OIF); len(routes) > 0 {
+		return nil // Applications would take a repeated assignment for a change of network.
 	}
 	addAddress := func(prefix netip.Prefix) error {
-		return errors.Join(netlink.AddrAdd(link, &netlink.Addr{IPNet: convertPrefix(prefix), Flags: unix.IFA_F_NODAD}),
+		return errors.Join(netlink.AddrReplace(link, &netlink.Addr{IPNet: convertPrefix(prefix), Flags: unix.IFA_F_NODAD}),
 			netlink.RouteReplace(&netlink.Route{Table: routingTable, LinkIndex: link.Attrs().Index, Dst: getDefaultPrefix(prefix.Addr()), Priority: deviceMetric}))
 	}
 	if err := errors.Join(netlink.LinkSetMTU(link, deviceMTU), netlink.LinkSetTxQLen(link, deviceQueueLength), netlink.LinkSetUp(link), addAddress(tun.IPv4Prefix)); err != nil {

@@ -1,12 +1,14 @@
 package system
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/sender/client"
@@ -24,6 +26,8 @@ type Tunnel struct {
 	logger *slog.Logger
 	// wasBlocked means that a crashed sender's rules existed, which only an explicit stop may remove.
 	wasBlocked, isStarted bool
+	// repairError is the result of the last repair, or nil before the first.
+	repairError atomic.Pointer[error]
 	// stop ends the tasks.
 	lifetime context.Context
 	stop     context.CancelFunc
@@ -60,15 +64,19 @@ func (t *Tunnel) repairRules(installed []netip.Prefix) {
 		case <-ticks:
 		}
 		local := listLocalPrefixes()
-		err := installRoutes(local)
+		err := errors.Join(configureDevice(), installRoutes(local))
 		if !slices.Equal(local, installed) || !hasFirewall() {
 			installed, err = local, errors.Join(err, installFirewall(local))
 		}
-		if err != nil {
+		if err != nil && t.GetError() == nil {
 			t.logger.Warn("cannot update the tunnel's rules", "error", err)
 		}
+		t.repairError.Store(&err)
 	}
 }
+
+// GetError returns the reason for which the device, routes or rules are not in effect, or nil.
+func (t *Tunnel) GetError() error { return *cmp.Or(t.repairError.Load(), new(error)) }
 
 // StartStack carries the device's traffic through opener until Close.
 func (t *Tunnel) StartStack(opener *client.Opener, server *proxy.Server) error {

@@ -21,6 +21,9 @@ func OpenTunnel(*slog.Logger) (*Tunnel, error) { return nil, errUnsupported }
 // StartStack fails.
 func (*Tunnel) StartStack(*client.Opener, *proxy.Server) error { return errUnsupported }
 
+// GetError fails.
+func (*Tunnel) GetError() error { return errUnsupported }
+
 // Close fails.
 func (*Tunnel) Close(bool) error { return errUnsupported }
 
