@@ -17,8 +17,7 @@ const (
 	landmarkRoundCount = 3
 	landmarkInterval   = 500 * time.Millisecond
 	// measurementMargin is the time after the first answer in which the other regions can still answer.
-	measurementMargin      = 300 * time.Millisecond
-	minMeasurementInterval = time.Minute
+	measurementMargin = 300 * time.Millisecond
 )
 
 // landmark answers request without keeping state. It is a public relay, or a directory of a region that has none.
@@ -42,12 +41,9 @@ type proximity struct {
 	// preference is replaced, and never changed.
 	preference *placement.Preference
 	// rtts holds the minimum of all samples that were taken at address.
-	rtts    map[placement.RegionID]time.Duration
-	address netip.Addr
-	// finishedAt is the end of the last measurement, or zero.
-	finishedAt machine.Time
-	// isRecent is set until the first lookup that ends minMeasurementInterval after finishedAt.
-	isRecent bool
+	rtts        map[placement.RegionID]time.Duration
+	address     netip.Addr
+	hasFinished bool
 
 	// The other fields describe the running measurement.
 	landmarks         []landmark
@@ -58,7 +54,7 @@ type proximity struct {
 
 func (p *proximity) isMeasuring() bool { return len(p.landmarks) > 0 }
 
-func (p *proximity) isFirstMeasurement() bool { return p.isMeasuring() && p.finishedAt == 0 }
+func (p *proximity) isFirstMeasurement() bool { return p.isMeasuring() && !p.hasFinished }
 
 // hasMoved reports whether the sender's public IP address differs from that of the samples.
 func (s *Sender) hasMoved() bool {
@@ -71,12 +67,12 @@ func (s *Sender) countRegions() int {
 
 func (s *Sender) needsLandmarks() bool {
 	p, regionCount := &s.proximity, s.countRegions()
-	return regionCount > 1 && !p.isMeasuring() && (len(p.rtts) < regionCount && !p.isRecent || s.hasMoved())
+	return regionCount > 1 && !p.isMeasuring() && (len(p.rtts) < regionCount || s.hasMoved())
 }
 
 func (s *Sender) startMeasurement(now machine.Time, batches []discovery.Batch) {
 	p := &s.proximity
-	if p.isRecent = p.isRecent && now.Sub(p.finishedAt) < minMeasurementInterval; p.isMeasuring() {
+	if p.isMeasuring() {
 		return
 	}
 	for _, batch := range batches {
@@ -139,7 +135,7 @@ func (s *Sender) advanceMeasurement(now machine.Time) machine.Time {
 func (s *Sender) finishMeasurement(now machine.Time) {
 	p, e := &s.proximity, s.exits[0]
 	isFirst := p.isFirstMeasurement()
-	*p = proximity{preference: new(placement.RankRegions(p.rtts)), rtts: p.rtts, address: s.nat.GetAddress().Addr(), finishedAt: now, isRecent: true}
+	*p = proximity{preference: new(placement.RankRegions(p.rtts)), rtts: p.rtts, address: s.nat.GetAddress().Addr(), hasFinished: true}
 	if ranks := p.preference.Ranks; isFirst && len(ranks) > 0 && (ranks[len(ranks)-1].Rank > 0 || len(ranks) < s.countRegions()) {
 		if e.active != nil && p.preference.GetRank(placement.GetRegionID(e.active.gateway.Region)) == 0 {
 			e.active.window.StartLookup(now)
