@@ -23,7 +23,7 @@ MUTATIONS = {
     "count_at_relay": ("endings", "overcounted_bytes"),
     "corrupt": ("endings", "integrity_error_count"),
     "duplicate": ("endings", "integrity_error_count"),
-    "no_resend": ("endings", "broken_flow_fraction"),
+    "no_resend": ("endings", "failed_request_fraction"),
     "reset_eof_sender": ("outage", "silent_truncation_count"),
     "reset_eof_gateway": ("endings", "silent_truncation_count"),
     "origin_reset_eof": ("endings", "silent_truncation_count"),
@@ -42,9 +42,10 @@ PROLOGUES = {
     ("transport", "Flow", "Fail"): """
         if socket, isAttached := f.socket.(*mutatedSocket); Mutation == "reset_eof_sender" && isAttached && !socket.isOrigin {
             socket.Close()
-        }
-        if Mutation == "drop_accepted" && reason == wire.ReasonOverloaded && f.session != nil && len(f.session.flows) > 1 {
-            f.session.flows[0].Fail(now, wire.ReasonConnectionReset)
+        }""",
+    ("transport", "Session", "AddFlow"): """
+        if Mutation == "drop_accepted" && len(s.flows) > 20 {
+            s.flows[0].Fail(now, wire.ReasonConnectionReset)
         }""",
     ("transport", "Flow", "reportClosed"): """
         if Mutation == "no_stall_break" && (f.reason == wire.ReasonStalled || f.reason == wire.ReasonGatewayUnreachable) {
