@@ -37,6 +37,7 @@ func (s *Server) serveHTTP(conn *applicationConn) {
 			return
 		}
 		request, refusal := s.readRequest(conn.reader)
+		s.handshakes.removeConn(conn.tcpConn)
 		if session.upstream != nil && (refusal != nil || request.Method == http.MethodConnect || request.origin != session.upstream.origin) {
 			if !session.upstream.detach() {
 				session.finish(io.EOF)

@@ -81,7 +81,8 @@ type Server struct {
 	handlers sync.WaitGroup
 	// While either semaphore is exhausted, connections wait in the accept queue.
 	handlerSlots, descriptorSlots *semaphore.Weighted
-	refusalLogs                   rate.Sometimes
+	handshakes                    handshakeTable
+	refusalLogs, handshakeChecks  rate.Sometimes
 
 	acceptedCount, malformedCount, authenticationFailureCount, droppedDatagramCount atomic.Uint64
 }
@@ -89,7 +90,7 @@ type Server struct {
 // NewServer returns a server without ports.
 func NewServer(opener *client.Opener, config Config) *Server {
 	server := &Server{
-		opener: opener, config: config, refusalLogs: rate.Sometimes{Interval: refusalLogInterval},
+		opener: opener, config: config, refusalLogs: rate.Sometimes{Interval: refusalLogInterval}, handshakeChecks: rate.Sometimes{Interval: handshakeCheckInterval},
 		handlerSlots: semaphore.NewWeighted(maxHandlerCount), descriptorSlots: semaphore.NewWeighted(config.getMaxConnectionCount()),
 	}
 	server.lifetime, server.stop = context.WithCancel(context.Background())
@@ -224,7 +225,7 @@ func (s *Server) AcceptConnections(listener net.Listener, handle func(net.Conn))
 func (s *Server) startHandler(tcpConn *net.TCPConn, serve func(conn *applicationConn)) {
 	s.acceptedCount.Add(1)
 	_ = tcpConn.SetLinger(0)
-	if s.descriptorSlots.Acquire(s.lifetime, 1) != nil || s.handlerSlots.Acquire(s.lifetime, 1) != nil {
+	if !s.acquireSlot(s.descriptorSlots) || !s.acquireSlot(s.handlerSlots) {
 		_ = tcpConn.Close()
 		return
 	}
@@ -234,9 +235,13 @@ func (s *Server) startHandler(tcpConn *net.TCPConn, serve func(conn *application
 	cancelReset := context.AfterFunc(s.lifetime, func() { _ = tcpConn.Close() })
 	conn.releaseDescriptor = sync.OnceFunc(s.ReleaseDescriptor)
 	conn.releaseHandler = sync.OnceValue(func() bool {
+		s.handshakes.removeConn(tcpConn)
 		s.handlerSlots.Release(1)
 		return cancelReset()
 	})
+	if s.config.Password != "" {
+		s.handshakes.addConn(tcpConn)
+	}
 	s.handlers.Go(func() { serve(conn) })
 }
 

@@ -210,6 +210,19 @@ func TestConnectionsBeyondDescriptorLimitWait(t *testing.T) {
 	}
 }
 
+func TestClientsWithoutThePasswordCannotHoldAllConnections(t *testing.T) {
+	config := Config{DescriptorLimit: 8, Password: "secret"}
+	server, _ := startProxy(t, config)
+	for range config.getMaxConnectionCount() {
+		sendRequest(t, server, "\r\n")
+	}
+	conn := sendRequest(t, server, "CONNECT "+clienttest.StartOrigin(t, clienttest.EchoBytes).String()+" HTTP/1.0\r\nProxy-Authorization: Basic OnNlY3JldA==\r\n\r\n")
+	reply := make([]byte, len(connectReply))
+	if _, err := io.ReadFull(conn, reply); err != nil || string(reply) != connectReply {
+		t.Errorf("the reply is %q, with error %v", reply, err)
+	}
+}
+
 func TestSharedSessionReportsEveryEnding(t *testing.T) {
 	server, _ := startProxy(t, Config{})
 	path, data := filepath.Join(t.TempDir(), "s"), clienttest.GenerateBytes(1<<20)

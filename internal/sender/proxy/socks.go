@@ -111,6 +111,7 @@ func encodeSOCKSOutcome(outcome error) []byte {
 
 func (s *Server) serveSOCKS(conn *applicationConn) {
 	target, refusal := s.negotiateSOCKS(conn)
+	s.handshakes.removeConn(conn.tcpConn)
 	if refusal != nil {
 		conn.refuse(refusal)
 	} else if target.Network == wire.NetworkUDP {

@@ -1,0 +1,45 @@
+package proxy
+
+import (
+	"context"
+	"net"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+)
+
+const (
+	// contendedRequestTimeout replaces requestTimeout while another connection waits for a slot.
+	contendedRequestTimeout = 2 * time.Second
+	handshakeCheckInterval  = 250 * time.Millisecond
+)
+
+// handshakeTable holds the connections that have sent no valid request yet, and therefore no password. It is safe for concurrent use.
+type handshakeTable struct {
+	acceptTimes sync.Map // *net.TCPConn to time.Time
+}
+
+func (t *handshakeTable) addConn(conn *net.TCPConn) { t.acceptTimes.Store(conn, time.Now()) }
+
+func (t *handshakeTable) removeConn(conn *net.TCPConn) { t.acceptTimes.Delete(conn) }
+
+func (t *handshakeTable) closeStalledConns() {
+	for conn, acceptTime := range t.acceptTimes.Range {
+		if time.Since(acceptTime.(time.Time)) > contendedRequestTimeout && t.acceptTimes.CompareAndDelete(conn, acceptTime) {
+			_ = conn.(*net.TCPConn).Close()
+		}
+	}
+}
+
+// acquireSlot waits for one of slots, and meanwhile frees those of stalled handshakes. It returns false after Close.
+func (s *Server) acquireSlot(slots *semaphore.Weighted) bool {
+	isAcquired := slots.TryAcquire(1)
+	for !isAcquired && s.lifetime.Err() == nil {
+		s.handshakeChecks.Do(s.handshakes.closeStalledConns)
+		ctx, cancel := context.WithTimeout(s.lifetime, handshakeCheckInterval)
+		isAcquired = slots.Acquire(ctx, 1) == nil
+		cancel()
+	}
+	return isAcquired
+}
