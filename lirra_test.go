@@ -11,12 +11,14 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"lirra.example/lirra"
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/sender/client/clienttest"
 )
 
@@ -256,5 +258,14 @@ func TestErrorsAndAddressesHaveTheTypesOfPackageNet(t *testing.T) {
 		if _, isOpError := errors.AsType[*net.OpError](err); !isOpError || !errors.Is(err, cause) {
 			t.Errorf("the error is %#v, expected a *net.OpError with %v", err, cause)
 		}
+	}
+}
+
+func TestWarningsReportAManifestThatIsNotStored(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	clienttest.RequireValue(0, os.WriteFile(filepath.Join(directory, identity.OperatorLockFileName), nil, 0o600))
+	if warnings := startDialer(t, lirra.Config{StateDirectory: directory}).ListWarnings(); len(warnings) != 1 || !strings.Contains(warnings[0], directory) {
+		t.Errorf("the warnings are %q, expected one that names %s", warnings, directory)
 	}
 }
