@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"runtime"
 	"runtime/debug"
+	"time"
 
 	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/app/statuspage"
@@ -16,6 +17,9 @@ const (
 	PausePath  = "/pause"
 	ResumePath = "/resume"
 )
+
+// statusInterval is long because each poll wakes several threads, which costs a phone's battery.
+const statusInterval = 10 * time.Second
 
 // RelayConfig holds the parameters of a relay. NodeConfig replaces its fields of the same name.
 type RelayConfig volunteer.Config
@@ -37,12 +41,16 @@ func (c *RelayConfig) StartService(_ context.Context, node lifecycle.NodeConfig)
 	}
 	var loggedState volunteer.State
 	var page statuspage.Page
-	recordStatus := func() {
+	recordStatus := func() (nextDelay time.Duration) {
 		status := relay.GetStatus()
 		if page.RecordTraffic(status.ForwardedBytes); status.State != loggedState {
 			loggedState = status.State
 			node.Logger.Info("relay state changed", "state", status.State, "reachability", status.Reachability, "cause", status.LastError)
 		}
+		if status.State == volunteer.StateConnecting {
+			return time.Second
+		}
+		return statusInterval
 	}
 	handlers := page.BuildHandlers()
 	handlers["POST "+PausePath] = http.HandlerFunc(func(http.ResponseWriter, *http.Request) { relay.Pause() })
@@ -50,8 +58,15 @@ func (c *RelayConfig) StartService(_ context.Context, node lifecycle.NodeConfig)
 	return &lifecycle.Service{
 		Address: relay.GetStatus().ListenAddress,
 		Run: func(ctx context.Context) error {
-			lifecycle.WaitForStop(ctx, relay.Done(), recordStatus)
-			return relay.Close()
+			for {
+				select {
+				case <-time.After(recordStatus()):
+				case <-ctx.Done():
+					return relay.Close()
+				case <-relay.Done():
+					return relay.Close()
+				}
+			}
 		},
 		FillStatus: func(status *lifecycle.Status) {
 			snapshot := &relayStatus{relay.GetStatus()}

@@ -37,6 +37,8 @@ type lossMeter struct {
 	attachments []*meteredAttachment
 	// lossySamples has one bit per sample, newest lowest.
 	lossySamples uint8
+	// hasNewLoss is set by a sample that lacks several full-size datagrams.
+	hasNewLoss bool
 }
 
 func (m *lossMeter) findAttachment(relay netip.AddrPort) *meteredAttachment {
@@ -88,6 +90,7 @@ func (m *lossMeter) addSample(a *meteredAttachment, reportedBytes uint64) {
 		return
 	}
 	a.sampledBytes, a.reportedBytes = a.sampledBytes+own, reportedBytes
+	m.hasNewLoss = m.hasNewLoss || larger-min(own, reported) >= minSampleBytes
 	if a.discardsSample {
 		a.discardsSample = false
 	} else if m.lossySamples <<= 1; larger-min(own, reported) >= max(larger/lossDivisor, wire.MaxDatagramSize/2) {

@@ -197,7 +197,7 @@ func (w *SenderWrapper) dialRelay(current *connection) {
 		if w.Wake(); err != nil {
 			return
 		}
-		if !w.isReported && !w.prefersTCP() {
+		if !w.isReported && !w.prefersTCP() && w.unansweredDuration > activationDelay {
 			w.isReported = true
 			w.logger.Warn("no relay answers over UDP; using TCP")
 		}

@@ -8,12 +8,16 @@ import (
 )
 
 const (
-	rateInterval = time.Second
+	// rateInterval is short because a policer's losses get relays evicted within about 3 s.
+	rateInterval = 500 * time.Millisecond
+	// minActiveRate exceeds the rate of keepalives.
+	minActiveRate = 8 * wire.Kbit
 	// UDP may be policed if it loses packets at a rate between these bounds.
 	minPolicedRate = 16 * wire.Kbit
 	maxPolicedRate = 2500 * wire.Kbit
-	// sampleCountPerInterval receipts are requested per rateInterval at such a rate.
-	sampleCountPerInterval = 3
+	// sampleCountPerInterval receipts are requested per rateInterval at such a rate, and lossySampleCountPerInterval after recent loss.
+	sampleCountPerInterval      = 2
+	lossySampleCountPerInterval = 8
 	// Loss is lasting if new samples confirm it within confirmationTimeout. That of an outage is not.
 	confirmationTimeout = 10 * time.Second
 	// TCP wins a trial by reaching minTrialGain times the rate of UDP within trialDuration.
@@ -62,11 +66,11 @@ func (w *SenderWrapper) prefersTCP() bool { return w.trial.state != stateUDP }
 // advanceTrial needs no timer, because a sender with relays has one of its own every second.
 func (w *SenderWrapper) advanceTrial(now machine.Time) {
 	t := &w.trial
+	w.size.isSuspect, w.loss.hasNewLoss = w.size.isSuspect || w.loss.hasNewLoss, false
 	if t.state == stateUDP && w.loss.isLossy() && now.Sub(t.lossTime) > confirmationTimeout {
 		t.lossTime, t.udpRate = now, 0
 		w.loss.restartSamples()
 		w.requestAllReceipts()
-		w.size.isSuspect = true
 	}
 	if now.Sub(t.intervalStart) < rateInterval {
 		return
@@ -97,6 +101,15 @@ func (w *SenderWrapper) requestAllReceipts() {
 
 func (w *SenderWrapper) measureUDP(now machine.Time, rate wire.Rate) {
 	t := &w.trial
+	if now.Sub(w.lastInputTime) <= 2*rateInterval {
+		return // The rate is not that of UDP.
+	}
+	if rate >= minActiveRate && now.Sub(w.size.arrivalTime) > rateInterval {
+		// The receipts show whether large datagrams are being lost.
+		for _, a := range w.loss.attachments[:min(len(w.loss.attachments), sampleCountPerInterval)] {
+			w.Send(a.relay, buildReceiptRequest(a.token))
+		}
+	}
 	if t.udpRate = max(t.udpRate, rate); rate < minPolicedRate || rate > maxPolicedRate || now < t.endTime {
 		return
 	}
@@ -105,7 +118,11 @@ func (w *SenderWrapper) measureUDP(now machine.Time, rate wire.Rate) {
 		w.requestAllReceipts()
 		return
 	}
-	for range sampleCountPerInterval {
+	sampleCount := sampleCountPerInterval
+	if w.loss.lossySamples&3 != 0 || now.Sub(t.lossTime) < confirmationTimeout/4 {
+		sampleCount = lossySampleCountPerInterval
+	}
+	for range sampleCount {
 		if a := w.loss.selectAttachment(); a != nil && w.byPeer[a.relay] == nil {
 			w.Send(a.relay, buildReceiptRequest(a.token))
 		}
