@@ -200,7 +200,7 @@ func (p *Population) makeLinkConfig(parameters *scenario.Link, crossingsPerRound
 		IsDualStack: parameters.IsDualStack,
 	}
 	if _, config.SharesAddress = p.config.Addresses.(SharedAddress); config.SharesAddress {
-		config.Ports = p.topology.getSharedPorts(parameters.RegionIndex)
+		config.Ports = SharedPorts
 	}
 	return config
 }

@@ -9,13 +9,13 @@ import (
 	"lirra.example/lirra/internal/testing/link"
 )
 
-// Hosts that share an address draw their NAT ports from Linux's ephemeral range, which no listener uses.
-const firstSharedPort, sharedPortCount = 32768, 28000
+// SharedPorts holds the NAT ports of hosts that share an address: Linux's default ephemeral range, which no listener uses.
+var SharedPorts = link.PortRange{First: 32768, Count: 28000, Stride: 1}
 
 // OperatorRegions holds the region index of each gateway and of each directory, in the order of the manifest.
 type OperatorRegions struct{ Gateways, Directories []int }
 
-// topology tells the region of every peer from its address. Relays and users that
+// topology tells the region of every peer from its address. Relays that
 // share an address have ports that equal their region index modulo the region count.
 type topology struct {
 	operatorDelay time.Duration
@@ -61,10 +61,10 @@ func (t *topology) addOperatorNodes(manifest *identity.Manifest, regions Operato
 	}
 }
 
-// getSharedPorts returns the ports of the hosts of one region that share an address.
-func (t *topology) getSharedPorts(regionIndex int) link.PortRange {
+// getRelayPorts returns the part of SharedPorts that identifies the relays of one region.
+func (t *topology) getRelayPorts(regionIndex int) link.PortRange {
 	stride := len(t.delays)
-	return link.PortRange{First: (firstSharedPort/stride+1)*stride + regionIndex, Count: sharedPortCount / stride, Stride: stride}
+	return link.PortRange{First: (SharedPorts.First/stride+1)*stride + regionIndex, Count: SharedPorts.Count / stride, Stride: stride}
 }
 
 // locateOperatorNode returns the zero value for a relay or user.

@@ -11,6 +11,7 @@ import (
 	"syscall"
 
 	"lirra.example/lirra/internal/testing/fleet/checker"
+	"lirra.example/lirra/internal/testing/fleet/population"
 	"lirra.example/lirra/internal/testing/fleet/worker"
 )
 
@@ -37,11 +38,7 @@ func getSocketLimit(sharesAddress bool, workerCount int) int {
 	if !sharesAddress {
 		return descriptorsPerWorker
 	}
-	firstPort, lastPort := 32768, 60999
-	if text, err := os.ReadFile("/proc/sys/net/ipv4/ip_local_port_range"); err == nil {
-		_, _ = fmt.Sscan(string(text), &firstPort, &lastPort) // A failure keeps Linux's defaults.
-	}
-	return min(descriptorsPerWorker, (lastPort-firstPort)*4/5/workerCount)
+	return min(descriptorsPerWorker, population.SharedPorts.Count*4/5/workerCount)
 }
 
 // startWorker starts a worker that is killed when ctx ends.
