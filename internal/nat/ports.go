@@ -128,8 +128,9 @@ func (s *PortSet) Advance(now machine.Time) machine.Time {
 }
 
 // StartTraversal sends datagram to peer from up to portCount new ports, which replace those of the previous
-// call. The first that receives a datagram from peer carries all of peer's datagrams until ReleasePeer.
+// call and any that peer has. The first that receives a datagram from peer carries all of peer's datagrams until ReleasePeer.
 func (s *PortSet) StartTraversal(peer netip.AddrPort, portCount int, datagram []byte) {
+	s.ReleasePeer(peer)
 	s.closeTraversalPorts()
 	s.traversalPeer = peer
 	for index := range portCount {
