@@ -60,15 +60,16 @@ func (r *Registry) handleClaim(now machine.Time, relay *Relay, claim relaywire.C
 	return true
 }
 
-// handleAttestedClaim lists, as filtered, an address at which a directory has observed the relay.
+// handleAttestedClaim lists, as filtered, an IPv6 address at which a directory has observed the relay.
+// An IPv4 attestation that names the relay is that of a user, from a traversal.
 func (r *Registry) handleAttestedClaim(now machine.Time, relay *Relay, encoded []byte) bool {
 	attestation, err := nat.ParseAttestation(encoded)
-	if err != nil || attestation.Relay != relay.ID || now.Sub(attestation.Time).Abs() > maxClockDifference ||
+	if err != nil || attestation.Relay != relay.ID || wire.GetIPVersion(attestation.Address) != wire.IPv6 || now.Sub(attestation.Time).Abs() > maxClockDifference ||
 		!relay.requests.Take(now, requestLimit, 1) || !r.attestationChecks.Take(now, attestationCheckLimit, 1) || attestation.FindSigner(r.config.Manifest) == nil {
 		return false
 	}
 	r.setEndpoint(relay, relaywire.Claim{
-		Family: wire.GetIPVersion(attestation.Address), Reachability: wire.ReachabilityCone, Observation: relaywire.Observation{Address: attestation.Address},
+		Family: wire.IPv6, Reachability: wire.ReachabilityCone, Observation: relaywire.Observation{Address: attestation.Address},
 	})
 	return true
 }
