@@ -70,7 +70,7 @@ func Start(config Config) (*Relay, error) {
 		return nil, err
 	}
 	nat64 := &netio.NAT64{}
-	loop, err := netio.NewLoop(netio.LoopConfig{NAT64: nat64})
+	loop, err := netio.NewLoop(netio.LoopConfig{NAT64: nat64, HasSmallSegments: true})
 	if err != nil {
 		return nil, errors.Join(err, state.close())
 	}

@@ -105,7 +105,7 @@ func Listen(config Config) (*Server, error) {
 // bindPorts binds one port number in both TCP and UDP.
 func (s *Server) bindPorts(address netip.AddrPort) error {
 	for attemptCount := 1; ; attemptCount++ {
-		listener, err := (&net.ListenConfig{KeepAlive: -1}).Listen(context.Background(), "tcp", address.String())
+		listener, err := netio.ListenWithSmallSegments(address)
 		if err != nil {
 			return err
 		}

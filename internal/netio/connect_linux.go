@@ -61,7 +61,9 @@ func (l *Loop) startListener(address netip.AddrPort, accept acceptFunc) (*Listen
 	if err != nil {
 		return nil, err
 	}
-	prepareHandshake(uintptr(fd), initialReadWindow)
+	if prepareHandshake(uintptr(fd), initialReadWindow); l.config.HasSmallSegments {
+		limitSegmentSize(uintptr(fd))
+	}
 	if err = errors.Join(configureTCP(fd), setOption(fd, unix.SOL_SOCKET, unix.SO_REUSEADDR, int32(1))); err == nil {
 		address, err = bindSocket(fd, family, address)
 	}

@@ -20,3 +20,10 @@ func prepareHandshake(fd uintptr, windowSize int) {
 }
 
 func unlockBuffers(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) }
+
+// limitSegmentSize keeps the packets of both directions within 1,000 bytes in IPv4. Without
+// ICMP or MSS clamping, a path with a smaller MTU than either end's would drop them for ever.
+func limitSegmentSize(fd uintptr) {
+	const segmentSize = 960
+	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentSize)
+}

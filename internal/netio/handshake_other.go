@@ -7,3 +7,5 @@ const receiveBufferFactor = 1
 
 // prepareHandshake does nothing on systems that do not size send buffers in segments.
 func prepareHandshake(uintptr, int) {}
+
+func limitSegmentSize(uintptr) {}

@@ -41,6 +41,8 @@ type LoopConfig struct {
 	// ReadWindowBytes bounds the sum of the TCP receive windows beyond 16 KiB each, by default
 	// to 1 GiB. The portable implementation ignores it.
 	ReadWindowBytes int64
+	// HasSmallSegments gives ListenTCP the limit of ListenWithSmallSegments. The portable implementation ignores it.
+	HasSmallSegments bool
 }
 
 // Counters holds the cumulative counts of a Loop. A message is one buffer passed

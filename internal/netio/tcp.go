@@ -1,6 +1,7 @@
 package netio
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -26,6 +27,13 @@ type acceptFunc = func(now machine.Time, socket machine.Socket, remote netip.Add
 // ConfigureListener is the net.ListenConfig.Control function of a listener whose connections go to AdoptTCP.
 func ConfigureListener(_, _ string, rawConn syscall.RawConn) error {
 	return rawConn.Control(func(fd uintptr) { prepareHandshake(fd, minReadWindow) })
+}
+
+// ListenWithSmallSegments returns a listener without keepalives whose connections, on Linux, cross a path MTU of 1,000 bytes.
+func ListenWithSmallSegments(address netip.AddrPort) (net.Listener, error) {
+	config := net.ListenConfig{KeepAlive: -1, Control: func(_, _ string, rawConn syscall.RawConn) error { return rawConn.Control(limitSegmentSize) }}
+	config.SetMultipathTCP(false) // Older kernels have no TCP_MAXSEG for MPTCP.
+	return config.Listen(context.Background(), "tcp", address.String())
 }
 
 // AdoptTCP moves conn to the loop. It takes ownership of conn, and resets it on failure.

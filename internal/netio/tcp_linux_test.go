@@ -2,6 +2,7 @@ package netio
 
 import (
 	"errors"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -70,4 +71,15 @@ func TestKilledProcessResetsItsSockets(t *testing.T) {
 			t.Errorf("sendsFIN=%v: peer read %v, expected a reset", sendsFIN, err)
 		}
 	}
+}
+
+func TestClientOfAListenerWithSmallSegmentsSendsSmallPackets(t *testing.T) {
+	listener := requireValue(ListenWithSmallSegments(loopbackAddress))
+	defer listener.Close()
+	client := preparePeer(t, requireValue(net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))))
+	requireValue(0, requireValue(client.SyscallConn()).Control(func(fd uintptr) {
+		if size := requireValue(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG)); size > 960 {
+			t.Errorf("segment size = %d, expected at most 960", size)
+		}
+	}))
 }
