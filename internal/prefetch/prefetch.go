@@ -28,6 +28,13 @@ func LoadPointee(pointer any) {
 	}
 }
 
+// LoadPointeeStart prefetches the first cache line behind pointer, which is a pointer or nil.
+func LoadPointeeStart(pointer any) {
+	if pointer != nil {
+		loadRange(reflect.ValueOf(pointer).UnsafePointer(), 1)
+	}
+}
+
 // LoadElements prefetches data.
 func LoadElements[T any](data []T) {
 	if len(data) > 0 {

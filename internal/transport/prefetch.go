@@ -67,6 +67,6 @@ func (s *Session) prefetchPaths() {
 	}
 	for _, path := range s.paths {
 		prefetch.LoadField(path.pacer, 0)
-		prefetch.LoadPointee(path.shared)
+		prefetch.LoadPointeeStart(path.shared)
 	}
 }
