@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
+)
+
+const (
+	// shortMessageSize is the size up to which a message has full priority.
+	shortMessageSize = 64 << 10
+	// Data may join a relay's virtual queue up to a maxQueueDelay that falls with the
+	// size of its message, from shortQueueDelay to bulkQueueDelay. Short messages
+	// thus pass bulk data of every session, without a threshold.
+	shortQueueDelay = 40 * time.Millisecond
+	bulkQueueDelay  = 8 * time.Millisecond
+	// firstResponseQueueDelay is larger, because its application has already waited for the connect.
+	firstResponseQueueDelay = 150 * time.Millisecond
+	// A session that has been backlogged for fairnessDelay may queue fairQueueBytes at its own rate.
+	fairnessDelay     = 500 * time.Millisecond
+	fairQueueBytes    = 5000
+	maxFairQueueDelay = 100 * time.Millisecond
+	// burstDuration is the time that one burst may occupy a link. Longer bursts
+	// need fewer system calls and delay short messages more.
+	burstDuration = 25 * time.Millisecond
+	// minBurstPackets lengthens the bursts on slow relays, which short messages rarely use.
+	minBurstPackets = 4
+)
+
+// demand is what a flow asks of the paths in one turn.
+type demand struct {
+	packetCount int
+	// isOpenEnded is set if more data follows, so that every path is worth using.
+	isOpenEnded   bool
+	maxQueueDelay time.Duration
+}
+
+func (f *Flow) getDemand(now machine.Time) demand {
+	send := &f.send
+	if !send.resend.IsEmpty() {
+		return demand{packetCount: countSegments(send.resend.First().Len()) + send.resend.Len() - 1, maxQueueDelay: shortQueueDelay}
+	}
+	result := demand{packetCount: countSegments(int(send.getSendableEnd() - send.nextOffset)), isOpenEnded: send.isReadable}
+	if f.isRepairable() {
+		result.packetCount += f.countRepairSymbols(now, result.packetCount)
+	}
+	if send.repair.symbols != nil {
+		result.packetCount += send.repair.symbols.Len() - int(send.repair.nextIndex)
+	}
+	result.maxQueueDelay = bulkQueueDelay
+	if !result.isOpenEnded {
+		maxQueueDelay := shortQueueDelay
+		if send.messageStart == 0 && f.session.isGateway() {
+			maxQueueDelay = firstResponseQueueDelay
+		}
+		result.maxQueueDelay = max(maxQueueDelay*shortMessageSize/time.Duration(max(send.getMessageSize(), shortMessageSize)), bulkQueueDelay)
+	}
+	return result
+}
+
+// getFairQueueDelay lets every session with a lasting backlog queue the same number of
+// bytes. A slower session thus passes a faster one, and their rates converge.
+func (s *Session) getFairQueueDelay(now machine.Time) time.Duration {
+	if s.GetBacklogDuration(now) < fairnessDelay {
+		return 0
+	}
+	return min(max(s.rate.delivery.MeanRate, congestion.MinRate).GetDuration(fairQueueBytes), maxFairQueueDelay)
+}
+
+// getPacerRoom returns how many packets pacer admits now, or else when it admits a burst.
+// A link with a short queueLimit gets shorter bursts and queue delays, in the same order.
+func getPacerRoom(now machine.Time, pacer *congestion.Pacer, maxQueueDelay, queueLimit time.Duration) (int, machine.Time) {
+	rate := pacer.GetRate()
+	if rate == 0 {
+		return maxTurnPackets, now
+	}
+	backlog, burst, floor := pacer.GetBacklog(now), min(burstDuration, queueLimit/2), min(bulkQueueDelay, queueLimit/5)
+	maxQueueDelay = min(maxQueueDelay-bulkQueueDelay, queueLimit-burst) + floor
+	if backlog > maxQueueDelay {
+		return 0, now.Add(backlog - maxQueueDelay + floor*2/3)
+	}
+	minBurstBytes := min(rate.GetByteCount(queueLimit/3), (minBurstPackets-1)*congestion.PacketSize)
+	return 1 + max(rate.GetByteCount(maxQueueDelay-floor+burst-backlog), minBurstBytes)/congestion.PacketSize, now
+}
+
+// countInFlightBytes returns the unconfirmed bytes of the healthy paths.
+func (s *Session) countInFlightBytes() (byteCount int) {
+	for _, path := range s.paths {
+		if path.state == pathActive {
+			byteCount += path.inFlightBytes
+		}
+	}
+	return byteCount
+}
+
+// getAccessRoom returns how many of flow's packets the access link admits now, or else when to try again.
+func (s *Session) getAccessRoom(now machine.Time, flow *Flow, request demand) (int, machine.Time) {
+	inFlightBytes, limit, isUrgent := s.countInFlightBytes(), s.rate.access.GetInFlightLimit(), request.maxQueueDelay >= shortQueueDelay
+	if isUrgent && flow.send.resend.IsEmpty() {
+		limit += max(limit/2, s.rate.access.GetRate().GetByteCount(request.maxQueueDelay))
+	}
+	if s.scheduler.progress.isUrgent(now) && now.Sub(s.rate.access.GetOverflowTime()) < stallTimeout {
+		return 0, now.Add(pathRetryInterval)
+	}
+	if pauseEnd := s.rate.access.GetPauseEnd(); now < pauseEnd && !isUrgent {
+		return 0, pauseEnd
+	}
+	if inFlightBytes+congestion.PacketSize > limit {
+		s.scheduler.isWindowBlocked = true
+		return 0, now.Add(pathRetryInterval)
+	}
+	queueLimit := congestion.MaxQueueLimit
+	if request.maxQueueDelay == bulkQueueDelay {
+		// This omits minBurstPackets, which would delay short messages on a slow link.
+		queueLimit = 2 * burstDuration
+	}
+	room, readyAt := getPacerRoom(now, &s.rate.access.Pacer, request.maxQueueDelay, s.rate.access.GetQueueLimit(now, queueLimit))
+	return min(room, (limit-inFlightBytes)/congestion.PacketSize), readyAt
+}
