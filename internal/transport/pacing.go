@@ -31,6 +31,8 @@ const (
 // demand is what a flow asks of the paths in one turn.
 type demand struct {
 	packetCount int
+	// queuedAt is the time since which a short message has waited for this turn, and zero for other data.
+	queuedAt machine.Time
 	// isOpenEnded is set if more data follows, so that every path is worth using.
 	isOpenEnded   bool
 	maxQueueDelay time.Duration
@@ -42,7 +44,7 @@ func (f *Flow) getDemand(now machine.Time) demand {
 		return demand{packetCount: countSegments(send.resend.First().Len()) + send.resend.Len() - 1, maxQueueDelay: shortQueueDelay}
 	}
 	result := demand{packetCount: countSegments(int(send.getSendableEnd() - send.nextOffset)), isOpenEnded: send.isReadable}
-	if f.isRepairable() {
+	if f.isRepairable(now) {
 		result.packetCount += f.countRepairSymbols(now, result.packetCount)
 	}
 	if send.repair.symbols != nil {
@@ -50,8 +52,11 @@ func (f *Flow) getDemand(now machine.Time) demand {
 	}
 	result.maxQueueDelay = bulkQueueDelay
 	if !result.isOpenEnded {
+		if send.getMessageSize() <= shortMessageSize {
+			result.queuedAt = send.queuedAt
+		}
 		maxQueueDelay := shortQueueDelay
-		if send.messageStart == 0 && f.session.isGateway() {
+		if send.isInitialExchange() && f.session.isGateway() {
 			maxQueueDelay = firstResponseQueueDelay
 		}
 		result.maxQueueDelay = max(maxQueueDelay*shortMessageSize/time.Duration(max(send.getMessageSize(), shortMessageSize)), bulkQueueDelay)

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lirra.example/lirra/internal/transport/stream"
+	"lirra.example/lirra/internal/wire"
 )
 
 func TestOnlyShortResponsesKeepRepairSymbolsWhenCapacityIsScarce(t *testing.T) {
@@ -40,5 +41,26 @@ func TestPlannedRepairSymbolsFitTheBudget(t *testing.T) {
 	flow.session.takeRedundancy(pair.now, maxRedundancyBytes-repairReserveBytes-4*stream.SymbolSize)
 	if count := flow.countRepairSymbols(pair.now, 44); count != 4 {
 		t.Errorf("%d repair symbols are planned, but the budget pays for 4", count)
+	}
+}
+
+func TestFirstResponseAfterATLSHandshakeIsAnInitialExchange(t *testing.T) {
+	for _, test := range []struct {
+		name          string
+		messageStarts []wire.Offset
+		expected      bool
+	}{
+		{"first message", []wire.Offset{0}, true},
+		{"after a handshake and session tickets", []wire.Offset{0, 4500, 5000}, true},
+		{"after a response", []wire.Offset{0, 4500, 30_000}, false},
+		{"after many small messages", []wire.Offset{0, 10, 20, 30, 40}, false},
+	} {
+		flow := &Flow{receive: receiveSide{lastDataAt: 1}}
+		for _, start := range test.messageStarts {
+			flow.startMessage(start)
+		}
+		if flow.send.isInitialExchange() != test.expected {
+			t.Errorf("%s: isInitialExchange = %t, expected %t", test.name, !test.expected, test.expected)
+		}
 	}
 }

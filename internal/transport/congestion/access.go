@@ -45,6 +45,8 @@ const (
 	// Measurements start at multiples of measureInterval. Sessions with the same clock
 	// thus pause together, and do not take each other for traffic that needs a queue.
 	measureInterval = machine.Time(2 * time.Second)
+	// messageCapacityGain is the ratio of the capacity to the rate at which a full link delivers a short message.
+	messageCapacityGain = 2.5
 	// sharedHoldTime covers the time for which a TCP flow leaves a shallow queue empty after a loss.
 	sharedHoldTime = 6 * time.Second
 
@@ -87,13 +89,13 @@ type AccessLink struct {
 	measurement shareMeasurement
 
 	phaseStart, measureAt, peakAt, overflowAt machine.Time
-	// sharedAt is the last measurement that found other traffic.
-	sharedAt machine.Time
 	// Until slowGrowthEnd, phaseProbe grows no faster than a TCP flow, which would suffer from each overflow.
 	slowGrowthEnd machine.Time
-	// restartedAt is the send time from which a sample replaces floor, or zero.
+	// restartedAt is the send time of the first packet after an idle period until that has a sample, and otherwise zero.
 	restartedAt machine.Time
 	phase       accessPhase
+	// isShared is set while other traffic is known to use the queue.
+	isShared bool
 }
 
 // Init resets the controller to a bandwidth of initialRate.
@@ -133,14 +135,30 @@ func (a *AccessLink) GetQueueLimit(now machine.Time, maxLimit time.Duration) tim
 // GetOverflowTime returns when the link's queue last overflowed, or zero.
 func (a *AccessLink) GetOverflowTime() machine.Time { return a.overflowAt }
 
+// HasOtherTraffic reports whether the link has a queue that the session has not caused.
+func (a *AccessLink) HasOtherTraffic() bool { return a.isShared }
+
 // GetPauseEnd returns the time until which bulk data must wait for a measurement.
 func (a *AccessLink) GetPauseEnd() machine.Time { return a.measurement.getPauseEnd() }
 
-// RestartAfterIdle lets the next packets, which none of the session's packets precede, measure the floor.
+// RestartAfterIdle lets the next packets, which none of the session's packets precede, look for other traffic.
 func (a *AccessLink) RestartAfterIdle(now machine.Time) {
-	if !a.isCompeting() || !a.isShared(now) {
-		a.restartedAt = now
+	if a.restartedAt = now; a.isShared {
+		// Messages are too short for measurements that would undo the reductions for overflows.
+		a.capacity = max(a.capacity, a.peakBandwidth.Scale(messageCapacityGain))
+		a.startCompeting(now)
+	} else {
 		a.restartProbing(now)
+	}
+}
+
+// RecordIdleDelay receives a common delay that none of the session's packets can have caused.
+func (a *AccessLink) RecordIdleDelay(now machine.Time, delay time.Duration) {
+	if a.delay = delay; a.getQueue() <= minQueueLimit {
+		a.floor = max(a.floor, min(delay, minQueueLimit))
+	} else if !a.isShared {
+		a.isShared = true
+		a.startCompeting(now)
 	}
 }
 
@@ -148,11 +166,15 @@ func (a *AccessLink) RestartAfterIdle(now machine.Time) {
 func (a *AccessLink) Update(now machine.Time, sample AccessSample) {
 	a.baseRTT, a.delay, a.floor = sample.BaseRTT, sample.Delay, min(a.floor, sample.MinDelay)
 	a.capacity, a.queueDepth = max(a.capacity, min(sample.Rate, a.GetRate())), max(a.queueDepth, sample.Delay)
+	if rate := min(sample.Rate, a.capacity); sample.IsBusy && rate > a.getRecentPeak(now).Scale(1-rateError/2) {
+		a.peakBandwidth, a.peakAt = rate, now
+	}
 	if sample.SendTime < a.restartedAt {
 		return
 	}
 	if a.restartedAt != 0 {
-		a.floor, a.restartedAt = sample.MinDelay, 0
+		a.restartedAt = 0
+		a.RecordIdleDelay(now, sample.Delay)
 	}
 	if sample.OverflowLoss > 0 {
 		a.handleOverflow(now, sample)
@@ -188,8 +210,6 @@ func (a *AccessLink) restartProbing(now machine.Time) {
 
 func (a *AccessLink) isCompeting() bool { return a.phase == phaseCompete || a.phase == phaseMeasure }
 
-func (a *AccessLink) isShared(now machine.Time) bool { return now.Sub(a.sharedAt) < sharedHoldTime }
-
 func (a *AccessLink) getQueue() time.Duration { return a.delay - a.floor }
 
 func (a *AccessLink) isQueueEmpty() bool { return a.getQueue() <= a.getEmptyQueueLimit() }
@@ -202,19 +222,23 @@ func (a *AccessLink) getEmptyQueueLimit() time.Duration {
 func (a *AccessLink) getFeedbackDelay() time.Duration { return a.baseRTT + a.floor + minAccessInterval }
 
 func (a *AccessLink) handleOverflow(now machine.Time, sample AccessSample) {
-	isRepeated := now.Sub(a.overflowAt) < estimateLifetime
+	overflowInterval := now.Sub(a.overflowAt)
 	a.overflowAt, a.queueDepth = now, a.delay
 	if a.GetRate() > a.bandwidth.Scale(maxProbeGain) {
 		a.peakAt = 0 // The link has not returned to its peak.
 	}
-	// The paths' windows may have kept the session far below its pacing rate.
-	deliveredRate := min(a.GetRate().Scale(1-sample.OverflowLoss), 2*sample.Rate, a.bandwidth)
+	if sample.IsBusy && overflowInterval < minYieldDuration+2*(a.baseRTT+a.delay) {
+		// The paths' windows may have kept the session far below its pacing rate.
+		a.bandwidth = min(a.bandwidth, 2*sample.Rate)
+	}
+	deliveredRate := min(a.GetRate().Scale(1-sample.OverflowLoss), a.bandwidth)
 	if a.isCompeting() {
-		a.bandwidth = max(deliveredRate, min(a.bandwidth, 2*sample.Rate).Scale(0.7)).Scale(competeOverflowGain)
+		// The capacity is at least what the link has recently delivered.
+		a.bandwidth = max(max(deliveredRate, a.bandwidth.Scale(0.7)).Scale(competeOverflowGain), min(a.bandwidth, a.getRecentPeak(now).Scale(fairShare)))
 		a.capacity = a.bandwidth.Scale(1 / fairShare)
 	} else if a.getQueue() <= 2*minQueueLimit || a.phase == phaseProbe {
 		a.saturatedBandwidth, a.bandwidth = deliveredRate, deliveredRate.Scale(overflowGain)
-		if a.capacity = min(a.capacity, a.bandwidth.Scale(1/fairShare)); isRepeated {
+		if a.capacity = min(a.capacity, a.bandwidth.Scale(1/fairShare)); sample.IsLimited && overflowInterval < estimateLifetime {
 			a.slowGrowthEnd = now.Add(2 * a.getLossEpoch())
 		}
 	}
@@ -230,7 +254,7 @@ func (a *AccessLink) getLossEpoch() time.Duration {
 
 func (a *AccessLink) updateProbe(now machine.Time, sample AccessSample) {
 	if !a.isQueueEmpty() {
-		if a.setGain(1); sample.IsLimited || sample.IsBusy && a.getQueue() >= probeQueueDelay {
+		if a.setGain(1); sample.IsBusy && (sample.IsLimited || a.getQueue() >= probeQueueDelay) {
 			a.startPhase(now, phaseYield)
 			a.updateYield(now, sample)
 		}
@@ -245,7 +269,7 @@ func (a *AccessLink) updateProbe(now machine.Time, sample AccessSample) {
 		return
 	}
 	// A delivery rate above the pacing rate results from a burst.
-	a.bandwidth, a.slowGrowthEnd = max(a.bandwidth, min(sample.Rate, a.GetRate())), 0
+	a.bandwidth, a.slowGrowthEnd, a.isShared = max(a.bandwidth, min(sample.Rate, a.GetRate())), 0, false
 	if sample.IsLimited {
 		a.setGain(max(a.getProbeGain(now), float64(recoveryRate)/float64(a.bandwidth)))
 	} else {
@@ -294,22 +318,19 @@ func (a *AccessLink) updateYield(now machine.Time, sample AccessSample) {
 	if a.peakQueue = max(a.peakQueue, queue); queue < a.peakQueue/2 {
 		a.phaseStart, a.peakQueue = now, queue
 	}
-	if !sample.IsLimited && !sample.IsBusy {
+	if !sample.IsBusy {
 		return
 	}
 	// The longer the queue, the more certain it is that the link was busy for the whole sample.
 	a.bandwidth += wire.Rate(min(float64(queue)/float64(2*minAccessInterval), 0.75) * float64(sample.Rate-a.bandwidth))
 	a.setGain(max(1-float64(queue+emptyQueueDelay)/float64(2*a.getFeedbackDelay()), minYieldGain))
 	a.saturatedBandwidth = a.bandwidth
-	if rate := min(a.bandwidth, sample.Rate); rate > a.getRecentPeak(now).Scale(1-rateError/2) {
-		a.peakBandwidth, a.peakAt = rate, now
-	}
 	switch {
 	case sample.SendTime.Sub(a.phaseStart) > max(minYieldDuration, yieldRoundCount*a.getFeedbackDelay()+queue):
 		// The capacity may still be the initial guess.
 		a.capacity = min(max(a.capacity, a.peakBandwidth), 4*a.peakBandwidth)
 		a.startCompeting(now)
-	case a.bandwidth < fairRate && sample.Rate > fairRate.Scale(0.7):
+	case a.isShared || a.bandwidth < fairRate && sample.Rate > fairRate.Scale(0.7):
 		// A TCP flow that grows slowly displaces the session without a lasting queue. A link slows more abruptly.
 		a.startCompeting(now)
 	}
@@ -326,40 +347,48 @@ func (a *AccessLink) updateCompete(now machine.Time, sample AccessSample) {
 	isSettled := sample.SendTime.Sub(a.phaseStart) > a.getFeedbackDelay()
 	switch {
 	case a.isQueueEmpty():
-		a.saturatedBandwidth = a.bandwidth
+		if a.saturatedBandwidth = a.bandwidth; a.isShared {
+			a.slowGrowthEnd = now.Add(sharedHoldTime)
+		}
 		a.startPhase(now, phaseProbe)
-	case isSettled && sample.IsLimited && (now >= a.measureAt || sample.Rate < a.bandwidth/2):
+	case isSettled && sample.IsBusy && sample.IsLimited && (now >= a.measureAt || sample.Rate < a.bandwidth/2):
 		a.measurement.startPause(now.Add(a.GetBacklog(now)), sample)
 		a.startPhase(now, phaseMeasure)
 	}
 }
 
 func (a *AccessLink) updateMeasure(now machine.Time, sample AccessSample) {
-	if sample.SendTime < a.phaseStart.Add(-minAccessInterval) && sample.Rate < a.bandwidth.Scale(1-2*rateError) {
+	if sample.IsBusy && sample.SendTime < a.phaseStart.Add(-minAccessInterval) && sample.Rate < a.bandwidth.Scale(1-2*rateError) {
 		a.bandwidth = sample.Rate
 		a.setGain(1)
+	}
+	if !sample.IsBusy {
+		a.startCompeting(now)
+		return
 	}
 	measurement := &a.measurement
 	if !measurement.addSample(sample) {
 		return
 	}
 	share, isEmptied := measurement.getShare(), measurement.delayAfter <= a.getEmptyQueueLimit()
+	isSole := share > soleShare || isEmptied
 	switch {
 	case measurement.isPropagationDelay(a.getEmptyQueueLimit()):
-		a.floor, a.sharedAt, a.slowGrowthEnd = measurement.minDelay, 0, 0
+		a.floor, a.isShared, a.slowGrowthEnd = measurement.minDelay, false, 0
 		a.restartProbing(now)
 		// Beside much faster traffic the result is the same, so the next measurement needs a higher rate.
 		a.capacity = a.capacity.Scale(1.5)
-	case (share > soleShare || isEmptied) && (!a.isShared(now) || measurement.isPrecise()):
-		a.capacity = a.bandwidth
+	case isSole && !a.isShared:
+		a.capacity, a.slowGrowthEnd = a.bandwidth, 0
 		a.startPhase(now, phaseYield)
 	default:
-		if isEmptied {
-			share = max(share, fairShare)
-		} else if share <= soleShare {
-			a.floor, a.sharedAt, a.slowGrowthEnd = 0, now, now.Add(sharedHoldTime)
+		// A TCP flow that slows down during the pause imitates isSole once.
+		if a.isShared = !isSole; a.isShared {
+			a.floor = 0
+		} else {
+			share = min(max(share, fairShare), (fairShare+soleShare)/2)
 		}
-		a.capacity = a.bandwidth.Scale(math.Pow(fairShare/min(max(share, fairShare/3), 1), measurement.getWeight()) / fairShare)
+		a.capacity = a.bandwidth.Scale(math.Pow(fairShare/max(share, fairShare/3), measurement.getWeight()) / fairShare)
 		a.measureAt = (now.Add(a.getFeedbackDelay()+a.baseRTT+a.delay)/measureInterval + 1) * measureInterval
 		a.startCompeting(now)
 	}

@@ -86,10 +86,10 @@ func TestQueueBesideAnIdleSessionKeepsTheRate(t *testing.T) {
 	link.expectRate(linkRate)
 }
 
-func TestQueueAfterAnIdlePeriodIsTheFloor(t *testing.T) {
+func TestQueueAfterAnIdlePeriodStartsCompeting(t *testing.T) {
 	link := newSaturatedLink(t)
 	link.RestartAfterIdle(link.now)
-	link.expectTransition(phaseProbe, AccessSample{Rate: linkRate, Delay: longQueue})
+	link.expectTransition(phaseCompete, AccessSample{Rate: linkRate, Delay: longQueue})
 }
 
 func TestGradualDisplacementStartsCompeting(t *testing.T) {

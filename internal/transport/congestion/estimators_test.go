@@ -97,7 +97,7 @@ func (l *testLink) confirmPacket(now machine.Time, path wire.PathID, rtt time.Du
 }
 
 func (l *testLink) finishAck(now machine.Time) {
-	if sample, isComplete := l.sampler.FinishAck(now, convertToTicks(now), l.common.Update(testPathCount), l.GetFloor(), true); isComplete {
+	if sample, isComplete := l.sampler.FinishAck(now, convertToTicks(now), l.common.Update(testPathCount), l.GetFloor()); isComplete {
 		l.Update(now, sample)
 	}
 }

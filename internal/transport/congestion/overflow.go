@@ -9,10 +9,12 @@ import (
 
 const (
 	// overflowLoss is the loss, beyond twice the random loss and one burst of lossBurstBytes, that shows a full queue.
-	overflowLoss      = 0.01
-	lossBurstBytes    = 3 * PacketSize
-	initialRandomLoss = 0.02
-	maxRandomLoss     = 0.25
+	overflowLoss = 0.01
+	// unqueuedOverflowLoss replaces overflowLoss while no delay shows a queue.
+	unqueuedOverflowLoss = 0.03
+	lossBurstBytes       = 3 * PacketSize
+	initialRandomLoss    = 0.02
+	maxRandomLoss        = 0.25
 	// randomLossBytes is the amount of data over which the random loss is averaged.
 	randomLossBytes = 100 * PacketSize
 	minRoundBytes   = 64 * PacketSize
@@ -52,8 +54,12 @@ func (d *overflowDetector) evaluate(now, sendTime machine.Time, roundDuration, q
 	totalBytes := float64(max(d.lostBytes+d.confirmedBytes, 1))
 	lossFraction := float64(d.lostBytes) / totalBytes
 	lossyCount, sampledCount := bits.OnesCount32(d.lossyPaths), bits.OnesCount32(d.sampledPaths)
+	threshold := overflowLoss
+	if queue <= emptyQueueDelay {
+		threshold = unqueuedOverflowLoss
+	}
 	isExcessive := lossyCount >= min(2, sampledCount) && 4*lossyCount > sampledCount &&
-		float64(d.lostBytes-lossBurstBytes) > (overflowLoss+2*d.randomLoss)*totalBytes
+		float64(d.lostBytes-lossBurstBytes) > (threshold+2*d.randomLoss)*totalBytes
 	if !isExcessive && (sendTime.Sub(d.roundStart) < roundDuration || totalBytes < minRoundBytes) {
 		return 0
 	}

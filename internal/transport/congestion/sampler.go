@@ -25,6 +25,8 @@ type Delivery struct {
 	// LimitedBytes counts the confirmed bytes that had waited for the AccessLink.
 	LimitedBytes int
 	LostBytes    int
+	// FollowsIdleTime is set if the session had nothing to send before one of the packets.
+	FollowsIdleTime bool
 	// LostSendTime is the send time of the first lost packet.
 	LostSendTime machine.Time
 	// The remaining fields are zero unless the acknowledgment has a receive timestamp for the newest packet.
@@ -51,7 +53,7 @@ type AccessSample struct {
 	SendTime machine.Time
 	// OverflowLoss is the loss fraction if many paths share it and random loss does not explain it, and otherwise zero.
 	OverflowLoss float64
-	// IsLimited is set if most bytes had waited for the AccessLink, and IsBusy if the session had enough data to cause a queue.
+	// IsLimited is set if most bytes had waited for the AccessLink, and IsBusy if no lack of data has lowered Rate.
 	IsLimited, IsBusy bool
 }
 
@@ -71,7 +73,7 @@ type accessInterval struct {
 	burstBytes, untrackedBytes   int64
 	burstDelay, minDelay         time.Duration
 	start                        wire.Ticks
-	isStarted                    bool
+	isStarted, hasIdleTime       bool
 }
 
 // Restart discards the interval that an idle period has interrupted.
@@ -86,6 +88,7 @@ func (s *AccessSampler) AddDelivery(delivery Delivery) {
 	s.interval.limitedBytes += int64(delivery.LimitedBytes)
 	s.interval.burstBytes += int64(delivery.BurstBytes)
 	s.interval.burstDelay += delivery.QueueDelay
+	s.interval.hasIdleTime = s.interval.hasIdleTime || delivery.FollowsIdleTime
 	s.overflow.addDelivery(delivery)
 	s.sendTime = max(s.sendTime, delivery.SendTime)
 	if s.baseRTT == 0 {
@@ -102,7 +105,7 @@ func (s *AccessSampler) AddUntracked(byteCount int) { s.interval.untrackedBytes 
 
 // FinishAck returns a sample once an interval has passed on the peer's clock, which read ackTime.
 // floor is the part of delay that is no queue.
-func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay DelayBounds, floor time.Duration, isBacklogged bool) (sample AccessSample, isComplete bool) {
+func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay DelayBounds, floor time.Duration) (sample AccessSample, isComplete bool) {
 	s.interval.minDelay = min(s.interval.minDelay, delay.Upper)
 	interval, duration := s.interval, convertToDuration(int32(ackTime-s.interval.start))
 	isValid, isFull := interval.isStarted && duration.Abs() <= maxAckGap, interval.confirmedBytes >= minIntervalBytes
@@ -118,11 +121,14 @@ func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay De
 		return sample, false
 	}
 	s.interval.minDelay = math.MaxInt64
-	s.updateMeanRate(wire.ComputeRate(interval.confirmedBytes+interval.untrackedBytes, duration))
+	isBusy := !interval.hasIdleTime || isFull && delay.Lower-floor > duration
+	if rate := wire.ComputeRate(interval.confirmedBytes+interval.untrackedBytes, duration); isBusy || s.meanRate != 0 && rate > s.meanRate {
+		s.updateMeanRate(rate)
+	}
 	sample = AccessSample{
 		Rate: s.meanRate.Scale(1 + s.overflow.randomLoss), BurstRate: wire.ComputeRate(interval.burstBytes, interval.burstDelay+time.Millisecond),
 		Delay: delay.Lower, MinDelay: interval.minDelay, BaseRTT: s.baseRTT, SendTime: s.sendTime, Duration: duration,
-		IsLimited: 2*interval.limitedBytes > interval.confirmedBytes, IsBusy: isFull || isBacklogged,
+		IsLimited: 2*interval.limitedBytes > interval.confirmedBytes, IsBusy: isBusy,
 	}
 	sample.OverflowLoss = s.overflow.evaluate(now, s.sendTime, 2*(s.baseRTT+delay.Lower+minAccessInterval), delay.Lower-floor)
 	return sample, true

@@ -59,8 +59,6 @@ func (m *shareMeasurement) isPropagationDelay(noise time.Duration) bool {
 	return m.getShare() < minShare && m.maxDelay-m.minDelay <= noise+probeQueueDelay
 }
 
-func (m *shareMeasurement) isPrecise() bool { return m.pauseDuration == maxPauseDuration }
-
 // getWeight returns how far an estimate should move toward the result. The error of the delays matters more in a short pause.
 func (m *shareMeasurement) getWeight() float64 {
 	return maxMeasurementWeight * float64(m.pauseDuration) / float64(m.pauseDuration+minAccessInterval)
