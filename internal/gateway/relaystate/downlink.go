@@ -1,18 +1,28 @@
 package relaystate
 
 import (
+	"math"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/wire"
 )
 
-// replyHistoryLength replies may be in transit at once.
-const replyHistoryLength = 8
+const (
+	// replyHistoryLength replies may be in transit at once.
+	replyHistoryLength = 8
+	// From minSymmetricRate on a link may be symmetric, so that the relay's own traffic fills its downlink first.
+	minSymmetricRate = 4 * wire.Mbit
+	// maxDownlinkExcess is the unpredicted delay of a reply above which such a relay's rate falls.
+	maxDownlinkExcess = 6 * time.Millisecond
+)
 
 type sentReply struct {
 	sendTime machine.Time
-	serial   uint8
+	// backlog is the relay's virtual queue at sendTime.
+	backlog time.Duration
+	serial  uint8
 }
 
 // downlinkEstimator measures the queue in a relay's downlink, which heartbeats do not cross, with the replies
@@ -25,20 +35,36 @@ type downlinkEstimator struct {
 	lastSerial uint8
 }
 
+// NeedsEveryReply reports whether every heartbeat should get a reply, because the downlink may be the relay's bottleneck.
+func (r *Relay) NeedsEveryReply() bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.mayFillDownlink()
+}
+
+func (r *Relay) mayFillDownlink() bool {
+	return r.Pacer.GetRate() >= minSymmetricRate && r.load >= minSymmetricRate/4
+}
+
 // RecordReply returns the serial of a heartbeat reply that the caller sends now.
 func (r *Relay) RecordReply(now machine.Time) uint8 {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	downlink := &r.downlink
 	downlink.lastSerial = max(downlink.lastSerial+1, 1)
-	downlink.replies[downlink.lastSerial%replyHistoryLength] = sentReply{now, downlink.lastSerial}
+	downlink.replies[downlink.lastSerial%replyHistoryLength] = sentReply{now, r.Pacer.GetBacklog(now), downlink.lastSerial}
 	return downlink.lastSerial
 }
 
-func (d *downlinkEstimator) addEcho(now machine.Time, heartbeat Heartbeat) {
-	if reply := d.replies[heartbeat.EchoedSerial%replyHistoryLength]; heartbeat.EchoedSerial != 0 && reply.serial == heartbeat.EchoedSerial {
-		d.delays = [2]time.Duration{d.baseDelay.Update(now, heartbeat.SendTime.Sub(reply.sendTime)-heartbeat.EchoAge), d.delays[0]}
+// addEcho returns the round-trip time and the unpredicted queueing delay of the reply that heartbeat echoes. Without one, rtt is infinite.
+func (d *downlinkEstimator) addEcho(now machine.Time, heartbeat Heartbeat) (rtt, excess time.Duration) {
+	reply := d.replies[heartbeat.EchoedSerial%replyHistoryLength]
+	if heartbeat.EchoedSerial == 0 || reply.serial != heartbeat.EchoedSerial {
+		return math.MaxInt64, 0
 	}
+	rtt = now.Sub(reply.sendTime) - heartbeat.EchoAge
+	d.delays = [2]time.Duration{d.baseDelay.UpdateWithin(now, heartbeat.SendTime.Sub(reply.sendTime)-heartbeat.EchoAge, rtt), d.delays[0]}
+	return rtt, d.delays[0] - reply.backlog
 }
 
 // hasStandingQueue reports whether the relay's owner is likely to be using the downlink.

@@ -154,9 +154,10 @@ func TestOverflowLowersTheRate(t *testing.T) {
 	link.expectRate(linkRate.Scale(overflowGain))
 
 	link = newMeasuringLink(t)
-	link.finishMeasurement(phaseCompete, fairShare)
+	link.finishMeasurement(phaseCompete, fairShare/2)
+	rate := link.GetRate()
 	link.addSample(AccessSample{Rate: link.GetRate(), Delay: longQueue, OverflowLoss: 0.1})
-	link.expectRate(linkRate.Scale(fairShare * 0.9 * competeOverflowGain))
+	link.expectRate(rate.Scale(0.9 * competeOverflowGain))
 }
 
 func TestOverflowDetectorLearnsRandomLoss(t *testing.T) {

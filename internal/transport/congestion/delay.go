@@ -29,6 +29,14 @@ func (b *BaseDelay) Update(now machine.Time, sample time.Duration) time.Duration
 	return sample - b.Get()
 }
 
+// UpdateWithin is Update for a sample whose queueing delay cannot exceed maxDelay. A larger one results from a step of a clock, and becomes the minimum.
+func (b *BaseDelay) UpdateWithin(now machine.Time, sample, maxDelay time.Duration) time.Duration {
+	if sample-b.Get() > maxDelay {
+		*b = BaseDelay{}
+	}
+	return b.Update(now, sample)
+}
+
 // Get returns the minimum.
 func (b *BaseDelay) Get() time.Duration { return min(b.current, b.previous) }
 

@@ -1,6 +1,7 @@
 package congestion
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -122,11 +123,12 @@ func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay De
 	}
 	s.interval.minDelay = math.MaxInt64
 	isBusy := !interval.hasIdleTime || isFull && delay.Lower-floor > duration
-	if rate := wire.ComputeRate(interval.confirmedBytes+interval.untrackedBytes, duration); isBusy || s.meanRate != 0 && rate > s.meanRate {
+	rate := wire.ComputeRate(interval.confirmedBytes+interval.untrackedBytes, duration)
+	if isBusy || s.meanRate != 0 && rate > s.meanRate {
 		s.updateMeanRate(rate)
 	}
 	sample = AccessSample{
-		Rate: s.meanRate.Scale(1 + s.overflow.randomLoss), BurstRate: wire.ComputeRate(interval.burstBytes, interval.burstDelay+time.Millisecond),
+		Rate: cmp.Or(s.meanRate, rate).Scale(1 + s.overflow.randomLoss), BurstRate: wire.ComputeRate(interval.burstBytes, interval.burstDelay+time.Millisecond),
 		Delay: delay.Lower, MinDelay: interval.minDelay, BaseRTT: s.baseRTT, SendTime: s.sendTime, Duration: duration,
 		IsLimited: 2*interval.limitedBytes > interval.confirmedBytes, IsBusy: isBusy,
 	}
