@@ -274,7 +274,7 @@ func (a *AccessLink) updateProbe(now machine.Time, sample AccessSample) {
 		a.setGain(max(a.getProbeGain(now), float64(recoveryRate)/float64(a.bandwidth)))
 	} else {
 		// A session with little data learns of a faster link only from its bursts.
-		a.bandwidth = max(a.bandwidth, min(sample.BurstRate, a.bandwidth.Scale(maxUnusedGain)))
+		a.bandwidth = max(a.bandwidth, min(sample.BurstRate, a.bandwidth.Scale(maxUnusedGain), 2*max(a.peakBandwidth, InitialDownlinkRate)))
 		a.setGain(min(max(float64(a.GetRate())/float64(a.bandwidth), 1), maxUnusedGain))
 	}
 }
@@ -283,7 +283,7 @@ func (a *AccessLink) updateProbe(now machine.Time, sample AccessSample) {
 func (a *AccessLink) getProbeGain(now machine.Time) float64 {
 	growth := max(float64(a.bandwidth)/float64(a.saturatedBandwidth)-rateError, 1)
 	gain := min(max(1+float64(probeQueueDelay)/float64(a.getFeedbackDelay()), minProbeGain)*growth*growth, maxProbeGain)
-	if peak := a.getRecentPeak(now).Scale(1 + rateError/2); peak > 2*a.saturatedBandwidth && peak > a.bandwidth {
+	if peak := a.getRecentPeak(now).Scale(1 + rateError/2); peak > 2*a.saturatedBandwidth && peak > a.bandwidth && a.peakAt < a.phaseStart {
 		// The link is likely to be full again at its earlier rate.
 		return min(gain, minProbeGain*float64(peak)/float64(a.bandwidth))
 	}
