@@ -91,6 +91,7 @@ func getPacerRoom(now machine.Time, pacer *congestion.Pacer, maxQueueDelay, queu
 
 // countInFlightBytes returns the unconfirmed bytes of the healthy paths.
 func (s *Session) countInFlightBytes() (byteCount int) {
+	s.prefetchPaths()
 	for _, path := range s.paths {
 		if path.state == pathActive {
 			byteCount += path.inFlightBytes

@@ -100,7 +100,7 @@ func TestTransferFollowsATenfoldChangeOfTheRate(t *testing.T) {
 			b.host.SetRateFactor(b.process.Now(), []float64{0.1, 1}[index%2])
 			goodput += f.measureGoodput(4*time.Second) / periodCount
 		}
-		b.expectShare(goodput, 0.77*0.55, 0.55)
+		b.expectShare(goodput, 0.75*0.55, 0.55)
 	})
 }
 

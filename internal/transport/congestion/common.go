@@ -69,7 +69,9 @@ func clampExcess(ticks int32) uint16 { return uint16(min(max(ticks, 0), math.Max
 func (p *PathDelay) getBase() int32 { return min(p.currentMinimum, p.previousMinimum) }
 
 // GetBase returns the least recent one-way delay, with the clock offset of the samples.
-func (p *PathDelay) GetBase() time.Duration { return convertToDuration(p.getBase()) }
+func (p *PathDelay) GetBase() (base time.Duration, isMeasured bool) {
+	return convertToDuration(p.getBase()), p.hasSample
+}
 
 func (p *PathDelay) updateBase(now wire.Ticks, delay int32) {
 	if convertToDuration(int32(now-p.epochStart)).Abs() >= baseDelayEpoch {
