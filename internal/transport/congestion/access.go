@@ -91,9 +91,7 @@ type AccessLink struct {
 	phaseStart, measureAt, peakAt, overflowAt machine.Time
 	// Until slowGrowthEnd, phaseProbe grows no faster than a TCP flow, which would suffer from each overflow.
 	slowGrowthEnd machine.Time
-	// restartedAt is the send time of the first packet after an idle period until that has a sample, and otherwise zero.
-	restartedAt machine.Time
-	phase       accessPhase
+	phase         accessPhase
 	// isShared is set while other traffic is known to use the queue.
 	isShared bool
 }
@@ -141,9 +139,9 @@ func (a *AccessLink) HasOtherTraffic() bool { return a.isShared }
 // GetPauseEnd returns the time until which bulk data must wait for a measurement.
 func (a *AccessLink) GetPauseEnd() machine.Time { return a.measurement.getPauseEnd() }
 
-// RestartAfterIdle lets the next packets, which none of the session's packets precede, look for other traffic.
+// RestartAfterIdle undoes the reductions of the last transfer.
 func (a *AccessLink) RestartAfterIdle(now machine.Time) {
-	if a.restartedAt = now; a.isShared {
+	if a.isShared {
 		// Messages are too short for measurements that would undo the reductions for overflows.
 		a.capacity = max(a.capacity, a.peakBandwidth.Scale(messageCapacityGain))
 		a.startCompeting(now)
@@ -153,12 +151,17 @@ func (a *AccessLink) RestartAfterIdle(now machine.Time) {
 }
 
 // RecordIdleDelay receives a common delay that none of the session's packets can have caused.
-func (a *AccessLink) RecordIdleDelay(now machine.Time, delay time.Duration) {
-	if a.delay = delay; a.getQueue() <= minQueueLimit {
-		a.floor = max(a.floor, min(delay, minQueueLimit))
-	} else if !a.isShared {
+func (a *AccessLink) RecordIdleDelay(now machine.Time, delay DelayBounds) {
+	switch a.delay = delay.Lower; {
+	case a.isShared && a.isQueueEmpty():
+		a.isShared, a.slowGrowthEnd = false, 0
+		a.restartProbing(now)
+	case !delay.IsCertain || a.isShared:
+	case a.getQueue() > minQueueLimit:
 		a.isShared = true
 		a.startCompeting(now)
+	default:
+		a.floor = max(a.floor, min(delay.Lower, minQueueLimit))
 	}
 }
 
@@ -168,13 +171,6 @@ func (a *AccessLink) Update(now machine.Time, sample AccessSample) {
 	a.capacity, a.queueDepth = max(a.capacity, min(sample.Rate, a.GetRate())), max(a.queueDepth, sample.Delay)
 	if rate := min(sample.Rate, a.capacity); sample.IsBusy && rate > a.getRecentPeak(now).Scale(1-rateError/2) {
 		a.peakBandwidth, a.peakAt = rate, now
-	}
-	if sample.SendTime < a.restartedAt {
-		return
-	}
-	if a.restartedAt != 0 {
-		a.restartedAt = 0
-		a.RecordIdleDelay(now, sample.Delay)
 	}
 	if sample.OverflowLoss > 0 {
 		a.handleOverflow(now, sample)
@@ -347,7 +343,7 @@ func (a *AccessLink) updateCompete(now machine.Time, sample AccessSample) {
 	isSettled := sample.SendTime.Sub(a.phaseStart) > a.getFeedbackDelay()
 	switch {
 	case a.isQueueEmpty():
-		if a.saturatedBandwidth = a.bandwidth; a.isShared {
+		if a.saturatedBandwidth = a.bandwidth; a.isShared && now.Sub(a.measureAt) < sharedHoldTime {
 			a.slowGrowthEnd = now.Add(sharedHoldTime)
 		}
 		a.startPhase(now, phaseProbe)

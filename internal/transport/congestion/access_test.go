@@ -88,8 +88,12 @@ func TestQueueBesideAnIdleSessionKeepsTheRate(t *testing.T) {
 
 func TestQueueAfterAnIdlePeriodStartsCompeting(t *testing.T) {
 	link := newSaturatedLink(t)
-	link.RestartAfterIdle(link.now)
-	link.expectTransition(phaseCompete, AccessSample{Rate: linkRate, Delay: longQueue})
+	link.RecordIdleDelay(link.now, DelayBounds{Lower: longQueue, IsCertain: true})
+	link.expectRate(linkRate.Scale(fairShare))
+	link.RecordIdleDelay(link.now, DelayBounds{})
+	link.expectRate(linkRate.Scale(restartGain))
+	link.RecordIdleDelay(link.now, DelayBounds{Lower: longQueue})
+	link.expectRate(linkRate.Scale(restartGain))
 }
 
 func TestGradualDisplacementStartsCompeting(t *testing.T) {

@@ -47,7 +47,11 @@ type DelayParts struct {
 }
 
 // DelayBounds encloses the common delay. Lower omits the queueing that the pacers predicted, which need not have occurred.
-type DelayBounds struct{ Lower, Upper time.Duration }
+type DelayBounds struct {
+	Lower, Upper time.Duration
+	// IsCertain is set if so many paths have samples that they are unlikely to share a delay by chance.
+	IsCertain bool
+}
 
 // PathDelay holds one path's base delay and previous sample, in units of wire.TickDuration.
 type PathDelay struct {
@@ -132,18 +136,18 @@ func (c *CommonDelay) Get() time.Duration { return c.latest.Lower }
 
 // Update returns the common delay after the samples of one acknowledgment.
 func (c *CommonDelay) Update(sessionPathCount int) DelayBounds {
-	lower, upper := c.findBounds(c.newest, minSearchSlotCount, sessionPathCount)
-	c.latest = DelayBounds{convertToDuration(lower), convertToDuration(upper)}
+	lower, upper, pathCount := c.findBounds(c.newest, minSearchSlotCount, sessionPathCount)
+	c.latest = DelayBounds{convertToDuration(lower), convertToDuration(upper), pathCount >= min(commonPathCount, sessionPathCount)}
 	return c.latest
 }
 
-func (c *CommonDelay) findBounds(crossingTime wire.Ticks, slotCount, sessionPathCount int) (lower, upper int32) {
-	lower, upper, pathCount := c.findMinimum(crossingTime, slotCount, sessionPathCount)
+func (c *CommonDelay) findBounds(crossingTime wire.Ticks, slotCount, sessionPathCount int) (lower, upper int32, pathCount int) {
+	lower, upper, pathCount = c.findMinimum(crossingTime, slotCount, sessionPathCount)
 	if pathCount < min(2, sessionPathCount) {
 		// One path cannot show an increase.
-		return min(lower, convertToTicks(c.latest.Lower)), min(upper, convertToTicks(c.latest.Upper))
+		return min(lower, convertToTicks(c.latest.Lower)), min(upper, convertToTicks(c.latest.Upper)), pathCount
 	}
-	return lower, upper
+	return lower, upper, pathCount
 }
 
 // AddSample updates path and returns the parts of the sample's queueing delay.
@@ -172,7 +176,7 @@ func (c *CommonDelay) AddSample(now machine.Time, path *PathDelay, sample DelayS
 	if gap := int32(sample.CrossingTime-path.previousCrossing) >> excessSlotShift; gap >= 0 && gap < maxSearchSlotCount {
 		lowerExcess, higherDelay, slotCount = min(excess, int32(path.previousExcess)), max(delay, path.previousDelay), int(gap)+2
 	}
-	common, upperBound := c.findBounds(sample.CrossingTime, slotCount, sessionPathCount)
+	common, upperBound, _ := c.findBounds(sample.CrossingTime, slotCount, sessionPathCount)
 	if isCalibrated {
 		path.updateBase(nowTicks, delay-min(max(upperBound-convertToTicks(maxBaseIncrease), 0), total))
 	} else if _, reference, count := c.findMinimum(sample.CrossingTime, slotCount, 0); count > 0 && slotCount > 2 {
