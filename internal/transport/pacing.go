@@ -116,11 +116,11 @@ func (s *Session) getAccessRoom(now machine.Time, flow *Flow, request demand) (i
 		s.scheduler.isWindowBlocked = true
 		return 0, now.Add(pathRetryInterval)
 	}
-	queueLimit := congestion.MaxQueueLimit
+	queueLimit := s.rate.access.GetQueueLimit(now, congestion.MaxQueueLimit)
 	if request.maxQueueDelay == bulkQueueDelay {
 		// This omits minBurstPackets, which would delay short messages on a slow link.
-		queueLimit = 2 * burstDuration
+		queueLimit = s.rate.access.GetBulkQueueLimit(now, 2*burstDuration)
 	}
-	room, readyAt := getPacerRoom(now, &s.rate.access.Pacer, request.maxQueueDelay, s.rate.access.GetQueueLimit(now, queueLimit))
+	room, readyAt := getPacerRoom(now, &s.rate.access.Pacer, request.maxQueueDelay, queueLimit)
 	return min(room, (limit-inFlightBytes)/congestion.PacketSize), readyAt
 }

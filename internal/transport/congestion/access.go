@@ -130,6 +130,14 @@ func (a *AccessLink) GetQueueLimit(now machine.Time, maxLimit time.Duration) tim
 	return min(max(a.queueDepth-a.delay, minQueueLimit), maxLimit)
 }
 
+// GetBulkQueueLimit is GetQueueLimit for bulk data, whose bursts would disturb a shareMeasurement.
+func (a *AccessLink) GetBulkQueueLimit(now machine.Time, maxLimit time.Duration) time.Duration {
+	if a.isCompeting() {
+		return minQueueLimit / 2
+	}
+	return a.GetQueueLimit(now, maxLimit)
+}
+
 // GetOverflowTime returns when the link's queue last overflowed, or zero.
 func (a *AccessLink) GetOverflowTime() machine.Time { return a.overflowAt }
 

@@ -161,7 +161,7 @@ func (c *CommonDelay) AddSample(now machine.Time, path *PathDelay, sample DelayS
 	}
 	if c.newest == 0 || convertToDuration(int32(sample.CrossingTime-c.newest)).Abs() > maxReferenceAge {
 		path.comparisonCount, *c = calibrationCount, CommonDelay{latest: c.latest, newest: sample.CrossingTime}
-	} else if c.latest.Lower <= probeQueueDelay {
+	} else if c.latest.Upper <= probeQueueDelay {
 		path.comparisonCount = calibrationCount
 	}
 	isCalibrated := path.comparisonCount == calibrationCount

@@ -24,7 +24,7 @@ type shareMeasurement struct {
 	// pauseStart is zero before startPause.
 	pauseStart    machine.Time
 	pauseDuration time.Duration
-	// delayBefore and delayAfter enclose the pause. minDelay and maxDelay also cover the samples before it.
+	// delayBefore and delayAfter enclose the pause. minDelay covers all samples, and maxDelay those since startPause.
 	delayBefore, delayAfter, minDelay, maxDelay time.Duration
 }
 
@@ -34,7 +34,7 @@ func newShareMeasurement() shareMeasurement {
 
 func (m *shareMeasurement) startPause(start machine.Time, lastSample AccessSample) {
 	m.pauseStart, m.pauseDuration = start, min(max(lastSample.Delay, minPauseDuration), maxPauseDuration)
-	m.delayBefore = lastSample.MinDelay
+	m.delayBefore, m.maxDelay = lastSample.MinDelay, lastSample.MinDelay
 }
 
 func (m *shareMeasurement) getPauseEnd() machine.Time { return m.pauseStart.Add(m.pauseDuration) }
