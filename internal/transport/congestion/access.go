@@ -89,6 +89,8 @@ type AccessLink struct {
 	measurement shareMeasurement
 
 	phaseStart, measureAt, peakAt, overflowAt machine.Time
+	// drainedAt is the last sample that was not limited, or in which even the upper bound of the delay showed no queue.
+	drainedAt machine.Time
 	// Until slowGrowthEnd, phaseProbe grows no faster than a TCP flow, which would suffer from each overflow.
 	slowGrowthEnd machine.Time
 	phase         accessPhase
@@ -179,6 +181,9 @@ func (a *AccessLink) Update(now machine.Time, sample AccessSample) {
 	a.capacity, a.queueDepth = max(a.capacity, min(sample.Rate, a.GetRate())), max(a.queueDepth, sample.Delay)
 	if rate := min(sample.Rate, a.capacity); sample.IsBusy && rate > a.getRecentPeak(now).Scale(1-rateError/2) {
 		a.peakBandwidth, a.peakAt = rate, now
+	}
+	if !sample.IsLimited || sample.MinDelay-a.floor <= a.getEmptyQueueLimit()+emptyQueueDelay {
+		a.drainedAt = now
 	}
 	if sample.OverflowLoss > 0 {
 		a.handleOverflow(now, sample)
@@ -337,6 +342,9 @@ func (a *AccessLink) updateYield(now machine.Time, sample AccessSample) {
 	case a.isShared || a.bandwidth < fairRate && sample.Rate > fairRate.Scale(0.7):
 		// A TCP flow that grows slowly displaces the session without a lasting queue. A link slows more abruptly.
 		a.startCompeting(now)
+	case a.bandwidth > fairRate && a.bandwidth < a.capacity.Scale(1-2*rateError) && now.Sub(a.drainedAt) > sharedHoldTime/2:
+		// The predicted delay of bursts hides a small lasting delay in some samples.
+		a.startCompeting(now)
 	}
 }
 
@@ -350,7 +358,7 @@ func (a *AccessLink) updateCompete(now machine.Time, sample AccessSample) {
 	// Other traffic takes a round trip to adapt to the session's rate.
 	isSettled := sample.SendTime.Sub(a.phaseStart) > a.getFeedbackDelay()
 	switch {
-	case a.isQueueEmpty():
+	case a.isQueueEmpty() && a.drainedAt == now:
 		if a.saturatedBandwidth = a.bandwidth; a.isShared && now.Sub(a.measureAt) < sharedHoldTime {
 			a.slowGrowthEnd = now.Add(sharedHoldTime)
 		}
