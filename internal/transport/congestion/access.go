@@ -89,7 +89,7 @@ type AccessLink struct {
 	measurement shareMeasurement
 
 	phaseStart, measureAt, peakAt, overflowAt machine.Time
-	// drainedAt is the last sample that was not limited, or in which even the upper bound of the delay showed no queue.
+	// drainedAt is the last sample that was not busy, or in which even the upper bound of the delay showed no queue.
 	drainedAt machine.Time
 	// Until slowGrowthEnd, phaseProbe grows no faster than a TCP flow, which would suffer from each overflow.
 	slowGrowthEnd machine.Time
@@ -182,7 +182,7 @@ func (a *AccessLink) Update(now machine.Time, sample AccessSample) {
 	if rate := min(sample.Rate, a.capacity); sample.IsBusy && rate > a.getRecentPeak(now).Scale(1-rateError/2) {
 		a.peakBandwidth, a.peakAt = rate, now
 	}
-	if !sample.IsLimited || sample.MinDelay-a.floor <= a.getEmptyQueueLimit()+emptyQueueDelay {
+	if !sample.IsBusy || sample.MinDelay-a.floor <= a.getEmptyQueueLimit()+emptyQueueDelay {
 		a.drainedAt = now
 	}
 	if sample.OverflowLoss > 0 {

@@ -161,7 +161,8 @@ func (c *CommonDelay) AddSample(now machine.Time, path *PathDelay, sample DelayS
 	}
 	if c.newest == 0 || convertToDuration(int32(sample.CrossingTime-c.newest)).Abs() > maxReferenceAge {
 		path.comparisonCount, *c = calibrationCount, CommonDelay{latest: c.latest, newest: sample.CrossingTime}
-	} else if c.latest.Upper <= probeQueueDelay {
+	} else if c.latest.Upper <= probeQueueDelay && convertToDuration(int32(nowTicks-path.epochStart)) > maxAccessInterval {
+		// The path's first sample is old enough for latest to cover it.
 		path.comparisonCount = calibrationCount
 	}
 	isCalibrated := path.comparisonCount == calibrationCount
