@@ -89,11 +89,11 @@ func getPacerRoom(now machine.Time, pacer *congestion.Pacer, maxQueueDelay, queu
 	return 1 + max(rate.GetByteCount(maxQueueDelay-floor+burst-backlog), minBurstBytes)/congestion.PacketSize, now
 }
 
-// countInFlightBytes returns the unconfirmed bytes of the healthy paths.
+// countInFlightBytes returns the unconfirmed bytes of the active paths, and of the suspect ones that no later packet has overtaken.
 func (s *Session) countInFlightBytes() (byteCount int) {
 	s.prefetchPaths()
 	for _, path := range s.paths {
-		if path.state == pathActive {
+		if path.state == pathActive || path.state == pathSuspect && path.lastDataAt > s.monitor.confirmedSendTime {
 			byteCount += path.inFlightBytes
 		}
 	}

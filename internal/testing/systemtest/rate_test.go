@@ -73,10 +73,15 @@ func (b bottleneck) expectShare(goodput wire.Rate, minShare, maxShare float64) {
 func (b bottleneck) expectShortQueue(oneWayDelay time.Duration) {
 	b.network.t.Helper()
 	idle := b.openIdleFlow()
+	var addedDelays []time.Duration
 	for range 20 {
-		idle.client.expectDelivery(200, oneWayDelay+130*time.Millisecond)
-		idle.origin.expectDelivery(200, oneWayDelay+130*time.Millisecond)
+		start := b.network.world.Now()
+		idle.client.expectDelivery(200, maxStall)
+		idle.origin.expectDelivery(200, maxStall)
+		addedDelays = append(addedDelays, b.network.world.Now().Sub(start)-2*oneWayDelay)
 	}
+	slices.Sort(addedDelays)
+	b.network.require(addedDelays[len(addedDelays)/2] <= 100*time.Millisecond, "the relays and the queue added %v, expected a median of at most 100 ms", addedDelays)
 }
 
 func TestTransferSharesTheLinkWithTCPAndThenEmptiesTheQueue(t *testing.T) {

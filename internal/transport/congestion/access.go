@@ -335,9 +335,9 @@ func (a *AccessLink) updateYield(now machine.Time, sample AccessSample) {
 	a.setGain(max(1-float64(queue+emptyQueueDelay)/float64(2*a.getFeedbackDelay()), minYieldGain))
 	a.saturatedBandwidth = a.bandwidth
 	switch {
-	case sample.SendTime.Sub(a.phaseStart) > max(minYieldDuration, yieldRoundCount*a.getFeedbackDelay()+queue):
-		// The capacity may still be the initial guess.
-		a.capacity = min(max(a.capacity, a.peakBandwidth), 4*a.peakBandwidth)
+	case sample.SendTime.Sub(a.phaseStart) > max(minYieldDuration, yieldRoundCount*a.getFeedbackDelay()+a.peakQueue*3/2):
+		// The capacity may still be the initial guess, and the link may have slowed since the peak.
+		a.capacity = min(max(a.capacity, a.peakBandwidth), 4*min(a.capacity, a.peakBandwidth))
 		a.startCompeting(now)
 	case a.isShared || a.bandwidth < fairRate && sample.Rate > fairRate.Scale(0.7):
 		// A TCP flow that grows slowly displaces the session without a lasting queue. A link slows more abruptly.

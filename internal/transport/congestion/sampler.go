@@ -97,7 +97,7 @@ func (s *AccessSampler) AddDelivery(delivery Delivery) {
 	}
 	if delivery.BaseRTT > 0 {
 		averagedBytes := max(s.meanRate.GetByteCount(s.baseRTT)/2, 2*minIntervalBytes) + delivery.ConfirmedBytes
-		s.baseRTT += (delivery.BaseRTT - s.baseRTT) * time.Duration(delivery.ConfirmedBytes) / time.Duration(averagedBytes)
+		s.baseRTT += (min(delivery.BaseRTT, 2*s.baseRTT) - s.baseRTT) * time.Duration(delivery.ConfirmedBytes) / time.Duration(averagedBytes)
 	}
 }
 
