@@ -106,7 +106,7 @@ func (s *Session) getAccessRoom(now machine.Time, flow *Flow, request demand) (i
 	if isUrgent && flow.send.resend.IsEmpty() {
 		limit += max(limit/2, s.rate.access.GetRate().GetByteCount(request.maxQueueDelay))
 	}
-	if s.scheduler.progress.isUrgent(now) && now.Sub(s.rate.access.GetOverflowTime()) < stallTimeout {
+	if s.scheduler.progress.isUrgent(now) && s.rate.isLosingPackets(now) {
 		return 0, now.Add(pathRetryInterval)
 	}
 	if pauseEnd := s.rate.access.GetPauseEnd(); now < pauseEnd && !isUrgent {
