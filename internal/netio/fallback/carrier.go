@@ -32,8 +32,8 @@ type carrier struct {
 
 	byPeer map[netip.AddrPort]*connection
 	// connections lists the values of byPeer in a deterministic order, and ready those with pending I/O.
-	connections, ready       []*connection
-	sweepTime, lastInputTime machine.Time
+	connections, ready            []*connection
+	now, sweepTime, lastInputTime machine.Time
 }
 
 // SetMachine binds the wrapped machine, whose host must be this wrapper.
@@ -83,6 +83,7 @@ func (c *carrier) deliverDatagram(now machine.Time, source *connection, datagram
 
 // Advance implements machine.Machine.
 func (c *carrier) Advance(now machine.Time) machine.Time {
+	c.now = now
 	for _, current := range c.ready {
 		current.readDatagrams(now)
 	}

@@ -22,6 +22,7 @@ type connection struct {
 	// socket is nil before the connection is established and after it has ended.
 	socket        machine.Socket
 	input, output []byte
+	backlog       backlogLimiter
 	// vector is the argument of the socket's calls. As a field it needs no allocation.
 	vector     [1][]byte
 	expiryTime machine.Time
@@ -54,7 +55,7 @@ func (c *connection) HandleSocketEvents(_ machine.Time, events machine.SocketEve
 }
 
 func (c *connection) enqueueDatagram(datagram []byte) {
-	if c.socket != nil && len(c.output)+lengthSize+len(datagram) <= maxOutputBytes {
+	if c.socket != nil && c.admitFrame(lengthSize+len(datagram)) {
 		c.output = appendFrame(c.output, datagram)
 		c.carrier.markReady(c)
 	}

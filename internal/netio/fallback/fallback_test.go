@@ -153,19 +153,22 @@ func TestFullQueueDropsWholeDatagrams(t *testing.T) {
 	buildDatagram := func(index int) []byte {
 		return append([]byte{byte(wire.TypeData)}, bytes.Repeat([]byte{byte(index)}, wire.MaxDatagramSize-1)...)
 	}
-	f.relays[0].datagrams = nil
-	f.senderWrapper.Post(func(machine.Time) {
-		for index := range 200 {
-			f.senderWrapper.Send(relayAddresses[0], buildDatagram(index))
+	// The limit grows with the delivered bytes, from minBacklogBytes to maxOutputBytes.
+	for _, expected := range []int{6, 12, 23, 27} {
+		f.relays[0].datagrams = nil
+		f.senderWrapper.Post(func(machine.Time) {
+			for index := range 200 {
+				f.senderWrapper.Send(relayAddresses[0], buildDatagram(index))
+			}
+		})
+		f.RunFor(16 * latency)
+		if actual := len(f.relays[0].datagrams); actual != expected {
+			t.Fatalf("received %d datagrams, expected %d", actual, expected)
 		}
-	})
-	f.RunFor(time.Second)
-	if actual, expected := len(f.relays[0].datagrams), maxOutputBytes/(lengthSize+wire.MaxDatagramSize); actual != expected {
-		t.Fatalf("received %d datagrams, expected %d", actual, expected)
-	}
-	for index, datagram := range f.relays[0].datagrams {
-		if !bytes.Equal(datagram, buildDatagram(index)) {
-			t.Fatalf("datagram %d is corrupt", index)
+		for index, datagram := range f.relays[0].datagrams {
+			if !bytes.Equal(datagram, buildDatagram(index)) {
+				t.Fatalf("datagram %d is corrupt", index)
+			}
 		}
 	}
 }

@@ -38,7 +38,7 @@ type SenderWrapper struct {
 	dialer Dialer
 	logger *slog.Logger
 
-	now, lastSendTime  machine.Time
+	lastSendTime       machine.Time
 	unansweredDuration time.Duration
 	// isReported is set from the first established connection until the next UDP answer.
 	isReported bool

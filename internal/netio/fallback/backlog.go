@@ -1,0 +1,49 @@
+package fallback
+
+import (
+	"math"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// A connection's unacknowledged bytes may reach minBacklogBytes plus those that it delivers in backlogDuration.
+	minBacklogBytes = 6 * (lengthSize + wire.MaxDatagramSize)
+	backlogDuration = 2 * time.Second
+	// maxExemptSize covers signals, acknowledgments and progress rounds.
+	maxExemptSize = wire.MaxDatagramSize / 2
+)
+
+// backlogLimiter drops what a connection could not deliver soon. A session's first flight can be ten times
+// what a slow link carries. A router would drop that excess, but TCP would deliver it before any later datagram.
+type backlogLimiter struct {
+	// backlogBytes is an upper bound of the unacknowledged bytes, and was exact at sampleTime.
+	backlogBytes int
+	sampleTime   machine.Time
+	// deliveredBytes sums the acknowledged bytes, and decays with the time constant backlogDuration.
+	deliveredBytes float64
+}
+
+func (l *backlogLimiter) hasRoom(size int) bool {
+	return float64(l.backlogBytes+size) <= minBacklogBytes+l.deliveredBytes
+}
+
+func (l *backlogLimiter) addSample(now machine.Time, backlogBytes int) {
+	l.deliveredBytes = l.deliveredBytes*math.Exp(-now.Sub(l.sampleTime).Seconds()/backlogDuration.Seconds()) + float64(l.backlogBytes-backlogBytes)
+	l.backlogBytes, l.sampleTime = backlogBytes, now
+}
+
+// admitFrame reports whether the connection takes a frame of size bytes, and counts it if so.
+func (c *connection) admitFrame(size int) bool {
+	if !c.backlog.hasRoom(size) {
+		unacknowledgedBytes, _ := c.socket.GetUnacknowledgedBytes() // The next write returns any error again.
+		c.backlog.addSample(c.carrier.now, unacknowledgedBytes+len(c.output))
+	}
+	if len(c.output)+size > maxOutputBytes || size > maxExemptSize && !c.backlog.hasRoom(size) {
+		return false
+	}
+	c.backlog.backlogBytes += size
+	return true
+}
