@@ -29,6 +29,10 @@ Wrong guesses:
   and real nginx still closed one download of 16. BBR took delayed acknowledgments of 33 to 44 ms for the round trip. `TCP_QUICKACK` after each slow read gives 1.2 to 1.9 MB; before the read it does nothing.
   With the last row of the table, all 16 are at 1.25 to 1.34 MB.
 
+- A buffer that `SO_RCVBUF` has locked drops segments inside its window when they need more memory than the kernel expected. The writer then backs off for as long as it was blocked, and flows stalled for 11 to 24 s.
+  Shrinking only closed windows left 59 to 250 drops per run. Never locking, or only after growth, let the kernel's tuning return: 50.5 and 14.7 s in the table's terms.
+  The buffer is therefore locked only during each read, and gets an eighth more room afterwards. A writer on the same host can still lose 2 to 20 segments per run during reads, which it resends at once; at 6 ms there were none.
+
 **Remaining limit.** A third of 1.3 MB in 60 s is 7 kB/s. Below that rate per flow, nginx with BBR still times out: 23 of 32 downloads on the same link, before the last two changes.
 Likewise, a local application with BBR keeps about 0.9 MB in its own send buffer.
 Reading ahead faster than the path drains would only postpone that, and would delay every later byte of the flow.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net/netip"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -89,13 +90,18 @@ func TestWindowBudgetBoundsAllWindows(t *testing.T) {
 	}
 }
 
-func TestGrownWindowCanBeAdvertised(t *testing.T) {
+func TestGrownWindowIsAdvertisedAndUnlocked(t *testing.T) {
 	const size = 1 << 20
 	for _, kind := range []string{"dialed", "accepted"} {
 		pair := openSocketPair(t, kind)
 		callOnLoop(t, pair.loop, func() {
 			socket := pair.socket.(*tcpSocket)
-			socket.resizeReadWindow(size)
+			socket.buffers.roundTrip = time.Second / roundTripsPerWindow
+			socket.buffers.window.recordRead(pair.loop.now.Add(-time.Second), size, true)
+			_, _ = socket.Read([][]byte{{0}})
+			if locks, _ := unix.GetsockoptInt(socket.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK); locks != 0 {
+				t.Errorf("%s: SO_BUF_LOCK = %d after a read, expected 0", kind, locks)
+			}
 			if clamp := requireValue(unix.GetsockoptInt(socket.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP)); clamp < size/2 {
 				t.Errorf("%s: TCP_WINDOW_CLAMP = %d for a window of %d bytes", kind, clamp, size)
 			}

@@ -159,11 +159,11 @@ func (s *tcpSocket) Read(buffers [][]byte) (int, error) {
 		return 0, s.err
 	}
 	isSlow := s.buffers.window.isSlow(s.loop.now)
-	// After the read, the kernel would have advertised the old window again.
-	if window := &s.buffers.window; window.size > 0 {
-		s.resizeReadWindow(window.getNextSize(s.loop.now, s.getRoundTrip))
-	}
+	isLocked := s.lockReadWindow()
 	count, err := s.transfer(unix.SYS_RECVMSG, "recvmsg", buffers, machine.Readable)
+	if isLocked {
+		s.unlockReadWindow()
+	}
 	if count == 0 {
 		return 0, cmp.Or(s.err, err, io.EOF)
 	}

@@ -35,10 +35,13 @@ type kernelBuffers struct {
 	writeBlockedAt machine.Time
 }
 
-// initializeBuffers replaces the kernel's automatic tuning, which takes each large read for a high rate.
+// initializeBuffers leaves the receive buffer to the kernel before Linux 5.14, which cannot unlock it.
 func (s *tcpSocket) initializeBuffers(windowSize int) {
-	s.resizeReadWindow(windowSize)
-	s.limitUnsentBytes(int32(s.loop.poller.windowBudget.getFirstWindow()))
+	budget := &s.loop.poller.windowBudget
+	if unlockBuffers(s.fd) == nil {
+		s.buffers.window.size = budget.resizeWindow(0, windowSize)
+	}
+	s.limitUnsentBytes(int32(budget.getFirstWindow()))
 }
 
 // adoptBuffers starts from the window that the handshake advertised. Without ConfigureListener,
@@ -58,19 +61,38 @@ var getMaxLockedWindow = sync.OnceValue(func() int {
 	return min(limit, maxReadWindow) * receiveBufferFactor
 })
 
-func (s *tcpSocket) resizeReadWindow(requested int) {
-	previous, limit := s.buffers.window.size, getMaxLockedWindow()
-	size := s.loop.poller.windowBudget.resizeWindow(previous, requested)
-	if s.buffers.window.size = size; size == previous || min(size, previous) > limit {
-		return
+// lockReadWindow precedes a read, at which the kernel would take the read's size for the rate and enlarge the buffer.
+// It reports whether the caller must call unlockReadWindow. Between reads the buffer must be able to grow:
+// a locked one drops segments inside the window, and their writer then backs off for as long as it was blocked.
+func (s *tcpSocket) lockReadWindow() (isLocked bool) {
+	window := &s.buffers.window
+	if window.size == 0 {
+		return false
 	}
-	_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, int32(size/receiveBufferFactor))
-	// Without automatic tuning, the kernel keeps the clamp of an earlier, smaller buffer.
-	_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, int32(size))
-	if size > limit {
-		// Only automatic tuning can exceed the limit.
-		_ = unlockBuffers(s.fd)
+	if size := window.getNextSize(s.loop.now, s.getRoundTrip); size > window.size || size < window.size && s.isWindowClosed() {
+		window.size = s.loop.poller.windowBudget.resizeWindow(window.size, size)
+		// The kernel would keep the clamp of an earlier, smaller buffer.
+		_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, int32(window.size))
 	}
+	// Only the kernel's tuning can exceed the limit.
+	return window.size <= getMaxLockedWindow() && s.lockReceiveBuffer(window.size) == nil
+}
+
+// unlockReadWindow adds room, so that the window reopens for a segment that was dropped during the read.
+func (s *tcpSocket) unlockReadWindow() {
+	size := s.buffers.window.size
+	_ = s.lockReceiveBuffer(size + size/8 + 2*maxSegmentSize)
+	_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(0))
+}
+
+func (s *tcpSocket) lockReceiveBuffer(size int) error {
+	return setOption(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, int32(size/receiveBufferFactor))
+}
+
+// isWindowClosed relies on the writer's silence before Linux 6.2, which reports every window as zero.
+func (s *tcpSocket) isWindowClosed() bool {
+	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	return err == nil && info.Rcv_wnd == 0 && time.Duration(info.Last_data_recv)*time.Millisecond > s.buffers.roundTrip
 }
 
 func (s *tcpSocket) getRoundTrip() time.Duration {
