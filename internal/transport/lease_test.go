@@ -52,7 +52,7 @@ func TestLargeLossIsRecheckedAfterTheReorderDelay(t *testing.T) {
 			pair.dropLargePacket()
 		}
 		pair.expectLargePackets(t, maxReorderDelay, 1)
-		pair.expectLargePackets(t, maxKeepaliveInterval+pathScanInterval, 1)
+		pair.expectLargePackets(t, maxKeepaliveInterval+recheckInterval, 1)
 		pair.expectLargePackets(t, time.Minute, 0)
 	}
 }
@@ -62,7 +62,7 @@ func TestOvertakenLossIsRecheckedBeforeThePathIsRestricted(t *testing.T) {
 	pair.dropLargePacket()
 	pair.deliverLargePacket()
 	pair.expectLargePackets(t, maxReorderDelay-2*time.Millisecond, 0)
-	pair.expectLargePackets(t, maxKeepaliveInterval+pathScanInterval, 1)
+	pair.expectLargePackets(t, maxKeepaliveInterval+recheckInterval, 1)
 }
 
 func TestLossIsNotRecheckedInAnUndetectedOutage(t *testing.T) {

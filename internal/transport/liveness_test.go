@@ -237,3 +237,15 @@ func TestPauseDuringALinkOutageIsExcludedOnce(t *testing.T) {
 		t.Errorf("the timer has run for %v, expected %v", age, expected)
 	}
 }
+
+func TestWrongClockSampleDoesNotShortenAWait(t *testing.T) {
+	const wait = 5 * time.Second
+	var peer peerState
+	now := machine.Time(time.Hour)
+	// A starved peer has stamped a packet with a time before its arrival.
+	peer.addClockSample(now, convertToTicks(now.Add(-time.Second))-convertToTicks(now))
+	peer.recordAckTime(now, convertToTicks(now))
+	if age := now.Sub(peer.convertToLocalTime(now, convertToTicks(now.Add(-wait)))); age < wait {
+		t.Errorf("a wait of %v converts to %v", wait, age)
+	}
+}
