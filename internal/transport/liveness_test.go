@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/stream"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -247,5 +248,18 @@ func TestWrongClockSampleDoesNotShortenAWait(t *testing.T) {
 	peer.recordAckTime(now, convertToTicks(now))
 	if age := now.Sub(peer.convertToLocalTime(now, convertToTicks(now.Add(-wait)))); age < wait {
 		t.Errorf("a wait of %v converts to %v", wait, age)
+	}
+}
+
+func TestRepairSymbolIsNoTailWhileTheSocketHasMore(t *testing.T) {
+	pair := newIdlePair(t)
+	gateway, flow := pair.gateway.session, pair.gateway.session.flows[0]
+	pair.gateway.socket.isSource = true
+	block := stream.Range{End: wire.Offset(flow.fillSendBuffer(pair.now, 2*wire.MaxSegmentSize))}
+	flow.send.repair.symbols = flow.send.buffer.EncodeRepair(gateway.Resources.pool, block, 1)
+	gateway.sendRepairSymbol(pair.now, gateway.paths[0], flow)
+	pair.deliver(&pair.gateway, &pair.sender, nil)
+	if receive := &pair.sender.session.flows[0].receive; receive.lastDataAt != pair.now || receive.tailOffset != 0 {
+		t.Errorf("tailOffset = %d after the symbol, expected 0", receive.tailOffset)
 	}
 }

@@ -118,12 +118,12 @@ func (s *Session) isLeaseFresh(now machine.Time, path *Path) bool {
 		return true
 	}
 	rtt := s.GetCongestedRTT(now)
-	if monitor := &s.monitor; now.Sub(s.peer.unlistedSince) >= baseDataAge+2*rtt && monitor.outageAt == machine.Never && monitor.outageSince == 0 {
+	if monitor := &s.monitor; now.Sub(s.peer.unlistedSince) >= baseDataAge+rtt && monitor.outageAt == machine.Never && monitor.outageSince == 0 {
 		// The echo brings a new path report, and a new clock sample in case the peer's clock has stopped.
 		monitor.keepaliveAt = now
 	}
 	s.peer.needsPathScan = true
-	return s.hasLease(now, path) && age < min(baseDataAge+2*rtt, evictionBound-rtt)
+	return s.hasLease(now, path) && age < min(baseDataAge+rtt, evictionBound-rtt*3/2)
 }
 
 // canSendAsLastResort reports whether a path that carries no data may carry control frames, because the peer's packets arrive on it.
