@@ -32,7 +32,7 @@ func (s *Session) useOpenCredit(now machine.Time, flow *Flow) bool {
 		return false
 	}
 	if s.credits.limit-s.credits.usedCount <= OpenCreditCount*3/4 {
-		s.SendMessage(now, wire.Message{Kind: wire.MessageRequestCredits})
+		s.SendMessage(now, wire.Message{Kind: wire.MessageRequestCredits, Value: uint64(s.credits.usedCount)})
 	}
 	return s.credits.take()
 }
@@ -43,11 +43,10 @@ func (s *SenderSession) AddOpenCredits(limit uint64) {
 }
 
 // GrantOpenCredits answers wire.MessageRequestCredits. A gateway without room does not answer.
-func (s *Session) GrantOpenCredits(now machine.Time) {
-	if limit := s.credits.usedCount + OpenCreditCount; limit > s.credits.limit {
-		s.credits.limit = limit
-		s.SendMessage(now, wire.Message{Kind: wire.MessageGrantCredits, Value: uint64(limit)})
-	}
+// usedCount is the sender's, because some of its opens may never arrive.
+func (s *Session) GrantOpenCredits(now machine.Time, usedCount uint64) {
+	s.credits = openCredits{limit: OpenCreditCount}
+	s.SendMessage(now, wire.Message{Kind: wire.MessageGrantCredits, Value: usedCount + OpenCreditCount})
 }
 
 // HasOpenCredit reports whether the application has already been told of success, so that a refusal would be a reset.

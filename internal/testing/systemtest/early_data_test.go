@@ -99,3 +99,17 @@ func TestEarlyDataIsNotRepeatedAtAnotherGateway(t *testing.T) {
 		n.require(f.isEnded() && (f.gateway == nil || f.gateway == paused), "expected an end at the paused gateway: %v", f)
 	})
 }
+
+func TestOpensLostInAnOutageKeepNoCredit(t *testing.T) {
+	cluster{}.runEarlyDataTest(t, 0, func(n *network, user *userNode) {
+		user.changeAddress(maxStall)
+		user.allowFailures(0)
+		for range transport.OpenCreditCount {
+			user.openEarlyFlow(planUpload(500))
+		}
+		n.world.RunFor(3 * maxStall)
+		user.openEarlyFlow(planUpload(500)).expectSuccess(maxStall)
+		f := user.openEarlyFlow(planUpload(500))
+		f.waitUntil(3*longLinkDelay, "the response", func() bool { return f.client.readBytes == f.origin.writeBytes })
+	})
+}
