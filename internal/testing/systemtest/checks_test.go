@@ -69,7 +69,7 @@ func (f *flow) checkResult() {
 			"false report of success: %v", f)
 		return
 	}
-	isRefused := !result.Opened && (result.Reason == f.plan.refusal || result.Reason == wire.ReasonOverloaded)
+	isRefused := (!result.Opened || f.isEarly && f.origin.socket == nil) && (result.Reason == f.plan.refusal || result.Reason == wire.ReasonOverloaded)
 	isReset := f.client.isResetByScript() || f.origin.isResetByScript()
 	n.require(isRefused || isReset || f.startTime <= f.user.failuresAllowedUntil, "failure without a cause: %v", f)
 }

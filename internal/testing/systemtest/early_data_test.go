@@ -36,6 +36,7 @@ func (f earlyFlow) HandleFlowClosed(now machine.Time, result transport.FlowResul
 // openEarlyFlow attaches the client at once, or with FastOpen when the sender reports success.
 func (u *userNode) openEarlyFlow(plan flowPlan) *flow {
 	f := earlyFlow{u.addFlow(plan)}
+	f.isEarly = true
 	u.host.Post(func(now machine.Time) {
 		if f.handle = u.sender.Open(now, f.getTarget(), f); !u.usesFastOpen {
 			f.handle.Attach(now, f.connectClient())

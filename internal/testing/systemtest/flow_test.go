@@ -44,6 +44,8 @@ type flow struct {
 	client, origin application
 	senderProcess  *simulation.Process
 	handle         *sender.Flow
+	// isEarly is set if a refusal reaches the client as a reset.
+	isEarly bool
 	// gateway serves the flow. dialingGateways adds those from which its open was withdrawn.
 	gateway         *deployment.Gateway
 	dialingGateways []*deployment.Gateway
@@ -91,7 +93,7 @@ func (n *network) dialOrigin(source *deployment.Gateway, target wire.Target, don
 }
 
 func (f *flow) HandleFlowOpened(now machine.Time, handle *transport.Flow) {
-	f.network.require(f.origin.socket != nil && f.client.socket == nil && f.result == nil, "false report of a connection: %v", f)
+	f.network.require((f.origin.socket != nil || f.user.usesFastOpen) && f.client.socket == nil && f.result == nil, "false report of a connection: %v", f)
 	local, remote := simulation.NewSocketPair(f.senderProcess, f.network.applications, simulation.SocketConfig{})
 	f.client.startScript(remote)
 	handle.Attach(now, senderSocket{local, f})

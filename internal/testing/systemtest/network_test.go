@@ -62,6 +62,7 @@ type network struct {
 	users        []*userNode
 	flows        []*flow
 	addressCount uint16
+	usesFastOpen bool
 	monitor      datagramMonitor
 	impairment   impairment
 	readBuffer   [transferSize]byte

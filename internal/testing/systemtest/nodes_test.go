@@ -94,7 +94,7 @@ func (n *network) addUser(config link.Config, routes ...sender.Route) *userNode 
 	config.Address = n.allocateAddress(roleUser)
 	credential, err := identity.IssueCredential(n.deployment.RootKey, wire.UserID(n.random.Uint64()), n.entropy)
 	n.requireNoError(err)
-	u := &userNode{node: node{network: n, link: config}, label: hostile.User{Index: uint32(len(n.users))}, credential: credential, routes: routes}
+	u := &userNode{usesFastOpen: n.usesFastOpen, node: node{network: n, link: config}, label: hostile.User{Index: uint32(len(n.users))}, credential: credential, routes: routes}
 	n.users = append(n.users, u)
 	u.restartSender()
 	return u

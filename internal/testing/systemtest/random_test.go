@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/testing/hostile"
@@ -25,6 +26,20 @@ func TestRandomFaults(t *testing.T) {
 	runSeeds(t, 300, func(t *testing.T, seed uint64) { runRandomNetwork(t, seed) })
 }
 
+func TestRandomFaultsWithEarlyDataAndLittleMemory(t *testing.T) {
+	runSeeds(t, 60, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed, gatewayCount: 2, limits: gateway.Limits{MemoryBytes: 512 << 10}})
+		n.usesFastOpen = n.drawChance(0.5)
+		n.runRandomFaults(func(user *userNode) {
+			if n.usesFastOpen || n.drawChance(0.5) {
+				user.openEarlyFlow(n.drawPlan())
+			} else {
+				user.openFlow(n.drawPlan())
+			}
+		})
+	})
+}
+
 func TestSameSeedGivesSameTrace(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		first, second, other := runRandomNetwork(t, seed), runRandomNetwork(t, seed), runRandomNetwork(t, seed+1)
@@ -37,6 +52,11 @@ func TestSameSeedGivesSameTrace(t *testing.T) {
 // runRandomNetwork derives a network, its flows and its faults from seed, runs it and returns its trace digest.
 func runRandomNetwork(t *testing.T, seed uint64) uint64 {
 	n := newNetwork(t, networkConfig{seed: seed, gatewayCount: 1 + int(seed%5/4), shardCount: 1 + int(seed%3)})
+	n.runRandomFaults(func(user *userNode) { user.openFlow(n.drawPlan()) })
+	return n.monitor.digest
+}
+
+func (n *network) runRandomFaults(openFlow func(*userNode)) {
 	drawProbability := func() float64 { return drawOne(n, 0, 0, 0.002, 0.01) }
 	n.impairment = impairment{drawProbability(), drawProbability(), drawProbability(), drawProbability(), drawProbability(), drawProbability()}
 	n.logEvent("impairment %+v", n.impairment)
@@ -45,7 +65,7 @@ func runRandomNetwork(t *testing.T, seed uint64) uint64 {
 		user := n.addUser(n.drawLink(4*wire.Mbit, 20*wire.Mbit))
 		n.logEvent("%v: %v NAT", user, user.link.NAT.Kind)
 		for range drawBetween(n, 3, 8) {
-			n.world.Schedule(drawBetween(n, 0, faultPeriod), func(machine.Time) { user.openFlow(n.drawPlan()) })
+			n.world.Schedule(drawBetween(n, 0, faultPeriod), func(machine.Time) { openFlow(user) })
 		}
 	}
 	injector := faultInjector{network: n, outages: map[*userNode]time.Duration{}}
@@ -59,7 +79,6 @@ func runRandomNetwork(t *testing.T, seed uint64) uint64 {
 	}
 	n.waitUntil(3*time.Minute, "the end of all flows", n.areFlowsEnded)
 	n.expectNoLeak()
-	return n.monitor.digest
 }
 
 // expectNoLeak waits until the nodes have released the sockets and buffers of ended flows.
