@@ -63,6 +63,3 @@ func (s *session) redirectUser(now machine.Time) {
 func (p *userPlacement) wasRefused(now machine.Time) bool {
 	return now.Sub(p.refusedAt) < adviceInterval
 }
-
-// redirectRefusedUser makes the housekeeping of the next seconds call redirectUser.
-func (s *session) redirectRefusedUser(now machine.Time) { s.placement.refusedAt = now }

@@ -2,7 +2,6 @@ package wire
 
 import (
 	"encoding/binary"
-	"net/netip"
 )
 
 // OptionTag identifies an optional field within one kind of message. Optional fields follow
@@ -25,14 +24,6 @@ func AppendUintOption(buffer []byte, tag OptionTag, value uint64) []byte {
 	}
 	var encoded [binary.MaxVarintLen64]byte
 	return AppendBytesOption(buffer, tag, binary.AppendUvarint(encoded[:0], value))
-}
-
-// AppendAddressOption appends address, unless it is the zero value.
-func AppendAddressOption(buffer []byte, tag OptionTag, address netip.AddrPort) []byte {
-	if !address.IsValid() {
-		return buffer
-	}
-	return AppendBytesOption(buffer, tag, AppendAddress(nil, address))
 }
 
 // ReadOption returns the next optional field. The tag is 0 after the last one. If a read

@@ -6,21 +6,17 @@ import (
 )
 
 func TestOptionsRoundTripAndOmitZeroValues(t *testing.T) {
-	address := netip.MustParseAddrPort("[2001:db8::1]:9")
-	encoded := AppendAddressOption(AppendBytesOption(AppendUintOption(nil, 1, 0), 2, ""), 3, netip.AddrPort{})
+	encoded := AppendBytesOption(AppendUintOption(nil, 1, 0), 2, "")
 	if len(encoded) != 0 {
 		t.Fatalf("zero values encode as %x", encoded)
 	}
-	encoded = AppendAddressOption(AppendBytesOption(AppendUintOption(nil, 1, 300), 2, "text"), 3, address)
+	encoded = AppendBytesOption(AppendUintOption(nil, 1, 300), 2, "text")
 	reader := NewReader(append(encoded, 0, 0xff))
 	if tag, value := reader.ReadOption(); tag != 1 || value.ReadVarint() != 300 {
 		t.Errorf("first option has tag %d or a wrong value", tag)
 	}
 	if tag, value := reader.ReadOption(); tag != 2 || string(value.ReadBytes(value.Len())) != "text" {
 		t.Errorf("second option has tag %d or a wrong value", tag)
-	}
-	if tag, value := reader.ReadOption(); tag != 3 || value.ReadAddress() != address {
-		t.Errorf("third option has tag %d or a wrong value", tag)
 	}
 	if tag, _ := reader.ReadOption(); tag != 0 || reader.Err() != nil {
 		t.Errorf("padding reads as tag %d, error %v", tag, reader.Err())

@@ -37,12 +37,15 @@ func hashAddress(address netip.AddrPort) addressGroup {
 	return addressGroup(binary.BigEndian.Uint64(digest[:]))
 }
 
-func getPrefixGroup(ip netip.Addr) addressGroup {
-	bits := ipv6PrefixBits
+func getGroupPrefix(ip netip.Addr) netip.Prefix {
 	if ip.Is4() {
-		bits = ipv4PrefixBits
+		return netip.PrefixFrom(ip, ipv4PrefixBits).Masked()
 	}
-	return hashAddress(netip.AddrPortFrom(netip.PrefixFrom(ip, bits).Masked().Addr(), 0))
+	return netip.PrefixFrom(ip, ipv6PrefixBits).Masked()
+}
+
+func getPrefixGroup(ip netip.Addr) addressGroup {
+	return hashAddress(netip.AddrPortFrom(getGroupPrefix(ip).Addr(), 0))
 }
 
 func (r *Registry) getGroup(address netip.AddrPort) addressGroup {

@@ -1,7 +1,6 @@
 package registry
 
 import (
-	"net/netip"
 	"regexp"
 
 	"lirra.example/lirra/internal/discovery"
@@ -16,15 +15,11 @@ func (r *Relay) RecordFailure() { r.failureCount.Add(1) }
 
 // ListRelays describes the registered relays for the operator.
 func (r *Registry) ListRelays(now machine.Time) []discovery.RelayReport {
-	const ipv4PrefixBits, ipv6PrefixBits = 24, 48
 	reports := make([]discovery.RelayReport, len(r.relays))
 	for index, relay := range r.relays {
-		snapshot, address, prefixBits := relay.State.GetSnapshot(now), relay.Address.Addr(), ipv6PrefixBits
-		if address.Is4() {
-			prefixBits = ipv4PrefixBits
-		}
+		snapshot := relay.State.GetSnapshot(now)
 		reports[index] = discovery.RelayReport{
-			ID: relay.ID.String(), Gateway: r.config.Gateway, Prefix: netip.PrefixFrom(address, prefixBits).Masked(),
+			ID: relay.ID.String(), Gateway: r.config.Gateway, Prefix: getGroupPrefix(relay.Address.Addr()),
 			Version: versionPattern.FindString(relay.registration.Version), Reachability: relay.getReachability().String(),
 			RelayCount: 1, Load: snapshot.Load, Capacity: max(snapshot.Capacity, snapshot.Load), FailureCount: relay.failureCount.Load(),
 		}
