@@ -46,10 +46,7 @@ type MemoryAccount struct{ sendBytes, receiveBytes atomic.Int64 }
 func (s *Session) SetMemoryAccount(account *MemoryAccount) { s.memory = account }
 
 func (s *Session) getShareBytes(share memoryShare) int64 {
-	limit := int64(maxSenderUserBytes)
-	if s.isGateway() {
-		limit = maxGatewayUserBytes
-	}
+	limit := s.traits.maxUserBytes
 	// A read or a segment may straddle a chunk boundary.
 	return min(s.Resources.getFreeBytes(), limit)*int64(share)/int64(reorderingShare) - 2*stream.ChunkSize
 }

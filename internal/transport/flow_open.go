@@ -69,7 +69,7 @@ func (f *Flow) startSending() {
 
 // markAccepted records, at the sender, evidence that the origin has accepted.
 func (f *Flow) markAccepted() {
-	if !f.isAccepted && !f.session.isGateway() {
+	if !f.isAccepted && !f.session.traits.acceptsFlows {
 		f.isAccepted, f.session.wasLastOpenRefused = true, false
 		f.confirmState(1)
 		f.requestProcessing()
@@ -79,7 +79,7 @@ func (f *Flow) markAccepted() {
 // retireFlowID reports whether id is new at the gateway, and rejects it from now on.
 func (s *Session) retireFlowID(now machine.Time, id wire.FlowID) bool {
 	idRange := stream.Range{Start: wire.Offset(id), End: wire.Offset(id) + 1}
-	if !s.isGateway() || s.seenFlowIDs.Contains(idRange) {
+	if !s.traits.acceptsFlows || s.seenFlowIDs.Contains(idRange) {
 		return false
 	}
 	// Each gap, and each flow here, corresponds to a flow that the sender still holds or has just ended.
@@ -102,7 +102,7 @@ func (s *Session) findOrCreateFlow(now machine.Time, id wire.FlowID) *Flow {
 }
 
 func (s *Session) handleOpen(now machine.Time, open wire.Open) {
-	if flow := s.findOrCreateFlow(now, open.Flow); flow != nil && s.isGateway() && !flow.hasOpenArrived {
+	if flow := s.findOrCreateFlow(now, open.Flow); flow != nil && s.traits.acceptsFlows && !flow.hasOpenArrived {
 		flow.hasOpenArrived, flow.hasOpenCredit = true, open.HasCredit && s.credits.take()
 		flow.setNetwork(open.Target.Network)
 		s.Acceptor.HandleOpen(now, flow, open.Target)

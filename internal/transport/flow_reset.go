@@ -37,7 +37,7 @@ func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
 		return
 	}
 	f.isResetByPeer = true
-	if reason == wire.ReasonOverloaded && !f.session.isGateway() {
+	if reason == wire.ReasonOverloaded && !f.session.traits.acceptsFlows {
 		f.session.wasLastOpenRefused = true
 	}
 	if reason != wire.ReasonConnectionReset || !f.isAccepted || f.datagrams != nil || f.pendingReset != wire.ReasonNone {

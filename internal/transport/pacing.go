@@ -56,7 +56,7 @@ func (f *Flow) getDemand(now machine.Time) demand {
 			result.queuedAt = send.queuedAt
 		}
 		maxQueueDelay := shortQueueDelay
-		if send.isInitialExchange() && f.session.isGateway() {
+		if send.isInitialExchange() && f.session.traits.sendsResponses {
 			maxQueueDelay = firstResponseQueueDelay
 		}
 		result.maxQueueDelay = max(maxQueueDelay*shortMessageSize/time.Duration(max(send.getMessageSize(), shortMessageSize)), bulkQueueDelay)

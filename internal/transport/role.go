@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -35,6 +36,41 @@ type role interface {
 	IsLinkSilent() bool
 }
 
+// roleTraits holds the differences between the two ends that need no state.
+type roleTraits struct {
+	// initialRate is the first estimate of the user's link in the sending direction.
+	initialRate wire.Rate
+	// maxUserBytes bounds one user's flow buffers.
+	maxUserBytes int64
+	// acceptsFlows is set at the end that answers opens.
+	acceptsFlows bool
+	// reportsDelivery measures the delivered offset continually, instead of once after the FIN.
+	reportsDelivery bool
+	// batchesWrites postpones the small socket writes of a long transfer.
+	batchesWrites bool
+	// withholdsFin gives a half-closed socket no EOF before its own bytes are delivered.
+	withholdsFin bool
+	// sendsResponses selects the priority and redundancy of responses instead of requests.
+	sendsResponses bool
+	// measuresLoop is set if the event loop has enough sessions to tell its own delay from theirs.
+	measuresLoop bool
+	// followsRateHints paces each path at the rate that the peer reports.
+	followsRateHints bool
+	// probesIdlePaths makes an outage suspect the paths without outstanding packets too.
+	probesIdlePaths bool
+}
+
+var (
+	senderTraits = roleTraits{
+		initialRate: congestion.InitialUplinkRate, maxUserBytes: maxSenderUserBytes,
+		withholdsFin: true, followsRateHints: true, probesIdlePaths: true,
+	}
+	gatewayTraits = roleTraits{
+		initialRate: congestion.InitialDownlinkRate, maxUserBytes: maxGatewayUserBytes,
+		acceptsFlows: true, reportsDelivery: true, batchesWrites: true, sendsResponses: true, measuresLoop: true,
+	}
+)
+
 // SenderSession is a sender's end of a session. It opens paths and flows, and runs the liveness state machine.
 type SenderSession struct {
 	Session
@@ -44,7 +80,7 @@ type SenderSession struct {
 // NewSenderSession returns a session without paths.
 func NewSenderSession(now machine.Time, config Config) *SenderSession {
 	s := &SenderSession{liveness: liveness{watermark: now, resumedAt: now}}
-	s.initialize(now, config, s)
+	s.initialize(now, config, s, &senderTraits)
 	s.monitor.keepaliveAt = now.Add(s.drawJitter(maxKeepaliveInterval))
 	return s
 }
@@ -65,7 +101,7 @@ type gatewaySession struct {
 // NewGatewaySession returns a session without paths. config must have an Acceptor.
 func NewGatewaySession(now machine.Time, config Config) *Session {
 	s := &gatewaySession{watermark: watermarkCache{announceAt: machine.Never}}
-	s.initialize(now, config, s)
+	s.initialize(now, config, s, &gatewayTraits)
 	return &s.Session
 }
 
