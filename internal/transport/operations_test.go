@@ -139,12 +139,21 @@ func (s *scriptedSession) readSize(maxShift int) uint64 {
 func (s *scriptedSession) openFlow(network wire.Network) *scriptedFlow {
 	flow := &scriptedFlow{network: network}
 	flow.ends[0] = NewFlow(s.now, wire.Target{Network: flow.network, Port: uint16(len(s.flows))}, flow, &Counters{})
-	if s.flows = append(s.flows, flow); flow.network == wire.NetworkTCP && s.readChoice(2) == 0 {
-		flow.sockets[0].availableBytes = int(s.readSize(8))
-		flow.HandleFlowOpened(s.now, flow.ends[0])
+	if s.flows = append(s.flows, flow); network == wire.NetworkTCP {
+		s.writeEarlyData(flow)
 	}
 	s.sender.session.AddFlow(s.now, flow.ends[0])
 	return flow
+}
+
+// writeEarlyData may give flow bytes that a proxy has read, further bytes or an EOF in its socket, and the socket itself.
+func (s *scriptedSession) writeEarlyData(flow *scriptedFlow) {
+	socket, earlyData := &flow.sockets[0], make([]byte, s.readChoice(2)*int(s.readSize(4)))
+	socket.availableBytes, socket.hasEOF = len(earlyData)+s.readChoice(2)*int(s.readSize(8)), s.readChoice(3) == 0
+	_, _ = socket.Read([][]byte{earlyData})
+	if flow.ends[0].SetEarlyData(earlyData); s.readChoice(2) == 0 {
+		flow.HandleFlowOpened(s.now, flow.ends[0])
+	}
 }
 
 // runFor advances both ends. It drops the packets of an end whose bit is set in lossMask.
