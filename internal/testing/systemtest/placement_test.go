@@ -246,3 +246,28 @@ func TestUsersReturnToARestartedGatewayWithOneLookupEach(t *testing.T) {
 		n.require(userCount > 0 && replica.LookupCount <= userCount*11/10, "%d users made %d lookups", userCount, replica.LookupCount)
 	})
 }
+
+// The users of two gateways open twice the flow limit within 2 s, beside two idle gateways.
+func TestRefusalsCauseNoLookupStampede(t *testing.T) {
+	const userCount = 400
+	if testing.Short() {
+		t.Skip("a smaller cell may exceed the rate")
+	}
+	runFleetTest(t, networkConfig{gatewayCount: 4, regionCount: 1, limits: gateway.Limits{MaxFlowCount: userCount / 2}}, 100, userCount, func(n *network) {
+		replica, maxCount := n.deployment.Directories[0], 0
+		for _, user := range n.users {
+			if user.listHomeGateways(1)[0].ID <= 2 {
+				n.world.Schedule(drawBetween(n, 0, 2*time.Second), func(machine.Time) { user.openFlow(idlePlan) })
+			}
+		}
+		for range 12 {
+			replica.LookupCount = 0
+			n.world.RunFor(time.Second)
+			maxCount = max(maxCount, replica.LookupCount)
+		}
+		rate := float64(maxCount) / float64(len(n.users))
+		if n.logEvent("up to %.3f lookups per user and second", rate); rate == 0 || rate > 0.033 {
+			n.t.Error("expected some, and at most 0.033")
+		}
+	})
+}
