@@ -33,17 +33,25 @@ func (w *Window) StartLookup(now machine.Time) {
 	}
 }
 
-// AttachProvisionally attaches public candidates of the given age in parallel, if the window has no members.
-// The candidates of the next lookup replace them, because public relays are scarce.
+// AttachProvisionally starts an empty window from public candidates of the given age. Public relays are
+// scarce, so it tries them only until one delivers, and the candidates of the next lookup replace them.
 func (w *Window) AttachProvisionally(now machine.Time, candidates []discovery.Candidate, age time.Duration) {
 	if len(w.members) > 0 {
 		return
 	}
-	count := min(w.Policy.GetSize().Min+int(age/agePerExtraAttach), maxMemberCount-reconnectBatchSize, len(candidates))
-	w.cache.candidates, w.deadline = slices.Clone(candidates[:count]), now
-	for range count {
+	w.cache.candidates, w.cache.isProvisional, w.deadline = slices.Clone(candidates), true, now
+	// The first reconnect round adds reconnectBatchSize more.
+	for range min(reconnectBatchSize/2+int(age/agePerExtraAttach), maxMemberCount-2*reconnectBatchSize) {
 		w.admitCandidate(now, false)
 	}
+}
+
+// discardProvisionalCandidates follows the end of a reconnect, and precedes a new batch.
+func (w *Window) discardProvisionalCandidates() {
+	if !w.cache.isProvisional {
+		return
+	}
+	w.cache.candidates, w.cache.isProvisional = nil, false
 	for _, member := range w.members {
 		member.skippedCount = math.MaxInt
 	}

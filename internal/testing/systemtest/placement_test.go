@@ -271,3 +271,16 @@ func TestRefusalsCauseNoLookupStampede(t *testing.T) {
 		}
 	})
 }
+
+func TestOneLiveStandbyCandidateSuffices(t *testing.T) {
+	cluster{gatewayCount: 2, relayCount: 26}.runTest(t, func(n *network, user *userNode) {
+		killed := user.openIdleFlow().gateway
+		user.allowFailures(time.Hour)
+		n.deployment.Directories[0].Process.Kill()
+		killed.Process.Kill()
+		for _, r := range slices.DeleteFunc(slices.Clone(n.relays), func(r *relayNode) bool { return r.getStatus().Gateway == killed.ID })[1:] {
+			r.process.Kill()
+		}
+		user.openFlow(planDownload(100)).expectSuccess(5 * time.Second)
+	})
+}
