@@ -75,7 +75,7 @@ const (
 	// ipv6OnlyFactor applies to a relay that most senders can reach only if they have IPv6.
 	ipv6OnlyFactor = 3
 	// maxTraversalWeight spreads traversals over relays, because a fast one's NAT has no more room for probes than a slow one's.
-	maxTraversalWeight = float64(2 * wire.Mbit)
+	maxTraversalWeight = float64(400 * wire.Kbit)
 )
 
 // getFactor returns the multiplier of e's weight for sender. It is zero outside of selected.
