@@ -205,3 +205,30 @@ func TestRelaysBehindLongRoundTrips(t *testing.T) {
 		n.require(len(user.listWindowRelays()) >= 6, "the window has %d relays", len(user.listWindowRelays()))
 	})
 }
+
+func TestConeUsersLeaveScarcePublicRelaysToSymmetricUsers(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		n, cone := newNetwork(t, networkConfig{seed: 2 * seed}), buildNATLink(wire.ReachabilityCone, 30*time.Second)
+		n.addHonestRelays(20, buildNATLink(wire.ReachabilityPublic, 0), 300*wire.Kbit)
+		n.addHonestRelays(100, cone, 300*wire.Kbit)
+		for range 2 {
+			n.addUser(cone).openFlow(planDownload(1 << 30))
+		}
+		n.world.RunFor(30 * time.Second)
+		for _, user := range n.users {
+			for _, relay := range user.listWindowRelays() {
+				n.require(relay.link.NAT.Kind != wire.ReachabilityPublic, "%v still uses the public relay %v", user, relay)
+			}
+		}
+	})
+}
+
+func TestBackloggedSymmetricUserTraversesBelowTheRateThreshold(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.addHonestRelays(3, buildNATLink(wire.ReachabilityPublic, 0), 100*wire.Kbit)
+		n.addHonestRelays(16, buildNATLink(wire.ReachabilityCone, 30*time.Second), 2*wire.Mbit)
+		// The public relays would take 140 s.
+		n.addUser(buildNATLink(wire.ReachabilitySymmetric, 30*time.Second)).openFlow(planDownload(5_000_000)).expectSuccess(time.Minute)
+	})
+}
