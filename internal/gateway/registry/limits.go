@@ -28,8 +28,8 @@ const (
 )
 
 // makeRoom applies the limits fairly: a host that has filled its prefix's
-// share, or a prefix in a full cell, yields to an applicant that has fewer relays.
-func (r *Registry) makeRoom(a *applicant) {
+// share, or a prefix in a full cell, yields to one that has fewer relays.
+func (r *Registry) makeRoom(a *pendingRelay) {
 	var evicted *Relay
 	switch {
 	case r.byID[a.id] != nil:
@@ -47,7 +47,7 @@ func (r *Registry) makeRoom(a *applicant) {
 }
 
 // findRelayOfLargerHost returns a relay of the host with the most relays in a's prefix, or nil if a's host has about as many.
-func (r *Registry) findRelayOfLargerHost(a *applicant) (found *Relay) {
+func (r *Registry) findRelayOfLargerHost(a *pendingRelay) (found *Relay) {
 	countByHost, maxCount := map[netip.Prefix]int{}, 0
 	for _, relay := range r.relays {
 		if relay.group != a.group {

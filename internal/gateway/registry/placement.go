@@ -76,7 +76,7 @@ func NewHomeSelector(manifest *identity.Manifest) func(address netip.AddrPort) w
 func getEqualWeight(*cellView) float64 { return 1 }
 
 // selectSmallestCell returns a cell of a's nearest regions that has the fewest relays, recent placements included.
-func (r *Registry) selectSmallestCell(now machine.Time, cells []*cellView, a *applicant) *cellView {
+func (r *Registry) selectSmallestCell(now machine.Time, cells []*cellView, a *pendingRelay) *cellView {
 	preference := a.Registration.Preference
 	compareCells := func(first, second *cellView) int {
 		return cmp.Or(cmp.Compare(preference.GetRank(first.Region), preference.GetRank(second.Region)), cmp.Compare(first.estimateRelayCount(now), second.estimateRelayCount(now)))
@@ -113,9 +113,9 @@ func (r *Registry) listOpenCells(now machine.Time, ip netip.Addr) []*cellView {
 	})
 }
 
-// placeApplicant returns a's gateway, or zero to refuse it. If isFinal is false,
+// placePendingRelay returns a's gateway, or zero to refuse it. If isFinal is false,
 // that gateway makes the decision.
-func (r *Registry) placeApplicant(now machine.Time, a *applicant) (gateway wire.GatewayID, isFinal bool) {
+func (r *Registry) placePendingRelay(now machine.Time, a *pendingRelay) (gateway wire.GatewayID, isFinal bool) {
 	own := r.fleet.own
 	if current := r.byID[a.id]; current != nil && current.group == a.group {
 		return own.Gateway, true
@@ -140,7 +140,7 @@ func (r *Registry) placeApplicant(now machine.Time, a *applicant) (gateway wire.
 	return target.Gateway, isFinal
 }
 
-func (r *Registry) selectTarget(now machine.Time, cells []*cellView, a *applicant) (target *cellView, isFinal bool) {
+func (r *Registry) selectTarget(now machine.Time, cells []*cellView, a *pendingRelay) (target *cellView, isFinal bool) {
 	relayCount := 0
 	for _, c := range cells {
 		relayCount += c.estimateRelayCount(now)

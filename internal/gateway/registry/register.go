@@ -29,8 +29,8 @@ type handshakeKey struct {
 	token  relaywire.Token
 }
 
-// applicant is a relay whose address and handshake request have been verified.
-type applicant struct {
+// pendingRelay is a relay whose address and handshake request have been verified.
+type pendingRelay struct {
 	*relaywire.Responder
 	id      wire.RelayID
 	address netip.AddrPort
@@ -81,11 +81,11 @@ func (r *Registry) handleRegister(now machine.Time, source netip.AddrPort, packe
 		return false
 	}
 	r.handshakes.put(now, key, nil)
-	r.startHandshake(key, &applicant{address: source, group: group, cookie: packet.Cookie, cookieAge: cookieAge}, bytes.Clone(packet.Handshake))
+	r.startHandshake(key, &pendingRelay{address: source, group: group, cookie: packet.Cookie, cookieAge: cookieAge}, bytes.Clone(packet.Handshake))
 	return true
 }
 
-func (r *Registry) startHandshake(key handshakeKey, a *applicant, request []byte) {
+func (r *Registry) startHandshake(key handshakeKey, a *pendingRelay, request []byte) {
 	r.pendingHandshakeCount++
 	config, seed := r.config, r.entropy.DrawSeed()
 	var err error
@@ -107,13 +107,13 @@ func (r *Registry) startHandshake(key handshakeKey, a *applicant, request []byte
 }
 
 // isReplay reports whether a's handshake was made for another cookie, or before the relay's current registration.
-func (r *Registry) isReplay(now machine.Time, a *applicant) bool {
+func (r *Registry) isReplay(now machine.Time, a *pendingRelay) bool {
 	current := r.byID[a.id]
 	return a.Registration.Cookie != a.cookie || current != nil && getCookieAge(now, a.cookie) > getCookieAge(now, current.registration.Cookie)
 }
 
 // decideRegistration registers a if it belongs in this cell, and returns the verdict.
-func (r *Registry) decideRegistration(now machine.Time, a *applicant) relaywire.Message {
+func (r *Registry) decideRegistration(now machine.Time, a *pendingRelay) relaywire.Message {
 	if r.isBanned(now, a.id, a.address.Addr()) {
 		r.counters.RefusedCount++
 		return relaywire.Message{Kind: relaywire.KindBanned}
@@ -123,7 +123,7 @@ func (r *Registry) decideRegistration(now machine.Time, a *applicant) relaywire.
 		return relaywire.Message{Kind: relaywire.KindDuplicateKey}
 	}
 	r.makeRoom(a)
-	target, isFinal := r.placeApplicant(now, a)
+	target, isFinal := r.placePendingRelay(now, a)
 	if target == 0 {
 		r.counters.RefusedCount++
 		return relaywire.Message{Kind: relaywire.KindRefused}
@@ -147,7 +147,7 @@ func (r *Registry) decideRegistration(now machine.Time, a *applicant) relaywire.
 }
 
 // findOrCreateRelay keeps the Relay, and with it all paths, if only the keys change.
-func (r *Registry) findOrCreateRelay(now machine.Time, a *applicant) *Relay {
+func (r *Registry) findOrCreateRelay(now machine.Time, a *pendingRelay) *Relay {
 	if current := r.byID[a.id]; current != nil {
 		if current.Address == a.address && current.registration.Instance == a.Registration.Instance && current.registration.Rate == a.Registration.Rate {
 			return current
