@@ -50,16 +50,16 @@ func (s *session) redirectUser(now machine.Time) {
 	}
 	if p.wasRefused(now) {
 		activity = placement.ActivityRefused
-	} else if s.IsBusy() && now.Sub(s.openedAt) < adviceInterval {
+	} else if s.IsBusy() && now.Sub(s.openedAt) < statusInterval {
 		activity = placement.ActivityBusy
 	}
 	if cause, isRedirected := s.shard.gateway.registry.Redirector.CheckUser(now, &p.user, activity, s.Random); isRedirected {
-		p.redirectAt = now.Add(adviceInterval << min(p.redirectCount, maxRedirectDoublings))
+		p.redirectAt = now.Add(statusInterval << min(p.redirectCount, maxRedirectDoublings))
 		p.redirectCount++
 		s.SendMessage(now, wire.Message{Kind: wire.MessageRedirect, Value: uint64(cause)})
 	}
 }
 
 func (p *userPlacement) wasRefused(now machine.Time) bool {
-	return now.Sub(p.refusedAt) < adviceInterval
+	return now.Sub(p.refusedAt) < statusInterval
 }

@@ -34,8 +34,8 @@ type Observation struct {
 
 // Decision is a Policy's result for one member.
 type Decision struct {
-	// Verdict evicts the relay unless it is PathOpen.
-	Verdict wire.PathCloseReason
+	// CloseReason evicts the relay unless it is PathOpen.
+	CloseReason wire.PathCloseReason
 	// NeedsReceipt asks for a receipt although the path is healthy.
 	NeedsReceipt bool
 }
@@ -68,8 +68,8 @@ func (Adaptive) Review(observation Observation) Decision {
 	case !observation.HasFailed:
 		return Decision{}
 	case observation.ReceiptAge < receiptValidity:
-		return Decision{Verdict: wire.PathBlackhole}
+		return Decision{CloseReason: wire.PathBlackhole}
 	default:
-		return Decision{Verdict: wire.PathDead}
+		return Decision{CloseReason: wire.PathDead}
 	}
 }

@@ -48,11 +48,11 @@ func TestTableKeepsOnlyTheIDsOfExpiredRecords(t *testing.T) {
 
 func TestQuarantineFollowsARelayToAnotherCell(t *testing.T) {
 	now := machine.Time(time.Hour)
-	for verdict, expected := range map[wire.PathCloseReason]bool{wire.PathBlackhole: true, wire.PathDead: true, wire.PathDetached: false} {
+	for reason, expected := range map[wire.PathCloseReason]bool{wire.PathBlackhole: true, wire.PathDead: true, wire.PathDetached: false} {
 		w := New(Config{Policy: Adaptive{}, Relays: &RelayTable{}}, 2)
-		w.Relays.addEviction(now, 1, 7, verdict, false)
+		w.Relays.addEviction(now, 1, 7, reason, false)
 		if actual := w.isQuarantined(now.Add(time.Second), 7); actual != expected {
-			t.Errorf("%v: isQuarantined = %t, expected %t", verdict, actual, expected)
+			t.Errorf("%v: isQuarantined = %t, expected %t", reason, actual, expected)
 		}
 	}
 }

@@ -133,12 +133,12 @@ type datagramMonitor struct {
 	packets map[packetIdentity]bool
 	// extraCounts counts, by checksum, the datagrams that the impaired network added. They are not a user's traffic.
 	extraCounts map[uint32]int
-	// bystanderCredit is, per forged source, the bytes sent in its name minus the bytes sent to it.
-	bystanderCredit map[netip.AddrPort]int
+	// forgedSourceCredit is, per forged source, the bytes sent in its name minus the bytes sent to it.
+	forgedSourceCredit map[netip.AddrPort]int
 }
 
 func newDatagramMonitor() datagramMonitor {
-	return datagramMonitor{packets: map[packetIdentity]bool{}, extraCounts: map[uint32]int{}, bystanderCredit: map[netip.AddrPort]int{}}
+	return datagramMonitor{packets: map[packetIdentity]bool{}, extraCounts: map[uint32]int{}, forgedSourceCredit: map[netip.AddrPort]int{}}
 }
 
 func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []byte) {
@@ -152,9 +152,9 @@ func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []b
 	}
 	route, err := wire.ParseRoute(datagram)
 	switch sourceRole, destinationRole := getRole(source), getRole(destination); {
-	case destinationRole == roleBystander:
-		m.bystanderCredit[destination] -= len(datagram)
-		n.require(err != nil && m.bystanderCredit[destination] >= 0, "amplification: %v sent %d bytes of type %#x to a forged source",
+	case destinationRole == roleForgedSource:
+		m.forgedSourceCredit[destination] -= len(datagram)
+		n.require(err != nil && m.forgedSourceCredit[destination] >= 0, "amplification: %v sent %d bytes of type %#x to a forged source",
 			source, len(datagram), datagram[0])
 	case err != nil:
 	case sourceRole == roleRelay && destinationRole != roleGateway && destinationRole != roleUser, sourceRole != roleRelay && destinationRole != roleRelay:

@@ -48,7 +48,7 @@ func TestDegradedGatewayKeepsThePromises(t *testing.T) {
 	runDegradedSeeds(t, 200, func(t *testing.T, seed uint64) *network { return newNetwork(t, networkConfig{seed: seed}) })
 }
 
-// Outages and lost sessions keep verdicts from being reached or delivered.
+// Outages and lost sessions keep evictions from being decided or reported.
 func TestDegradedGatewayWithBlackholes(t *testing.T) {
 	runDegradedSeeds(t, 200, func(t *testing.T, seed uint64) *network { return newNetworkWithBlackholes(t, seed, 0, 150, 300, 700) })
 }

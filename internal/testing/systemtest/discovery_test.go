@@ -36,7 +36,7 @@ func TestPushIsReportedBrokenAfterTheLastRelay(t *testing.T) {
 	})
 }
 
-// A redraw retires the relay that delivers least, which can be a blackhole that has no verdict yet.
+// A redraw retires the relay that delivers least, which can be a blackhole that is not yet evicted.
 func TestRedrawnBlackholeGetsNoDataWhenItReturns(t *testing.T) {
 	behavior := dropEverything
 	behavior.MinAffectedSize = 700

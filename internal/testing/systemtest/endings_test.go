@@ -168,7 +168,7 @@ func TestPathsRecoverSoonAfterFrequentAddressChanges(t *testing.T) {
 	})
 }
 
-// The relays answer at the old address during the pause, which must not excuse them from a renewal.
+// The relays answer at the old address during the pause, which must not cancel their renewal.
 func TestAddressChangeDuringGatewayPauseBreaksNoFlow(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{time.Second, 1500 * time.Millisecond, 2 * time.Second} {

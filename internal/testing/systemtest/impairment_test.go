@@ -51,10 +51,10 @@ func (n *network) filterDatagram(source, destination netip.AddrPort, datagram []
 		copy(garbage, datagram[:n.random.IntN(min(len(datagram), 20))])
 		n.injectExtra(source, destination, garbage)
 	case n.drawChance(faults.forgery):
-		bystander := netip.AddrPortFrom(n.allocateAddress(roleBystander), 1)
-		n.monitor.bystanderCredit[bystander] += len(datagram)
+		forgedSource := netip.AddrPortFrom(n.allocateAddress(roleForgedSource), 1)
+		n.monitor.forgedSourceCredit[forgedSource] += len(datagram)
 		// The forged copy overtakes the original, so that replay protection does not reject it.
-		n.world.Inject(bystander, destination, datagram)
+		n.world.Inject(forgedSource, destination, datagram)
 	}
 	return true
 }

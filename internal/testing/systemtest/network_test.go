@@ -28,8 +28,8 @@ const (
 	roleDirectory
 	roleRelay
 	roleUser
-	// roleBystander has no node. Its addresses appear only as forged sources.
-	roleBystander
+	// roleForgedSource has no node. Its addresses appear only as forged sources.
+	roleForgedSource
 )
 
 func getRole(address netip.AddrPort) role {

@@ -9,14 +9,14 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// findVerdict returns the verdict of the user's last eviction of r, or "".
-func (u *userNode) findVerdict(r *relayNode) (verdict string) {
+// findEvictionReason returns the reason of the user's last eviction of r, or "".
+func (u *userNode) findEvictionReason(r *relayNode) (reason string) {
 	for _, eviction := range u.getStatus().Destinations[0].Evictions {
 		if eviction.Relay == r.String() {
-			verdict = eviction.Verdict
+			reason = eviction.Verdict
 		}
 	}
-	return verdict
+	return reason
 }
 
 func (u *userNode) expectNoEviction() {
@@ -45,7 +45,7 @@ func TestPauseOfBusiestRelay(t *testing.T) {
 		busiest := n.findBusiestRelay()
 		busiest.process.Pause(time.Hour)
 		f.expectSuccess(time.Minute).expectGapAtMost(300 * time.Millisecond)
-		n.waitUntil(5*time.Second, "the verdict dead", func() bool { return f.user.findVerdict(busiest) == "dead" })
+		n.waitUntil(5*time.Second, "the eviction as dead", func() bool { return f.user.findEvictionReason(busiest) == "dead" })
 	})
 }
 
@@ -83,7 +83,7 @@ func TestBlackholeIsFlaggedWithinThreeSeconds(t *testing.T) {
 				n.world.RunFor(time.Second)
 				liar := n.findBusiestRelay()
 				liar.isHostile = true
-				n.waitUntil(6*time.Second, "the verdict blackhole", func() bool { return user.findVerdict(liar) == "blackhole" })
+				n.waitUntil(6*time.Second, "the eviction as blackhole", func() bool { return user.findEvictionReason(liar) == "blackhole" })
 				f.expectSuccess(time.Minute)
 				duration := liar.drops[user.label].evictionDuration
 				n.require(duration <= 3*time.Second, "the blackhole got new data for %v", duration)
@@ -100,7 +100,7 @@ func TestDownloaderEvictsRelayThatDropsOnlyUpstream(t *testing.T) {
 		n.world.RunFor(time.Second)
 		liar := n.findBusiestRelay()
 		liar.isHostile = true
-		n.waitUntil(maxEviction, "the eviction", func() bool { return user.findVerdict(liar) != "" })
+		n.waitUntil(maxEviction, "the eviction", func() bool { return user.findEvictionReason(liar) != "" })
 	})
 }
 
@@ -111,7 +111,7 @@ func TestBlackholeGetsNoDataAfterQuarantine(t *testing.T) {
 	cluster{behavior: behavior, relayRate: 128 * wire.Kbit, relayCount: 3}.runTransferTest(t, 100_000_000, func(n *network, f *flow) {
 		n.relays[0].isHostile = true
 		n.world.RunFor(3 * time.Minute)
-		n.require(f.user.findVerdict(n.relays[0]) != "", "the blackhole was not evicted")
+		n.require(f.user.findEvictionReason(n.relays[0]) != "", "the blackhole was not evicted")
 	})
 }
 

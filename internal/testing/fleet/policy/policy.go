@@ -80,7 +80,7 @@ func (relayAck) PrepareLookup(request discovery.LookupRequest) discovery.LookupR
 
 func (relayAck) Review(observation window.Observation) window.Decision {
 	if observation.ReceiptAge > receiptTimeout {
-		return window.Decision{Verdict: wire.PathDead}
+		return window.Decision{CloseReason: wire.PathDead}
 	}
 	if observation.ReceiptAge < receiptTimeout/2 {
 		// The receipt counts as a confirmation, at both ends.
@@ -116,10 +116,10 @@ func (c *colluder) Review(observation window.Observation) window.Decision {
 	switch {
 	case !c.isGroupMember(observation.Candidate.ID):
 		if c.falseReports.Take(observation.Time, falseReportLimit, 1) {
-			decision.Verdict = wire.PathBlackhole
+			decision.CloseReason = wire.PathBlackhole
 		}
-	case decision.Verdict != wire.PathOpen:
-		decision.Verdict = wire.PathRetired
+	case decision.CloseReason != wire.PathOpen:
+		decision.CloseReason = wire.PathRetired
 	}
 	return decision
 }
