@@ -12,8 +12,8 @@ const (
 	// lossSamplePackets and lossSampleInterval are the least that one loss report covers.
 	lossSamplePackets  = 4
 	lossSampleInterval = 300 * time.Millisecond
-	// pauseMemory is how long after a relay's silence its failures are attributed to that silence.
-	pauseMemory = 4 * time.Second
+	// pauseGracePeriod is how long after a relay's silence its failures are attributed to that silence.
+	pauseGracePeriod = 4 * time.Second
 )
 
 // silenceLimit bounds the seconds in which silence explains a relay's failures. It covers a 4 s pause every minute.
@@ -102,5 +102,5 @@ func (r *Relay) chargeSilence(now machine.Time) {
 }
 
 func (r *Relay) hasRecentSilence(now machine.Time) bool {
-	return now > machine.Time(r.overdueAt.Load()) || now.Sub(machine.Time(r.resumedAt.Load())) < pauseMemory
+	return now > machine.Time(r.overdueAt.Load()) || now.Sub(machine.Time(r.resumedAt.Load())) < pauseGracePeriod
 }

@@ -29,14 +29,9 @@ type Cell struct {
 	// exclusionQuota is the number of further relays that evidence may exclude.
 	exclusionQuota atomic.Int64
 	// settledAt is when failures count as evidence again after a pause or outage of the gateway itself.
-	settledAt      atomic.Int64
-	congestedUntil atomic.Int64
-	updatedAt      machine.Time
-	commonDelay    commonDelay
-	// surchargePercent slows all relays while the gateway's own link is congested.
-	surchargePercent   atomic.Int32
-	commonLossPermille atomic.Int32
-	jitter             atomic.Int64
+	settledAt atomic.Int64
+	updatedAt machine.Time
+	gatewayBottleneck
 }
 
 // Totals sums the usable relays of a cell.
@@ -60,13 +55,6 @@ func (c *Cell) AddRelay(now machine.Time, configuredRate wire.Rate) *Relay {
 // RemoveRelay marks a relay as gone. Sessions stop using it at once.
 func (c *Cell) RemoveRelay(relay *Relay) { relay.removed.Store(true) }
 
-// SetJitter sets the delay that all of the gateway's packets have recently met. They
-// then reach a relay in a burst, whose queue is no sign of a wrong rate.
-func (c *Cell) SetJitter(jitter time.Duration) { c.jitter.Store(int64(jitter)) }
-
-// IsLinkCongested reports whether the cell is slowing all relays for the gateway's own link.
-func (c *Cell) IsLinkCongested() bool { return c.surchargePercent.Load() > 0 }
-
 // Update ages every relay's measurements and returns the cell's totals.
 func (c *Cell) Update(now machine.Time) Totals {
 	c.mutex.Lock()
@@ -89,9 +77,7 @@ func (c *Cell) Update(now machine.Time) Totals {
 		c.settledAt.Store(int64(now.Add(reconnectDuration)))
 	}
 	c.updatedAt = now
-	c.updateCommonLoss()
-	c.updateCongestion(now)
-	c.commonDelay.relayCount.Store(int32(totals.RelayCount))
+	c.updateBottleneck(now, c.relays)
 	c.capacityPerAttachment.Store(int64(totals.Capacity) / int64(max(attachmentCount, 1)))
 	c.exclusionQuota.Store(int64(len(c.relays)/3 - excludedCount))
 	return totals

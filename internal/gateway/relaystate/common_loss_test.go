@@ -41,7 +41,7 @@ func TestSharedLossSlowsTheCellWhileItLasts(t *testing.T) {
 		isSlowed     bool
 	}{{30, false}, {60, true}, {0, false}} {
 		for range 80 {
-			cell.updateSurcharge(phase.lossPermille)
+			cell.updatePacingPenalty(phase.lossPermille)
 		}
 		now = now.Add(time.Minute)
 		if backlog := relay.Charge(now, 1000); (backlog > relay.Pacer.GetRate().GetDuration(1000)) != phase.isSlowed {

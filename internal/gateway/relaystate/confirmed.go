@@ -17,7 +17,7 @@ type confirmedTotal struct {
 }
 
 // GetProvenPacketCount returns how many data packets the relay has delivered on
-// this path, or on one path of each of minAccuserCount users if that is more.
+// this path, or on one path of each of minReporterCount users if that is more.
 func (a *Attachment) GetProvenPacketCount() int {
 	return int(max(a.confirmedCount+a.Outcomes.ConfirmedCount, a.provenPacketCount.Load()))
 }

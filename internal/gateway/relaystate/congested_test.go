@@ -42,10 +42,10 @@ func (c *delayedCell) runFor(duration time.Duration, delayedCount int) {
 	}
 }
 
-// accuseRelay reports whether minAccuserCount accusations exclude the relay at index.
-func (c *delayedCell) accuseRelay(index int) bool {
-	for user := range wire.UserID(minAccuserCount) {
-		c.relays[index].Accuse(c.now, &User{ID: user})
+// reportRelay reports whether minReporterCount reports exclude the relay at index.
+func (c *delayedCell) reportRelay(index int) bool {
+	for user := range wire.UserID(minReporterCount) {
+		c.relays[index].ReportFailure(c.now, &User{ID: user})
 	}
 	return c.relays[index].GetCloseReason(c.now) == wire.PathExcluded
 }
@@ -54,11 +54,11 @@ func TestCellCongestionExcusesOnlyForwardingRelays(t *testing.T) {
 	for delayedCount, isCongested := range map[int]bool{25: false, 100: true} {
 		c := newDelayedCell()
 		c.runFor(time.Minute, delayedCount)
-		if isExcluded := c.accuseRelay(0); isExcluded == isCongested || !c.accuseRelay(1) {
+		if isExcluded := c.reportRelay(0); isExcluded == isCongested || !c.reportRelay(1) {
 			t.Errorf("delayedCount %d: forwarding relay excluded = %t, or the relay without attachments was not excluded", delayedCount, isExcluded)
 		}
-		if c.runFor(reconnectDuration+delayMemory, 0); !c.accuseRelay(0) {
-			t.Errorf("delayedCount %d: accusations are ignored after reconnectDuration", delayedCount)
+		if c.runFor(reconnectDuration+time.Second, 0); !c.reportRelay(0) {
+			t.Errorf("delayedCount %d: reports are ignored after reconnectDuration", delayedCount)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (r *Relay) evaluateUploadReports() {
 			lossyCount++
 		}
 	}
-	r.dropsUploads.Store(lossyCount >= minAccuserCount && 2*lossyCount > len(r.uploadReports))
+	r.dropsUploads.Store(lossyCount >= minReporterCount && 2*lossyCount > len(r.uploadReports))
 }
 
 func (r *Relay) ageUploadReports(now machine.Time) {

@@ -71,7 +71,7 @@ func TestTwoHostileUsersNeitherExcludeNorSlowARelay(t *testing.T) {
 					for index := range c.attachments {
 						if isHostile && index >= honestCount {
 							c.reportOutcomes(index, outcomes)
-							relay.Accuse(c.now, c.users[honestCount+index%2])
+							relay.ReportFailure(c.now, c.users[honestCount+index%2])
 						} else {
 							c.reportOutcomes(index, relaystate.Outcomes{ConfirmedCount: 100})
 						}
@@ -101,12 +101,12 @@ func TestReportsOfManyUsersSlowARelay(t *testing.T) {
 	}
 }
 
-func TestManyAccusersExcludeAMinorityOfRelaysTemporarily(t *testing.T) {
+func TestManyReportersExcludeAMinorityOfRelaysTemporarily(t *testing.T) {
 	c := newTestCell(4*wire.Mbit, 0)
 	c.runFor(10*time.Second, func() {})
 	for index, relay := range c.relays {
-		for accuser := range 50 {
-			relay.Accuse(c.now, &relaystate.User{ID: wire.UserID(50*index + accuser)})
+		for reporter := range 50 {
+			relay.ReportFailure(c.now, &relaystate.User{ID: wire.UserID(50*index + reporter)})
 		}
 	}
 	if snapshot := c.relays[0].GetSnapshot(c.now); !snapshot.Excluded || snapshot.Weight != 0 || c.Update(c.now).RelayCount < len(c.relays)/2 {
@@ -143,7 +143,7 @@ func TestSilenceDoesNotExcuseARelayAfterItsExclusion(t *testing.T) {
 	expectExclusion := func() {
 		t.Helper()
 		for _, user := range c.users {
-			relay.Accuse(c.now, user)
+			relay.ReportFailure(c.now, user)
 		}
 		if verdict := relay.GetCloseReason(c.now); verdict != wire.PathExcluded {
 			t.Fatalf("verdict = %v, expected an exclusion", verdict)
@@ -168,7 +168,7 @@ func TestSilentRelayLosesWeightButIsNotExcluded(t *testing.T) {
 	c.now = c.now.Add(10 * time.Second)
 	relay := c.relays[0]
 	for _, user := range c.users {
-		relay.Accuse(c.now, user)
+		relay.ReportFailure(c.now, user)
 	}
 	if snapshot := relay.GetSnapshot(c.now); !snapshot.Silent || snapshot.Excluded || snapshot.Weight != 0 {
 		t.Errorf("the silent relay is %+v", snapshot)

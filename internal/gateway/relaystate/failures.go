@@ -1,0 +1,106 @@
+package relaystate
+
+import (
+	"sync"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	failureReportLifetime = 90 * time.Second
+	minReporterCount      = 3
+	maxReporterCount      = 32
+	// attachmentsPerReporter raises the number of reporters needed for a popular relay.
+	attachmentsPerReporter = 16
+	initialExclusion       = time.Minute
+	maxExclusionDoublings  = 5
+	// timeoutLifetime covers the probes that separate a path's timeout from its failure report.
+	timeoutLifetime = 2500 * time.Millisecond
+)
+
+// failureReportLimit bounds one user's reports over all relays. An honest
+// user meets a live relay that drops data a few times an hour.
+var failureReportLimit = machine.RateLimit{PerSecond: 1.0 / 120, Burst: 2}
+
+// User is the identity under which all sessions of one credential give evidence.
+type User struct {
+	ID wire.UserID
+
+	mutex   sync.Mutex
+	reports machine.TokenBucket
+}
+
+func (u *User) takeFailureReport(now machine.Time) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.reports.Take(now, failureReportLimit, 1)
+}
+
+type failureHistory struct {
+	// confirmingUsers has one bit set, by hash, for each user who confirmed data.
+	confirmingUsers uint64
+	reports         userReports[struct{}]
+	exclusionCount  int
+}
+
+// ReportFailure records that the relay failed user while other relays delivered, unless a pause explains it.
+// The cell's congestion explains it only for a relay through which packets reach the gateway.
+func (r *Relay) ReportFailure(now machine.Time, user *User) {
+	if r.WasSilent(now) || r.cell.isCongested(now) && r.attachmentCount.Load() > 0 || !user.takeFailureReport(now) {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.failures.reports.removeExpired(now, failureReportLifetime)
+	r.failures.reports.add(now, user.ID, struct{}{}, maxReporterCount)
+	requiredCount := min(max(int(r.attachmentCount.Load())/attachmentsPerReporter, minReporterCount), maxReporterCount)
+	if len(r.failures.reports) >= requiredCount {
+		r.exclude(now)
+	}
+}
+
+func (r *Relay) exclude(now machine.Time) {
+	duration := initialExclusion << min(r.failures.exclusionCount, maxExclusionDoublings)
+	r.failures = failureHistory{exclusionCount: r.failures.exclusionCount}
+	if r.GetCloseReason(now) == wire.PathOpen && r.cell.exclusionQuota.Add(-1) >= 0 {
+		r.failures.exclusionCount++
+		r.excludedUntil.Store(int64(now.Add(duration)))
+		// An exclusion must not refill the time for which silence excuses the relay.
+		r.silenceBudget.Take(now.Add(duration), silenceLimit, silenceLimit.Burst)
+	}
+}
+
+// ReportTimeout records that a data packet of this user is overdue.
+func (a *Attachment) ReportTimeout(now machine.Time) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.timeouts.removeExpired(now, timeoutLifetime)
+	a.timeouts.add(now, a.user.ID, struct{}{}, minReporterCount)
+	a.timeoutCount.Store(int32(len(a.timeouts)))
+}
+
+// ReportConfirmation records that a user confirmed a packet of the size of data.
+func (r *Relay) ReportConfirmation() {
+	if r.timeoutCount.Load() > 0 {
+		r.mutex.Lock()
+		defer r.mutex.Unlock()
+		r.clearTimeouts()
+	}
+}
+
+// isSuspect reports whether data has stopped arriving for several users. Other sessions
+// then need not lose a window each before the reports arrive. It is no reason, so a pause does not excuse it.
+func (r *Relay) isSuspect() bool { return r.timeoutCount.Load() >= minReporterCount }
+
+func (r *Relay) clearTimeouts() {
+	r.timeouts = r.timeouts[:0]
+	r.timeoutCount.Store(0)
+}
+
+func (r *Relay) ageTimeouts(now machine.Time) {
+	if count := len(r.timeouts); count > 0 && now.Sub(r.timeouts[count-1].time) > timeoutLifetime {
+		r.clearTimeouts()
+	}
+}
