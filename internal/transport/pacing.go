@@ -102,6 +102,15 @@ func (s *Session) countInFlightBytes() (byteCount int) {
 
 // getAccessRoom returns how many of flow's packets the access link admits now, or else when to try again.
 func (s *Session) getAccessRoom(now machine.Time, flow *Flow, request demand) (int, machine.Time) {
+	queueLimit := s.rate.access.GetQueueLimit(now, congestion.MaxQueueLimit)
+	if request.maxQueueDelay == bulkQueueDelay {
+		// This omits minBurstPackets, which would delay short messages on a slow link.
+		queueLimit = s.rate.access.GetBulkQueueLimit(now, 2*burstDuration)
+	}
+	room, readyAt := getPacerRoom(now, &s.rate.access.Pacer, request.maxQueueDelay, queueLimit)
+	if room == 0 {
+		return 0, readyAt
+	}
 	inFlightBytes, limit, isUrgent := s.countInFlightBytes(), s.rate.access.GetInFlightLimit(), request.maxQueueDelay >= shortQueueDelay
 	if isUrgent && flow.send.resend.IsEmpty() {
 		limit += max(limit/2, s.rate.access.GetRate().GetByteCount(request.maxQueueDelay))
@@ -116,11 +125,5 @@ func (s *Session) getAccessRoom(now machine.Time, flow *Flow, request demand) (i
 		s.scheduler.isWindowBlocked = true
 		return 0, now.Add(pathRetryInterval)
 	}
-	queueLimit := s.rate.access.GetQueueLimit(now, congestion.MaxQueueLimit)
-	if request.maxQueueDelay == bulkQueueDelay {
-		// This omits minBurstPackets, which would delay short messages on a slow link.
-		queueLimit = s.rate.access.GetBulkQueueLimit(now, 2*burstDuration)
-	}
-	room, readyAt := getPacerRoom(now, &s.rate.access.Pacer, request.maxQueueDelay, queueLimit)
 	return min(room, (limit-inFlightBytes)/congestion.PacketSize), readyAt
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	excessSlotShift = 7 // 17 ms per slot
-	excessSlotCount = 64
+	excessSlotCount = 32
 	// A search for the common excess covers from minSearchSlotCount to maxSearchSlotCount slots.
 	minSearchSlotCount = 4
 	maxSearchSlotCount = 24
@@ -85,7 +85,7 @@ func (p *PathDelay) updateBase(now wire.Ticks, delay int32) {
 }
 
 // CommonDelay separates the delay that all paths of a session share from that of single relays.
-// It holds the least unpredicted delay for each slot of the last second.
+// It holds the least unpredicted delay for each slot of the last half second.
 type CommonDelay struct {
 	slots  [excessSlotCount]excessSlot
 	latest DelayBounds
