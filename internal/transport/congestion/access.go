@@ -40,7 +40,7 @@ const (
 	yieldRoundCount  = 3
 	minYieldDuration = time.Second
 
-	// fairShare is the part of the link that the session paces at beside other traffic. Pauses and overflows leave a little under half.
+	// fairShare is the part of the link that the session paces at beside other traffic. Overflows leave a little under half.
 	fairShare = 0.52
 	// Measurements start at multiples of measureInterval. Sessions with the same clock
 	// thus pause together, and do not take each other for traffic that needs a queue.
@@ -400,8 +400,9 @@ func (a *AccessLink) updateMeasure(now machine.Time, sample AccessSample) {
 		} else {
 			share = min(max(share, fairShare), (fairShare+soleShare)/2)
 		}
-		a.capacity = a.bandwidth.Scale(math.Pow(fairShare/max(share, fairShare/3), measurement.getWeight()) / fairShare)
-		a.measureAt = (now.Add(a.getFeedbackDelay()+a.baseRTT+a.delay)/measureInterval + 1) * measureInterval
+		targetShare := fairShare * (1 + float64(measurement.pauseDuration-minPauseDuration)/float64(measureInterval))
+		a.capacity = a.bandwidth.Scale(math.Pow(targetShare/max(share, fairShare/3), measurement.getWeight()) / fairShare)
+		a.measureAt = (now.Add(a.getFeedbackDelay()+a.baseRTT+2*a.delay)/measureInterval + 1) * measureInterval
 		a.startCompeting(now)
 	}
 }
