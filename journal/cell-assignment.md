@@ -47,8 +47,10 @@ With 12 cells of 333 relays, of which one in 80 is fast, a restarted cell had 0.
 | Variant | Failed probes of all cells | p99 (s) |
 |---|---|---|
 | `327d0ea`, seed 1 | 4.5% | Infinite |
-| Now, five seeds | 0 | 1.90 to 2.27 |
-| Without directories, five seeds | FNFAIL | FNP99 |
+| Seeds 7101 to 7105 | 0 | 1.90 to 2.27 |
+| The same without directories | **One**, in seed 7104 | 1.89 to 2.29 |
+| After the fix below, seeds 7201 to 7205 | 0 | 1.70 to 2.20 |
+| The same without directories | 0 | 1.65 to 2.36 |
 | Seed 7101 (2.20 s) without moving unanswered opens | 4.6% | Infinite |
 | Seed 7101 without the standby | 0 | 2.66 |
 | Without directories after 15 minutes, three gateways, scale 0.36 | 0 | **2.61** |
@@ -68,6 +70,7 @@ On `field.toml` at scale 1, 99.6 to 99.9% of the users were in their nearest reg
 - **An overloaded gateway only shed users.** A refill takes its relays, so it was overloaded exactly when its displaced users should return. The balance was 0.36.
 - **A refill ran to its end whatever the donors' state.** They keep the streams of the users who return. With a pause while the target has much more headroom, the balance in `half-gateways-killed.toml` rose from 0.32 to 0.86.
   The same commit ignores an impairment that most gateways share, which we did not separate.
+- **Eight standby candidates seemed enough after a minute.** In seed 7104 two users of the most loaded standby got no path through theirs, and the other twelve had been discarded. The window now tries all of them until one delivers.
 - **A constant probability of return** left 3 of 646 users away after a minute.
 - **Measuring regions before connecting** missed the 12 s limit at a round trip of 2.5 s. The sender now connects to the first assignment meanwhile, and discards it if another region is nearer.
 - **A failover at every outage.** With 100 senders starting behind one shared queue, the standbys' attaches and five rounds of landmark requests kept the queue at 5 s, and the start did not end in 60 s.
@@ -86,6 +89,9 @@ On `field.toml` at scale 1, 99.6 to 99.9% of the users were in their nearest reg
 | Ranking for redirects took 29 to 43 ms per tick, under a mutex | 12 ns for a user at home at any size. A displaced user costs 27 µs with 1,200 gateways, on a busy machine |
 
 ## Cost
+
+A lookup on a reused connection takes 93 µs instead of 73 to 81 with 400 gateways, because it ranks the cells and draws a second sample. On new connections, which senders use, the 424 µs are within the
+earlier range. The p99 missed its 10 ms in that one run (11 and 12 ms, against medians of 4.6 and 8.6 ms before). Ranking 1,200 cells takes about 10 µs, and rejecting cells without a division gained nothing.
 
 The code grew. The sender's `routing.go` had 195 lines, and the four files that replace it have 490, plus 165 for regions. Ranking, rotation and the hold-down are gone, but the
 standby, moved opens and lookups without a gateway are new. We tried to delete two more rules. Without polling a small cell for a dead gateway's relays, the window stayed short after a failover.

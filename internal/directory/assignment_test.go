@@ -171,3 +171,11 @@ func TestLargeFleetPushesEntriesOnlyWhenNeeded(t *testing.T) {
 		t.Error("the second push did not refill a restarted replica")
 	}
 }
+
+func BenchmarkAssignment(b *testing.B) {
+	f := newFleetFixture(1200, 1)
+	var buffer []byte
+	for user := wire.UserID(0); b.Loop(); user++ {
+		buffer = identitytest.RequireValue(f.cache.AppendLookupResponse(buffer[:0], f.manifest, user, discovery.LookupRequest{}, f.random))
+	}
+}
