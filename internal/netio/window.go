@@ -15,6 +15,9 @@ const (
 	// A window holds the bytes read in batchDuration, up to maxBatchWindow, so that reads are large.
 	batchDuration  = 250 * time.Millisecond
 	maxBatchWindow = 2 << 20
+	// Above fastBatchBytes, a writer sees progress often enough for fastBatchDuration.
+	fastBatchBytes    = 80 << 10
+	fastBatchDuration = time.Second
 	// roundTripsPerWindow lets a window that limits the rate triple, even if half of it is the kernel's overhead.
 	roundTripsPerWindow = 6
 )
@@ -66,7 +69,7 @@ func (w *readWindow) getNextSize(now machine.Time, getRoundTrip func() time.Dura
 		return w.size
 	}
 	w.updateBacklog(now)
-	w.batchLimit = min(w.batchLimit+w.sampleBytes/4, maxBatchWindow)
+	w.batchLimit = min(w.batchLimit+w.sampleBytes/2, maxBatchWindow)
 	size := w.computeSize(elapsed, getRoundTrip())
 	w.sampleBytes = 0
 	return size
@@ -76,7 +79,11 @@ func (w *readWindow) computeSize(elapsed, roundTrip time.Duration) int {
 	countBytes := func(duration time.Duration, limit int) int {
 		return int(min(float64(w.sampleBytes)*duration.Seconds()/elapsed.Seconds(), float64(limit)))
 	}
-	target := max(minReadWindow, countBytes(batchDuration, w.batchLimit), countBytes(roundTripsPerWindow*roundTrip, maxReadWindow))
+	duration := batchDuration
+	if countBytes(batchDuration, maxBatchWindow) > fastBatchBytes {
+		duration = fastBatchDuration
+	}
+	target := max(minReadWindow, countBytes(duration, w.batchLimit), countBytes(roundTripsPerWindow*roundTrip, maxReadWindow))
 	if w.backlogDuration < elapsed/2 {
 		// The writer limited the rate, so the sample is only a lower bound.
 		return max(target, w.size)

@@ -27,7 +27,7 @@ func TestReadWindowFollowsTheRate(t *testing.T) {
 	}{
 		{8_000, time.Millisecond, minReadWindow, minReadWindow},
 		{10_000_000, 300 * time.Millisecond, 6_000_000, maxReadWindow},
-		{1_000_000, 10 * time.Millisecond, 200_000, 300_000},
+		{1_000_000, 10 * time.Millisecond, 900_000, 1_200_000},
 		{160_000, 10 * time.Millisecond, 36_000, 44_000},
 	} {
 		if runReads(&window, &now, step.bytesPerSecond, step.roundTrip); window.size < step.minSize || window.size > step.maxSize {

@@ -31,6 +31,7 @@ func PrefetchForPackets(now machine.Time, arrivals []Arrival) {
 		arrival, s := &arrivals[index], arrivals[index].Session
 		prefetch.LoadElements(s.getNewestFlows())
 		prefetch.LoadElements(s.receiveCiphers)
+		prefetch.LoadValue(s.rate)
 		if len(arrival.Datagram) >= wire.PacketHeaderSize {
 			arrival.path = s.findPathByShortID(readShortPathID(arrival.Datagram))
 		}
