@@ -20,7 +20,7 @@ const (
 	// ampleSessionRate is the share at which a backlogged session is served well, however many there are.
 	ampleSessionRate = 4 * wire.Mbit
 	// lightShare is the part of an equal share of the load below which a user is a lightUser.
-	lightShare = 0.4
+	lightShare = 0.3
 	// Below uploadLoadShare of the capacity, uploads wait for their users' links and are no backlog of the cell.
 	uploadLoadShare = 0.75
 	// The gains of the controller, per update, for the excess backlog and for its change.

@@ -104,6 +104,11 @@ func (s *tcpSocket) getRoundTrip() time.Duration {
 	return s.buffers.roundTrip
 }
 
+// isSlow reports whether the waiting bytes are older than batchDuration.
+func (w *readWindow) isSlow(now machine.Time) bool {
+	return w.readableSince != 0 && now.Sub(w.readableSince) > batchDuration
+}
+
 func (s *tcpSocket) recordWrite(isShort bool) {
 	buffers, limit := &s.buffers, s.buffers.unsentLimit
 	switch delay := s.loop.now.Sub(buffers.writeBlockedAt); {

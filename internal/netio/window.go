@@ -41,11 +41,6 @@ func (w *readWindow) markReadable(now machine.Time) {
 	}
 }
 
-// isSlow reports whether the waiting bytes are older than batchDuration.
-func (w *readWindow) isSlow(now machine.Time) bool {
-	return w.readableSince != 0 && now.Sub(w.readableSince) > batchDuration
-}
-
 func (w *readWindow) recordRead(now machine.Time, byteCount int, isDrained bool) {
 	if w.updateBacklog(now); w.sampleBytes == 0 {
 		w.sampleStart, w.backlogDuration = now, 0

@@ -98,8 +98,7 @@ func (f *Flow) acquireReadLimit() int {
 func (s *Session) serveMemoryQueue(now machine.Time) {
 	// Suspended flows may hold the whole share, which must not stop the others while the loop has memory to spare.
 	for !s.memoryQueue.IsEmpty() && (s.getSendRoom(readTurnShare) > 0 || !s.Resources.IsMemoryLow()) {
-		flowCount := int(s.memoryQueue.length) + s.scheduler.getWaitingCount()
-		turnSize := max(s.GetDeliveryRate().GetByteCount(readRoundDuration)/flowCount, minReadSize)
+		turnSize := max(s.GetDeliveryRate().GetByteCount(readRoundDuration)/s.GetWaitingFlowCount(), minReadSize)
 		if flow := s.memoryQueue.pop(); flow.isLive() && flow.getReadDemand() > 0 {
 			chunkRoom := stream.ChunkSize - flow.send.buffer.GetEnd()%stream.ChunkSize
 			flow.fillSendBuffer(now, min(flow.getReadDemand(), turnSize, int(chunkRoom)))

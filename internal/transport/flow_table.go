@@ -90,3 +90,8 @@ func (s *Session) EstimateDrainTime() time.Duration {
 	}
 	return max(s.GetDeliveryRate(), congestion.MinRate).GetDuration(byteCount)
 }
+
+// GetWaitingFlowCount returns the number of flows that wait for a path or for memory.
+func (s *Session) GetWaitingFlowCount() int {
+	return s.scheduler.getWaitingCount() + int(s.memoryQueue.length)
+}
