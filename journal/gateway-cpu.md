@@ -176,3 +176,25 @@ from the users' arrival make up the rest. An object of the 640-byte class takes 
 The same move for `Path` would save 1.1 KiB, but needs 64 bytes less.
 
 With three contended cores, `idle` gave 20.7 KiB at `1cffdb8`, with 44 MiB of chunks in the heap: a one-byte response holds a chunk of 16 KiB until it is confirmed. Smaller first chunks were not built.
+
+## After the prototype
+
+[gateway-cpu-prototype.md](gateway-cpu-prototype.md) reached 1.23 times `327d0ea`, partly at a cost in latency. The target was 1.5. **We did not reach 1.0**: the new rate control, path leases and
+[rate-sized socket buffers](flow-buffers.md) cost more than these changes saved. Side by side on a quiet machine, `peak.toml` gave 0.86 and, with 4 ms polling and 2% more wire bytes, 0.91 times its goodput per core.
+
+| Change | Gain by itself | Decision |
+|---|---|---|
+| `IP_PMTUDISC_DO` with a fallback; a cached send lookup | 1% in the profile; none visible | Adopted |
+| Join origin writes in the middle of long uploads | 6.8 to 6.3 s of 111 in two profiles | Adopted |
+| One `TCP_INFO` query per socket | 0.7% in the profile | Adopted |
+| Windows of one second for fast flows | Reads fell from 6.1 to 4.8% of the profile, against 2.7% at `327d0ea` | Adopted |
+| Bulk turns at multiples of 16 ms on a loop with 256 sessions | Not separated | Adopted. ALIGN |
+| Repair symbols without the codec's buffer pools | Half of the allocated bytes; the collector took 3% | Adopted |
+| Polling every 4 ms | 3.8% earlier | Rejected: it adds about 1 ms to each of a request's passes through the loop |
+| Sealing without a copy | All copies are 2% of the profile, mostly cache misses | Not built |
+| Long bursts, later acknowledgments, fewer heartbeats, `runtime.goyield` | See the prototype | Not adopted: the first three change what rate control measures, and the last needs `linkname` |
+
+On loopback, a small receive window moves the origin's transmission into the gateway's `recvmsg`, so a part of the read cost would not occur with a NIC.
+
+**Roofline.** In a `perf` profile at 0.70 Gbit/s per core, system calls take 46% (UDP sends 23, TCP reads and writes 10, UDP receives 4, connects and closes 4), AES-GCM 6% and repair coding 1%.
+Free protocol logic would thus give 1.9 times that rate. 1.5 times `327d0ea` would leave about 4 of the other 47 points, so it needs fewer messages, not faster code.

@@ -130,3 +130,37 @@ The eviction bound needs them, so we looked for other waste: the cell refuses 4,
 | Without the rechecks | 74.9 | 75.8 | 75.3 | 73.3 | 75.6 | |
 | With retirement by the sender | 74.6 | 75.4 | 75.2 | 72.6 | 75.1 | |
 | **One copy of a refusal while capacity is scarce** | 75.7 | 76.1 | 75.7 | 73.7 | 76.2 | 0.31 to 0.34 |
+
+## Admission by recent share
+
+Virtual time, scale 0.3, one gateway, seed 1, single runs. Rate control changed between rows, so small differences are not the row's own.
+The limit on opens refused all users alike, and a gateway saw no backlog in uploads.
+
+| Change | `upload-overload`: goodput, starved, probes refused (%) | `overload`: goodput, starved, failed afterwards (%) |
+|---|---|---|
+| Before | 69.2, 11.4, 78 | 76.0, 3.2, 0.01 |
+| Always admit users below 75% of an equal share in the last minute | 66.2, 0, 45; 34 flows broke | 75.0, 0, 0.19 |
+| Count uploads as backlog above 75% load | 71.1, 0.4, 50 | |
+| One copy of an open after a refusal; offers for uploaders; an earlier end of refusals | 71.4, 0.2, 50 | 75.9, 0, 0.17 |
+| 40% of an equal share | 73.9, 0.7, 59 | 75.9, 0.2, 0.096 |
+
+A larger share admits more probes, but open streams then fall behind and time out after the overload. A probe cannot be told from a page's flow, and users retry pages until they are at their share, so about half of the probes are refused at any setting.
+We kept 30%. SEED11
+
+A cell of 24 users could never reach the threshold of 16 sessions plus 0.75 per relay. A session now counts once more per eight waiting flows, up to four times.
+
+At the flow limit, an open waits while the recent rate of flow ends predicts room within 5 s. A burst on an idle gateway has no such rate yet, so its opens get 400 ms first.
+
+### A flash crowd
+
+The cell of `flash-crowd.toml` runs at only two thirds of its capacity, because the last users wait on slow windows while other relays are idle.
+
+| Offers of spare relays | p99 (s), seeds 1 and 2 | Candidates as lookups per user and second, limit 0.0033 |
+|---|---|---|
+| After 2 s of backlog | 7.10 | 0.0029 |
+| After 1 s, four times as many | 6.30 | 0.0079 |
+| After 2 s, only with 2 s of data left | 7.10, 7.39 | 0.0025, 0.0027 |
+| After 1 s, only with 4 s of data left | 6.75, 7.03 | 0.0028, 0.0031 |
+| The same, 1.4 times as many | 6.62, 6.82 | 0.0036, 0.0038 |
+
+We kept the fourth, as a backlog that will have lasted 5 s, and only while capacity is scarce. On the unseen seed 11 it gives 7.46 s against 7.61 s at `327d0ea`, and both miss the limit on candidates.

@@ -60,12 +60,16 @@ func (c cipherCache) prefetchNewest() {
 	}
 }
 
-// prefetchPaths loads the scheduling fields of every path and of its pooled relay state.
+// prefetchPaths loads the scheduling fields of every path.
 func (s *Session) prefetchPaths() {
 	for _, path := range s.paths {
 		prefetch.LoadField(path, 0)
 		prefetch.LoadField(path, unsafe.Offsetof(path.inFlightBytes))
 	}
+}
+
+// prefetchRelays follows prefetchPaths, and loads the pooled state of every path's relay.
+func (s *Session) prefetchRelays() {
 	for _, path := range s.paths {
 		prefetch.LoadField(path.pacer, 0)
 		prefetch.LoadPointeeStart(path.shared)
