@@ -180,7 +180,7 @@ With three contended cores, `idle` gave 20.7 KiB at `1cffdb8`, with 44 MiB of ch
 ## After the prototype
 
 [gateway-cpu-prototype.md](gateway-cpu-prototype.md) reached 1.23 times `327d0ea`, partly at a cost in latency. The target was 1.5. **We did not reach 1.0**: the new rate control, path leases and
-[rate-sized socket buffers](flow-buffers.md) cost more than these changes saved. Side by side on a quiet machine, `peak.toml` gave 0.86 and, with 4 ms polling and 2% more wire bytes, 0.91 times its goodput per core.
+[rate-sized socket buffers](flow-buffers.md) cost more than these changes saved. Side by side on a quiet machine, `peak.toml` gave 0.86 and, with 4 ms polling, aligned turns and 2% more wire bytes, 0.91 times its goodput per core.
 
 | Change | Gain by itself | Decision |
 |---|---|---|
@@ -188,7 +188,7 @@ With three contended cores, `idle` gave 20.7 KiB at `1cffdb8`, with 44 MiB of ch
 | Join origin writes in the middle of long uploads | 6.8 to 6.3 s of 111 in two profiles | Adopted |
 | One `TCP_INFO` query per socket | 0.7% in the profile | Adopted |
 | Windows of one second for fast flows | Reads fell from 6.1 to 4.8% of the profile, against 2.7% at `327d0ea` | Adopted |
-| Bulk turns at multiples of 16 ms on a loop with 256 sessions | Not separated | Adopted. ALIGN |
+| Bulk turns at multiples of 16 ms on a loop with 256 sessions | Not separated | Rejected: the simulated p99 rose by 3% on both of two seeds. The commit "Align the bulk turns of a busy gateway" has it |
 | Repair symbols without the codec's buffer pools | Half of the allocated bytes; the collector took 3% | Adopted |
 | Polling every 4 ms | 3.8% earlier | Rejected: it adds about 1 ms to each of a request's passes through the loop |
 | Sealing without a copy | All copies are 2% of the profile, mostly cache misses | Not built |

@@ -145,7 +145,7 @@ The limit on opens refused all users alike, and a gateway saw no backlog in uplo
 | 40% of an equal share | 73.9, 0.7, 59 | 75.9, 0.2, 0.096 |
 
 A larger share admits more probes, but open streams then fall behind and time out after the overload. A probe cannot be told from a page's flow, and users retry pages until they are at their share, so about half of the probes are refused at any setting.
-We kept 30%. SEED11
+We kept 30%.
 
 A cell of 24 users could never reach the threshold of 16 sessions plus 0.75 per relay. A session now counts once more per eight waiting flows, up to four times.
 
