@@ -55,7 +55,7 @@ func (n *network) addForger(config link.Config) *forger {
 
 func (f *forger) newInitiator() *handshake.Initiator {
 	n := f.network
-	initiator, err := handshake.NewInitiator(f.credential, n.deployment.Manifest.Gateways[0].ExchangeKey, n.entropy)
+	initiator, err := handshake.CipherAESGCM.NewInitiator(f.credential, n.deployment.Manifest.Gateways[0].ExchangeKey, n.entropy)
 	n.requireNoError(err)
 	return initiator
 }
