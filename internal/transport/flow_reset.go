@@ -25,7 +25,7 @@ func (f *Flow) handleSocketError(now machine.Time) {
 		f.pendingReset, f.deadline = wire.ReasonConnectionReset, now.Add(resetSendTimeout)
 		f.send.isReadable, f.send.isPeerClosed = !f.send.isExhausted, true
 		// The stall bound counts from now, and no state before the reset ends that wait.
-		f.endedAt, f.endVersion = cmp.Or(f.endedAt, now), math.MaxUint32
+		f.endedAt, f.endVersion = cmp.Or(f.endedAt, f.session.role.recordEvent(now)), math.MaxUint32
 	}
 	f.receive.isWritable, f.receive.waitingSince = false, 0
 	f.requestProcessing()

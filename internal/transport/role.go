@@ -21,6 +21,8 @@ type role interface {
 	getWaitStart(now machine.Time) machine.Time
 	// recordMessageStart is called when flow has bytes that the peer does not expect.
 	recordMessageStart(now machine.Time, flow *Flow)
+	// recordEvent returns the earliest time of a socket event that is handled now, and holds the watermark back to it.
+	recordEvent(now machine.Time) machine.Time
 
 	// acceptPath is openPacket for a packet of the unknown path id.
 	acceptPath(now machine.Time, id wire.PathID, source netip.AddrPort, route wire.Route, number wire.PacketNumber, datagram []byte) (*Path, []byte)
@@ -86,6 +88,8 @@ func NewSenderSession(now machine.Time, config Config) *SenderSession {
 }
 
 func (*SenderSession) recordMessageStart(machine.Time, *Flow) {}
+
+func (*SenderSession) recordEvent(now machine.Time) machine.Time { return now }
 
 func (*SenderSession) acceptPath(machine.Time, wire.PathID, netip.AddrPort, wire.Route, wire.PacketNumber, []byte) (*Path, []byte) {
 	return nil, nil

@@ -1,0 +1,51 @@
+package transport
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+func newAcceptedFlow(t *testing.T) (*scriptedSession, *scriptedFlow) {
+	s := newScriptedSession(t, nil)
+	flow := s.openFlow(wire.NetworkTCP)
+	s.runFor(time.Second, 0)
+	flow.acceptOpen(s.now)
+	s.runFor(time.Second, 0)
+	return s, flow
+}
+
+// The origin's bytes, FIN or reset may have waited in the socket for the whole pause.
+func TestEndAfterAPauseKeepsTheWatermarkAtItsStart(t *testing.T) {
+	for name, endFlow := range map[string]func(now machine.Time, flow *scriptedFlow){
+		"FIN":   func(_ machine.Time, flow *scriptedFlow) { flow.sockets[1].hasEOF = true },
+		"reset": func(_ machine.Time, flow *scriptedFlow) { flow.sockets[1].err = errors.ErrUnsupported },
+		"stall": func(now machine.Time, flow *scriptedFlow) { flow.ends[1].Fail(now, wire.ReasonStalled) },
+	} {
+		s, flow := newAcceptedFlow(t)
+		gateway, pause := s.gateway.session, machine.Pause{Start: s.now, End: s.now.Add(6 * time.Second)}
+		s.gateway.pause, s.now = pause, pause.End
+		gateway.role.getWatermark(s.now)
+		endFlow(s.now, flow)
+		flow.sockets[1].sendEvents(s.now)
+		gateway.Advance(s.now)
+		if watermark := gateway.role.getWatermark(s.now.Add(time.Second)); watermark > pause.Start {
+			t.Errorf("%s: the watermark is %v after the start of the pause", name, watermark.Sub(pause.Start))
+		}
+	}
+}
+
+func TestMessageAfterATailInAProgressRequestIsAnnounced(t *testing.T) {
+	s, flow := newAcceptedFlow(t)
+	for range 2 {
+		flow.ends[1].confirmAnnouncement(machine.Never)
+		flow.sockets[1].availableBytes += maxProgressBytes
+		flow.sockets[1].sendEvents(s.now)
+		if s.gateway.session.serviceFlows(s.now); flow.ends[1].send.unannounced.since == 0 {
+			t.Fatalf("the message that ends at offset %d is not announced", flow.ends[1].send.buffer.GetEnd())
+		}
+	}
+}
