@@ -8,7 +8,7 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-func FuzzParseLookup(f *testing.F) {
+func FuzzParseAssignment(f *testing.F) {
 	assignment := AssignmentRequest{Preference: placement.RequireRegion(3), ProtocolVersion: 2, Avoided: []wire.GatewayID{4, 5}, NeedsLandmarks: true}
 	f.Add(LookupRequest{AssignmentRequest: assignment}.Append(nil))
 	f.Add(AppendBatch(AppendBatch(nil, 0, nil), 0, nil))
