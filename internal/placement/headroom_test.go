@@ -40,7 +40,7 @@ func TestOnlyALongOverloadDelaysReturns(t *testing.T) {
 			}
 			headroom = estimator.Update(startTime.Add(elapsed), c.usage)
 		}
-		if headroom < 0 || (headroom < returnHeadroom) != c.isDelayed {
+		if headroom < 0 || (headroom < ReturnHeadroom) != c.isDelayed {
 			t.Errorf("the headroom is %v at 10 s after a usage of %v", headroom, c.duration)
 		}
 	}

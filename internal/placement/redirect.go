@@ -15,8 +15,8 @@ const (
 	redirectShare = 0.025
 	// minRedirectRate is the rate per second that a small cell may use instead.
 	minRedirectRate = 8
-	// returnHeadroom is the headroom from which a cell gets its displaced users back.
-	returnHeadroom = 0.5
+	// ReturnHeadroom is the headroom from which a cell gets its displaced users back.
+	ReturnHeadroom = 0.5
 	// returnCheckCount is the number of checks over which the returns are spread evenly. The inflow
 	// of a cell is therefore proportional to its absent users, however many gateways have them.
 	returnCheckCount = 3
@@ -110,7 +110,7 @@ func (r *Redirector) SetFleet(fleet Fleet) {
 // CanShed reports whether the other cells have the headroom to end an overload of this one.
 func (r *Redirector) CanShed() bool {
 	snapshot := r.snapshot.Load()
-	return snapshot != nil && snapshot.spareRatio >= returnHeadroom
+	return snapshot != nil && snapshot.spareRatio >= ReturnHeadroom
 }
 
 // HasOtherCell reports whether another live cell can serve user.
@@ -136,7 +136,7 @@ func (r *Redirector) CheckUser(now machine.Time, user *User, activity Activity, 
 	rate := max(redirectShare*float64(snapshot.UserCount), minRedirectRate)
 	limit := machine.RateLimit{PerSecond: rate, Burst: max(rate/4, minRedirectRate)}
 	// The overloaded cells divide the spare headroom. The lower bound is for cells in StateFull.
-	sheddingLimit := machine.RateLimit{PerSecond: rate * min(max(snapshot.spareRatio, redirectShare), 1), Burst: limit.Burst}
+	sheddingLimit := machine.RateLimit{PerSecond: rate * min(max(snapshot.spareRatio/ReturnHeadroom, redirectShare), 1), Burst: limit.Burst}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.sheddingBudget.ClampDeficit(now, sheddingLimit)
@@ -153,7 +153,7 @@ func (s *fleetSnapshot) evaluateUser(user *User, activity Activity) (cause wire.
 		return 0, 0
 	}
 	if !s.isHome(user) {
-		if best := SelectCell(s.cells, uint64(user.ID), user.Preference); best.Gateway != s.Own.Gateway && best.State == StateOpen && best.Headroom >= returnHeadroom {
+		if best := SelectCell(s.cells, uint64(user.ID), user.Preference); best.Gateway != s.Own.Gateway && best.State == StateOpen && best.Headroom >= ReturnHeadroom {
 			user.deferredReturnCount++
 			return wire.RedirectReturn, 1 / float64(max(returnCheckCount+1-user.deferredReturnCount, 1))
 		}

@@ -113,5 +113,5 @@ func (r *Registry) refillCells(now machine.Time) {
 
 // needsDistantRelays reports a shortage that the nearer relays have not ended.
 func (c *cellView) needsDistantRelays(now machine.Time) bool {
-	return c.shortageStart != 0 && (c.summary.SupplyCount == 0 || now.Sub(c.shortageStart) > shortageDuration+2*refillTimeConstant)
+	return c.shortageStart != 0 && now.Sub(c.shortageStart) > shortageDuration+3*refillTimeConstant
 }
