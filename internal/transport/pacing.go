@@ -34,9 +34,13 @@ type demand struct {
 	// queuedAt is the time since which a short message has waited for this turn, and zero for other data.
 	queuedAt machine.Time
 	// isOpenEnded is set if more data follows, so that every path is worth using.
-	isOpenEnded   bool
+	isOpenEnded bool
+	// isInitial is set for a response of a flow's initial exchanges, and for their requests up to maxHandshakeBytes.
+	isInitial     bool
 	maxQueueDelay time.Duration
 }
+
+func (d demand) isSinglePacket() bool { return d.packetCount == 1 && !d.isOpenEnded }
 
 func (f *Flow) getDemand(now machine.Time) demand {
 	send := &f.send
@@ -56,7 +60,8 @@ func (f *Flow) getDemand(now machine.Time) demand {
 			result.queuedAt = send.queuedAt
 		}
 		maxQueueDelay := shortQueueDelay
-		if send.isInitialExchange() && f.session.traits.sendsResponses {
+		result.isInitial = send.isInitialExchange() && (f.session.traits.sendsResponses || send.buffer.GetEnd() <= maxHandshakeBytes)
+		if result.isInitial && f.session.traits.sendsResponses {
 			maxQueueDelay = firstResponseQueueDelay
 		}
 		result.maxQueueDelay = max(maxQueueDelay*shortMessageSize/time.Duration(max(send.getMessageSize(), shortMessageSize)), bulkQueueDelay)

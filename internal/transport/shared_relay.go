@@ -23,6 +23,10 @@ type SharedRelay interface {
 
 	IsSilent(now machine.Time) bool
 	IsAdmitted(now machine.Time) bool
+	// HasReserve reports whether the relay admits an initial response even if IsAdmitted is false.
+	HasReserve() bool
+	IsFast() bool
+	NeedsShortQueue() bool
 	GetCloseReason(now machine.Time) wire.PathCloseReason
 
 	MarkActive(now machine.Time)
@@ -113,11 +117,11 @@ func (p *Path) updateRateHint(now machine.Time) bool {
 		return false
 	}
 	p.hintedAt = now
-	share := p.shared.GetRateHint(now)
-	if p.state == pathActive && share > p.hintedRate.Scale(0.95) && share < p.hintedRate.Scale(1.05) {
+	share, isCrowded := p.shared.GetRateHint(now), p.shared.IsFast() && !p.shared.IsAdmitted(now)
+	if p.state == pathActive && isCrowded == p.isCrowded && share > p.hintedRate.Scale(0.95) && share < p.hintedRate.Scale(1.05) {
 		return false
 	}
-	p.hintedRate = share
+	p.hintedRate, p.isCrowded = share, isCrowded
 	return true
 }
 

@@ -56,7 +56,7 @@ func (a *Attachment) RecordExcessDelay(delay time.Duration) { a.Outcomes.Excess 
 
 // IsAdmitted reports whether the relay is not suspect and its limit on active users lets this user send data.
 func (a *Attachment) IsAdmitted(now machine.Time) bool {
-	return !a.isSuspect() && (!a.crowded.Load() || a.activeSlot > getActivitySlot(now)-activitySlotCount)
+	return !a.isSuspect() && (!a.hasFlag(flagCrowded) || a.activeSlot > getActivitySlot(now)-activitySlotCount)
 }
 
 // GetRateHint returns the user's share of the relay. A relay that has proved

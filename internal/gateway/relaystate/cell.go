@@ -26,6 +26,9 @@ type Cell struct {
 
 	// capacityPerAttachment is the cell's mean, which defines each relay's fair share.
 	capacityPerAttachment atomic.Int64
+	// meanCapacity and meanRTT describe the usable relays. mutex guards them.
+	meanCapacity wire.Rate
+	meanRTT      time.Duration
 	// exclusionQuota is the number of further relays that evidence may exclude.
 	exclusionQuota atomic.Int64
 	// settledAt is when failures count as evidence again after a pause or outage of the gateway itself.
@@ -62,6 +65,7 @@ func (c *Cell) Update(now machine.Time) Totals {
 	c.relays = slices.DeleteFunc(c.relays, func(relay *Relay) bool { return relay.removed.Load() })
 	var totals Totals
 	var attachmentCount, excludedCount int
+	var rttSum time.Duration
 	for _, relay := range c.relays {
 		snapshot := relay.update(now)
 		if snapshot.Excluded {
@@ -71,6 +75,7 @@ func (c *Cell) Update(now machine.Time) Totals {
 			totals.RelayCount++
 			totals.Load += snapshot.Load
 			attachmentCount += snapshot.AttachmentCount
+			rttSum += min(snapshot.RTT, maxCountedRTT)
 		}
 	}
 	if c.updatedAt != 0 && now.Sub(c.updatedAt) > pauseGap || 4*(totals.RelayCount+excludedCount) < len(c.relays) {
@@ -79,6 +84,8 @@ func (c *Cell) Update(now machine.Time) Totals {
 	c.updatedAt = now
 	c.updateBottleneck(now, c.relays)
 	c.capacityPerAttachment.Store(int64(totals.Capacity) / int64(max(attachmentCount, 1)))
+	c.meanCapacity = totals.Capacity / wire.Rate(max(totals.RelayCount, 1))
+	c.meanRTT = rttSum / time.Duration(max(totals.RelayCount, 1))
 	c.exclusionQuota.Store(int64(len(c.relays)/3 - excludedCount))
 	return totals
 }

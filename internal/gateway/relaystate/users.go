@@ -13,6 +13,8 @@ const (
 	activitySlotCount = 5
 	initialUserLimit  = 32
 	minUserLimit      = 10
+	// reserveFactor multiplies a fast relay's limit for users with an initial response.
+	reserveFactor = 1.5
 	// uploadBacklog is the backlog beyond which uploads yield to the other traffic.
 	uploadBacklog = 40 * time.Millisecond
 	// collapseRecovery is the time after a collapse at which the rate is probed quickly again.
@@ -99,9 +101,20 @@ func (r *Relay) moveActiveUser(now machine.Time, previousSlot activitySlot) acti
 		users.counts[previousSlot%activitySlotCount]--
 	}
 	users.counts[users.newestSlot%activitySlotCount]++
-	r.crowded.Store(users.getCount() >= users.limit)
+	r.publishFlags()
 	return users.newestSlot
 }
+
+// getLimitWithReserve returns the limit for initial responses. A relay that has proved sensitive to crowding has no reserve.
+func (r *Relay) getLimitWithReserve() float32 {
+	if r.isFast && !r.hasLoweredLimit.Load() {
+		return r.users.limit * reserveFactor
+	}
+	return r.users.limit
+}
+
+// HasReserve reports whether the relay admits the initial response of a user that it would not admit otherwise.
+func (r *Relay) HasReserve() bool { return r.hasFlag(flagHasReserve) && !r.isSuspect() }
 
 // GetUserShare returns the relay's rate divided among the users that are sending now,
 // and less while the relay has a long backlog.
@@ -116,7 +129,7 @@ func (r *Relay) GetUserShare(now machine.Time) wire.Rate {
 
 func (r *Relay) updateUserLimit(now machine.Time) {
 	users, rate := &r.users, r.Pacer.GetRate()
-	wasCrowded := r.crowded.Load()
+	wasCrowded := r.hasFlag(flagCrowded)
 	users.peakCount = max(users.peakCount*0.98, users.getCount())
 	users.peakRate = max(users.peakRate.Scale(0.97), rate)
 	users.advanceTo(getActivitySlot(now))
@@ -125,7 +138,7 @@ func (r *Relay) updateUserLimit(now machine.Time) {
 		r.continueTrial(now)
 	case rate < users.peakRate.Scale(0.6) && users.peakCount > 1.5*minUserLimit:
 		users.trial = limitTrial{previousLimit: users.limit, previousRate: users.peakRate}
-		users.limit = min(users.limit, users.peakCount)
+		users.limit = min(r.getLimitWithReserve(), users.peakCount)
 		users.lowerLimit(now)
 	case wasCrowded && max(r.load, r.meanLoad) < rate.Scale(0.55):
 		if users.hasCollapsed {
@@ -134,6 +147,5 @@ func (r *Relay) updateUserLimit(now machine.Time) {
 			users.limit *= 1.005
 		}
 	}
-	r.crowded.Store(users.getCount() >= users.limit)
 	r.hasLoweredLimit.Store(users.hasCollapsed || users.trial.endTime != 0)
 }

@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+// A fast relay's link is often symmetric, so its queue forms in the downlink, where its fair queue cannot let small packets pass.
+// Initial responses fill that queue to fastInitialQueueLimit, and other data to fastQueueLimit.
+const (
+	fastInitialQueueLimit = 30 * time.Millisecond
+	fastQueueLimit        = 8 * time.Millisecond
+)
+
+// HasFastRelay reports whether the gateway has measured the path's relay as one of its cell's fastest.
+func (p *Path) HasFastRelay() bool { return p.isPooled() && p.shared.IsFast() }
+
+// isAdmitted reports whether the relay's limit on active users lets request use the path.
+func (p *Path) isAdmitted(now machine.Time, request demand) bool {
+	if p.isPooled() {
+		return p.shared.IsAdmitted(now) || request.isInitial && p.shared.HasReserve()
+	}
+	return !p.isCrowded || request.isInitial
+}
+
+// selectQueueLimit returns the backlog up to which request may fill the relay's queue.
+func (p *Path) selectQueueLimit(request demand) time.Duration {
+	switch limit := p.getQueueLimit(); {
+	case !p.isPooled() || !p.shared.NeedsShortQueue() || request.isSinglePacket():
+		return limit
+	case request.isInitial:
+		return min(limit, fastInitialQueueLimit)
+	default:
+		return min(limit, fastQueueLimit)
+	}
+}
