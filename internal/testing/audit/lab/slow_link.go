@@ -26,21 +26,25 @@ const (
 	competitorPort = 6000
 )
 
-// runInNamespace calls action on a thread in the named network namespace. The thread then exits.
+// runInNamespace calls action on a thread in the named network namespace.
+// The thread must not exit afterwards, because Pdeathsig would kill the processes that it has started.
 func runInNamespace(name string, action func() error) error {
-	result := make(chan error)
-	go func() {
-		runtime.LockOSThread()
-		file, err := os.Open("/run/netns/" + name)
-		if err == nil {
-			err = errors.Join(unix.Setns(int(file.Fd()), unix.CLONE_NEWNET), file.Close())
-		}
-		if err == nil {
-			err = action()
-		}
-		result <- err
-	}()
-	return <-result
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	original, err := os.Open("/proc/thread-self/ns/net")
+	if err != nil {
+		return err
+	}
+	defer original.Close()
+	target, err := os.Open("/run/netns/" + name)
+	if err != nil {
+		return err
+	}
+	defer target.Close()
+	if err := unix.Setns(int(target.Fd()), unix.CLONE_NEWNET); err != nil {
+		return err
+	}
+	return errors.Join(action(), unix.Setns(int(original.Fd()), unix.CLONE_NEWNET))
 }
 
 func createTUN(namespace, name string) (device *os.File, err error) {
