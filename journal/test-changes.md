@@ -249,6 +249,7 @@ It could not review its own changes, which are marked. No scenario's limit or se
 | A drain may last 21 s instead of 5 s beyond its round trips (`35731a1`) | **Weaker** for the drain's length, in a test that was minutes old. The bound on the user's next flow is unchanged |
 | The store applies a manifest that it cannot write; DNS has no global limit; the HTTP proxy keeps framing; bytes before a reset are read | The old tests required the faults. Each has a replacement for the right behavior |
 | Own: a delivered count below 4 bytes is not compared (`065661f`) | **Weaker** by up to 3 bytes per flow. The origin cannot attribute part of a tag, and progress rounds now deliver so few bytes |
+| Own: each byte of a tag counts as progress at the time it was read | The old check reported false stalls. A new test still requires a stall for a gap of 11 s |
 | Own: the fake system of the delivery test claims its bytes at the flow's end | A new case covers the earlier claim, which mid-flow sampling now rejects |
 
 Progress rounds give each flow as little as 1 to 12 bytes. Under overload, `stall_s` therefore no longer shows that flows are usable: read it with goodput and starved users.

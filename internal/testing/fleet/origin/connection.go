@@ -22,7 +22,9 @@ type connection struct {
 	exchange  *Exchange
 	tag       [checker.TagSize]byte
 	tagLength int
-	report    reportDecoder
+	// tagTimes holds the time at which each byte of tag was read.
+	tagTimes [checker.TagSize]machine.Time
+	report   reportDecoder
 	// clock is nil without a Proxy. referenceTimes holds the creation time of each reference without a reportReceipt.
 	clock          *proxyClock
 	referenceTimes []machine.Time
@@ -129,9 +131,23 @@ func (c *connection) recordUpload(now machine.Time, data []byte) {
 	}
 }
 
+// recordTag counts each byte of the complete tag as progress at its own time, except behind a Proxy.
+func (c *connection) recordTag(now machine.Time) {
+	if c.server.usesProxy() {
+		c.recordUpload(now, c.tag[:])
+		return
+	}
+	for index, readTime := range c.tagTimes {
+		c.recordUpload(readTime, c.tag[index:index+1])
+	}
+}
+
 func (c *connection) receiveUpload(now machine.Time, data []byte) {
 	if c.exchange == nil {
 		count := copy(c.tag[c.tagLength:], data)
+		for index := range count {
+			c.tagTimes[c.tagLength+index] = now
+		}
 		if c.tagLength += count; c.tagLength < checker.TagSize {
 			return
 		}
@@ -142,7 +158,7 @@ func (c *connection) receiveUpload(now machine.Time, data []byte) {
 		c.exchange.connection = c
 		delete(c.server.untagged, c)
 		c.exchange.Monitor.RecordSource(c.exchange.Session, c.source)
-		c.recordUpload(now, c.tag[:])
+		c.recordTag(now)
 		data = data[count:]
 	}
 	c.recordUpload(now, data)

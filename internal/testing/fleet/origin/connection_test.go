@@ -2,6 +2,7 @@ package origin
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -43,6 +44,30 @@ func TestStallIncidentNamesTheOriginHop(t *testing.T) {
 		exchange.Monitor.RecordEnd(world.Now(), "")
 		if incidents := server.recorder.Finish().Incidents; len(incidents) != 1 || !strings.HasPrefix(incidents[0], expected) || !strings.Contains(incidents[0], "192.0.2.1") {
 			t.Errorf("latency %v: incidents = %q, expected the prefix %q and the gateway's address", latency, incidents, expected)
+		}
+	}
+}
+
+func TestEachByteOfATagIsProgress(t *testing.T) {
+	for interval, expectsStall := range map[time.Duration]bool{6 * time.Second: false, 11 * time.Second: true} {
+		world := simulation.NewWorld()
+		process := world.NewProcess(0)
+		host := process.NewEndpoint()
+		server, exchange := newTestExchange(t, host, world.Now())
+		host.Start(server)
+		exchange.Monitor.Upload.RecordSend(world.Now(), checker.TagSize)
+		local, remote := simulation.NewSocketPair(process, process, simulation.SocketConfig{Latency: time.Millisecond})
+		server.Accept(world.Now(), remote, netip.MustParseAddrPort("192.0.2.1:1"))
+		for half := range slices.Chunk(exchange.Monitor.Upload.Payload.GetBytes(0, checker.TagSize), checker.TagSize/2) {
+			world.RunFor(interval)
+			if _, err := local.Write([][]byte{half}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		world.RunFor(time.Second)
+		exchange.Monitor.RecordEnd(world.Now(), "")
+		if incidents := server.recorder.Finish().Incidents; (len(incidents) > 0) != expectsStall || exchange.Monitor.Upload.HasPendingBytes() {
+			t.Errorf("interval %v: incidents = %q, received %d bytes", interval, incidents, exchange.Monitor.Upload.GetReceivedBytes())
 		}
 	}
 }
