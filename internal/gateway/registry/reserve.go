@@ -6,11 +6,12 @@ import (
 )
 
 const (
-	// From minDecisiveUtilization on, public relays are reserved while they are more utilized than cone relays.
+	// Public relays are scarce below these shares of the public and cone relays. Above them they exceed what
+	// users behind symmetric NATs need, and a reservation would only take the fastest relays from the others.
+	maxScarceCountShare    = 1.0 / 5
+	maxScarceCapacityShare = 1.0 / 3
+	// From minDecisiveUtilization on, nothing is reserved while cone relays are the more utilized.
 	minDecisiveUtilization = 0.4
-	// Senders keep their candidates for minutes, so a lightly loaded cell must predict. It reserves public relays while they
-	// have less than expectedSymmetricShare of the capacity, which is the share of users who are expected to need them.
-	expectedSymmetricShare = 1.0 / 3
 	// minConeRelayCount keeps the users of a small cell from losing most of their relays.
 	minConeRelayCount = 32
 )
@@ -29,11 +30,9 @@ func (t *classTotals) getUtilization() float64 { return float64(t.load) / float6
 
 // reservePublicRelays leaves scarce public relays to the users behind symmetric NATs, who can reach no others.
 func reservePublicRelays(entries []discovery.TableEntry, public, cone classTotals) {
-	isScarce := public.getUtilization() > cone.getUtilization()
-	if max(public.getUtilization(), cone.getUtilization()) < minDecisiveUtilization {
-		isScarce = public.capacity < (public.capacity + cone.capacity).Scale(expectedSymmetricShare)
-	}
-	if !isScarce || cone.relayCount < minConeRelayCount {
+	isScarce := float64(public.relayCount) < maxScarceCountShare*float64(public.relayCount+cone.relayCount) &&
+		public.capacity < (public.capacity+cone.capacity).Scale(maxScarceCapacityShare)
+	if !isScarce || cone.relayCount < minConeRelayCount || cone.getUtilization() > max(public.getUtilization(), minDecisiveUtilization) {
 		return
 	}
 	for index := range entries {
