@@ -57,6 +57,8 @@ type Fleet struct {
 	Others []Cell
 	// IsIsolated means that no directory answers.
 	IsIsolated bool
+	// IsImpaired is Usage.IsImpaired.
+	IsImpaired bool
 	// UserCount and RelayCount describe Own.
 	UserCount, RelayCount int
 }
@@ -168,8 +170,11 @@ func (s *fleetSnapshot) evaluateUser(user *User, activity Activity) (cause wire.
 		return wire.RedirectOverload, 1
 	case activity == ActivityBusy:
 		return wire.RedirectOverload, sheddingGain * -s.Own.Headroom
-	default:
+	case s.IsImpaired:
 		return wire.RedirectOverload, sheddingGain * (-s.Own.Headroom - 1)
+	default:
+		// Idle users cause no shortage of relays, and arriving relays would follow them.
+		return 0, 0
 	}
 }
 

@@ -47,6 +47,9 @@ func countRedirects(redirector *Redirector, users []User, activity Activity) (co
 }
 
 func TestRedirectCounts(t *testing.T) {
+	severeCell := Cell{State: StateOverloaded, Headroom: -2}
+	impaired := newFleet(severeCell, openCell)
+	impaired.IsImpaired = true
 	const maxCount = 5 * 33 * testUserCount / 1000
 	for name, c := range map[string]struct {
 		fleet              Fleet
@@ -60,8 +63,8 @@ func TestRedirectCounts(t *testing.T) {
 		"also from an overloaded cell":        {newFleet(overloadedCell, openCell), 2, ActivityIdle, 400, maxCount, true},
 		"but not to little headroom":          {newFleet(openCell, Cell{Headroom: 0.4}), 2, ActivityIdle, 0, 0, false},
 		"busy users leave an overload":        {newFleet(overloadedCell, openCell), 1, ActivityBusy, 400, maxCount, true},
-		"idle users stay":                     {newFleet(overloadedCell, openCell), 1, ActivityIdle, 0, 0, true},
-		"unless it is severe":                 {newFleet(Cell{State: StateOverloaded, Headroom: -2}, openCell), 1, ActivityIdle, 400, maxCount, true},
+		"idle users stay":                     {newFleet(severeCell, openCell), 1, ActivityIdle, 0, 0, true},
+		"unless the gateway is impaired":      {impaired, 1, ActivityIdle, 400, maxCount, true},
 		"refusals cause no stampede":          {newFleet(overloadedCell, openCell, openCell), 1, ActivityRefused, 400, maxCount, true},
 		"nobody moves between overloads":      {newFleet(overloadedCell, overloadedCell, Cell{State: StateDraining}), 1, ActivityRefused, 0, 0, false},
 		"39 cells divide the last one's room": {newFleet(append(slices.Repeat([]Cell{overloadedCell}, 39), openCell)...), 1, ActivityRefused, 1, maxCount / 10, false},

@@ -159,7 +159,7 @@ func (r *Registry) SetUsage(now machine.Time, userCount int, usage placement.Usa
 	summary := discovery.CellSummary{RelayCount: len(r.relays), Headroom: r.headroom, Draining: r.balancer.isDraining}
 	fleet := placement.Fleet{
 		Manifest: r.config.Manifest, Own: f.own.describeCell(&summary), Others: make([]placement.Cell, 0, len(f.cells)+1),
-		IsIsolated: now.Sub(f.lastUpdateTime) >= summaryLifetime, UserCount: userCount, RelayCount: len(r.relays),
+		IsIsolated: now.Sub(f.lastUpdateTime) >= summaryLifetime, IsImpaired: usage.IsImpaired, UserCount: userCount, RelayCount: len(r.relays),
 	}
 	for _, c := range f.cells {
 		if c != f.own && c.isReported(now) && c.summary.ProtocolVersion == wire.ProtocolVersion {
