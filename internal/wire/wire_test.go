@@ -34,7 +34,7 @@ func decodeFrame(data []byte) appender {
 func FuzzFrameRoundTrip(f *testing.F) {
 	for _, frame := range []appender{
 		Open{7, Target{NetworkTCP, FamilyIPv6, "origin.test", 443}, true},
-		FlowState{9, FlowAccepted | FlowFinished, ReasonStalled, 1 << 40, 1 << 41, 5, 1 << 39},
+		FlowState{9, FlowAccepted | FlowFinished, ReasonStalled, 1 << 40, 1 << 41, 5},
 		Message{MessageIntroduce, 1 << 63, 2, []byte{1, 2}},
 		Repair{3, 1160, 70000, 4, []byte{9}, true},
 	} {

@@ -1,0 +1,31 @@
+package transport
+
+import (
+	"testing"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestProgressReportEndsResendsOfReceivedBytes(t *testing.T) {
+	s, scripted := newAcceptedFlow(t)
+	gateway, flow := s.gateway.session, scripted.ends[1]
+	scripted.sockets[1].availableBytes = 4 * wire.MaxSegmentSize
+	scripted.sockets[1].sendEvents(s.now)
+	gateway.Advance(s.now)
+	s.deliver(&s.gateway, &s.sender, nil)
+	// The gateway forgets its packets, as after a long timeout.
+	for _, path := range gateway.paths {
+		gateway.discardOlderThan(s.now, path, machine.Never)
+	}
+	if flow.send.resend.IsEmpty() {
+		t.Fatal("the gateway has nothing to resend")
+	}
+	s.now = s.now.Add(minProgressAge)
+	gateway.continueProgressRound(s.now)
+	s.deliver(&s.gateway, &s.sender, nil)
+	s.deliver(&s.sender, &s.gateway, nil)
+	if !flow.send.resend.IsEmpty() || flow.send.heldBytes != 0 {
+		t.Errorf("the gateway would resend %v, although the sender has all bytes", flow.send.resend.First())
+	}
+}
