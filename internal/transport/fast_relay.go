@@ -24,10 +24,14 @@ func (p *Path) isAdmitted(now machine.Time, request demand) bool {
 	return !p.isCrowded || request.isInitial
 }
 
+func (p *Path) needsShortQueue(request demand) bool {
+	return p.isPooled() && p.shared.NeedsShortQueue() && !request.isSinglePacket()
+}
+
 // selectQueueLimit returns the backlog up to which request may fill the relay's queue.
 func (p *Path) selectQueueLimit(request demand) time.Duration {
 	switch limit := p.getQueueLimit(); {
-	case !p.isPooled() || !p.shared.NeedsShortQueue() || request.isSinglePacket():
+	case !p.needsShortQueue(request):
 		return limit
 	case request.isInitial:
 		return min(limit, fastInitialQueueLimit)
