@@ -14,6 +14,8 @@ const (
 	replyHistoryLength = 8
 	// From minSymmetricRate on a link may be symmetric, so that the relay's own traffic fills its downlink first.
 	minSymmetricRate = 4 * wire.Mbit
+	// minOwnerDelay is the lasting delay of replies that shows the owner's traffic.
+	minOwnerDelay = 35 * time.Millisecond
 	// maxDownlinkExcess is the unpredicted delay of a reply above which such a relay's rate falls.
 	maxDownlinkExcess = 6 * time.Millisecond
 )
@@ -30,7 +32,7 @@ type sentReply struct {
 type downlinkEstimator struct {
 	replies   [replyHistoryLength]sentReply
 	baseDelay congestion.BaseDelay
-	// delays holds the queueing delays of the last two replies, newest first.
+	// delays holds the queueing delays of the last two replies, newest first, without the part that the relay's own bursts may cause.
 	delays     [2]time.Duration
 	lastSerial uint8
 }
@@ -63,11 +65,13 @@ func (d *downlinkEstimator) addEcho(now machine.Time, heartbeat Heartbeat) (rtt,
 		return math.MaxInt64, 0
 	}
 	rtt = now.Sub(reply.sendTime) - heartbeat.EchoAge
-	d.delays = [2]time.Duration{d.baseDelay.UpdateWithin(now, heartbeat.SendTime.Sub(reply.sendTime)-heartbeat.EchoAge, rtt), d.delays[0]}
-	return rtt, d.delays[0] - reply.backlog
+	delay := d.baseDelay.UpdateWithin(now, heartbeat.SendTime.Sub(reply.sendTime)-heartbeat.EchoAge, rtt)
+	d.delays = [2]time.Duration{delay - min(reply.backlog/2, maxStandingDelay-minOwnerDelay), d.delays[0]}
+	return rtt, delay - reply.backlog
 }
 
 // hasStandingQueue reports whether the relay's owner is likely to be using the downlink.
-func (d *downlinkEstimator) hasStandingQueue() bool {
-	return min(d.delays[0], d.delays[1]) > maxStandingDelay
+func (d *downlinkEstimator) hasStandingQueue(mayBeOwnQueue bool) bool {
+	delay := min(d.delays[0], d.delays[1])
+	return delay > maxStandingDelay || delay > minOwnerDelay && !mayBeOwnQueue
 }
