@@ -89,6 +89,8 @@ type AccessLink struct {
 	measurement shareMeasurement
 
 	phaseStart, measureAt, peakAt, overflowAt machine.Time
+	// sustainedLossAt is the last overflow that followed another one at once.
+	sustainedLossAt machine.Time
 	// drainedAt is the last sample that was not busy, or in which even the upper bound of the delay showed no queue.
 	drainedAt machine.Time
 	// Until slowGrowthEnd, phaseProbe grows no faster than a TCP flow, which would suffer from each overflow.
@@ -237,13 +239,18 @@ func (a *AccessLink) handleOverflow(now machine.Time, sample AccessSample) {
 		a.peakAt = 0 // The link has not returned to its peak.
 	}
 	if sample.IsBusy && overflowInterval < minYieldDuration+2*(a.baseRTT+a.delay) {
+		a.sustainedLossAt = now
 		// The paths' windows may have kept the session far below its pacing rate.
 		a.bandwidth = min(a.bandwidth, 2*sample.Rate)
 	}
 	deliveredRate := min(a.GetRate().Scale(1-sample.OverflowLoss), a.bandwidth)
 	if a.isCompeting() {
+		reducedRate := max(deliveredRate, a.bandwidth.Scale(0.7)).Scale(competeOverflowGain)
+		if a.sustainedLossAt == now {
+			a.peakBandwidth = min(a.peakBandwidth, reducedRate.Scale(1/fairShare))
+		}
 		// The capacity is at least what the link has recently delivered.
-		a.bandwidth = max(max(deliveredRate, a.bandwidth.Scale(0.7)).Scale(competeOverflowGain), min(a.bandwidth, a.getRecentPeak(now).Scale(fairShare)))
+		a.bandwidth = max(reducedRate, min(a.bandwidth, a.getRecentPeak(now).Scale(fairShare)))
 		a.capacity = a.bandwidth.Scale(1 / fairShare)
 	} else if a.getQueue() <= 2*minQueueLimit || a.phase == phaseProbe {
 		a.saturatedBandwidth, a.bandwidth = deliveredRate, deliveredRate.Scale(overflowGain)
@@ -385,7 +392,7 @@ func (a *AccessLink) updateMeasure(now machine.Time, sample AccessSample) {
 	share, isEmptied := measurement.getShare(), measurement.delayAfter <= a.getEmptyQueueLimit()
 	isSole := share > soleShare || isEmptied
 	switch {
-	case measurement.isPropagationDelay(a.getEmptyQueueLimit()):
+	case measurement.isPropagationDelay(a.getEmptyQueueLimit()) && a.overflowAt < a.phaseStart:
 		a.floor, a.isShared, a.slowGrowthEnd = measurement.minDelay, false, 0
 		a.restartProbing(now)
 		// Beside much faster traffic the result is the same, so the next measurement needs a higher rate.
@@ -399,6 +406,10 @@ func (a *AccessLink) updateMeasure(now machine.Time, sample AccessSample) {
 			a.floor = 0
 		} else {
 			share = min(max(share, fairShare), (fairShare+soleShare)/2)
+		}
+		if now < a.sustainedLossAt+2*measureInterval {
+			// The link may carry more sessions than can have fairShare.
+			share = max(share, fairShare)
 		}
 		targetShare := fairShare * (1 + float64(measurement.pauseDuration-minPauseDuration)/float64(measureInterval))
 		a.capacity = a.bandwidth.Scale(math.Pow(targetShare/max(share, fairShare/3), measurement.getWeight()) / fairShare)

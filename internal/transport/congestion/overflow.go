@@ -14,7 +14,7 @@ const (
 	unqueuedOverflowLoss = 0.03
 	lossBurstBytes       = 3 * PacketSize
 	initialRandomLoss    = 0.02
-	maxRandomLoss        = 0.25
+	maxRandomLoss        = 0.15
 	// randomLossBytes is the amount of data over which the random loss is averaged.
 	randomLossBytes = 100 * PacketSize
 	minRoundBytes   = 64 * PacketSize

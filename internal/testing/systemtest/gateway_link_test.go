@@ -1,0 +1,96 @@
+package systemtest
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/hostile"
+	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/wire"
+)
+
+// gatewayUplink is a FIFO link for the datagrams that the gateway sends.
+type gatewayUplink struct {
+	rate                     wire.Rate
+	queueDuration, jitter    time.Duration
+	lossFraction             float64
+	busyUntil, lastArrival   machine.Time
+	sentCount, overflowCount int
+}
+
+// newCellBehindUplink returns a network with connected users.
+func newCellBehindUplink(t *testing.T, seed uint64, userCount int, uplink *gatewayUplink) *network {
+	n := newNetwork(t, networkConfig{seed: 2 * seed})
+	n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+		if getRole(source) != roleGateway {
+			return true
+		}
+		now := n.world.Now()
+		if uplink.sentCount++; uplink.busyUntil.Sub(now) > uplink.queueDuration {
+			uplink.overflowCount++
+		} else if uplink.busyUntil = max(uplink.busyUntil, now).Add(uplink.rate.GetDuration(len(datagram) + wire.IPOverhead)); !n.drawChance(uplink.lossFraction) {
+			uplink.lastArrival = max(uplink.lastArrival+1, uplink.busyUntil.Add(drawBetween(n, 0, uplink.jitter)))
+			n.injectLater(uplink.lastArrival.Sub(now), source, destination, datagram)
+		}
+		return false
+	}
+	for range 4 * userCount {
+		n.addRelay(link.Config{Delay: drawBetween(n, 3*time.Millisecond, 20*time.Millisecond)}, 2*wire.Mbit, hostile.Config{})
+	}
+	n.world.RunFor(3 * time.Second)
+	for range userCount {
+		n.addUser(link.Config{Delay: 20 * time.Millisecond, DownlinkRate: 10 * wire.Mbit, QueueDuration: 200 * time.Millisecond})
+	}
+	n.world.RunFor(5 * time.Second)
+	return n
+}
+
+// measureRequestP95 returns the 95th percentile of the time of a 50 kB request.
+func (n *network) measureRequestP95() time.Duration {
+	const byteCount, requestCount = 50_000, 100
+	var durations []time.Duration
+	for range requestCount {
+		f := drawOne(n, n.users...).openFlow(planDownload(byteCount))
+		f.waitUntil(maxStall, "the response", func() bool { return f.client.readBytes == byteCount })
+		durations = append(durations, n.world.Now().Sub(f.startTime))
+	}
+	slices.Sort(durations)
+	return durations[requestCount*95/100]
+}
+
+func TestLossyGatewayLinkAddsLittleMoreThanItsDelay(t *testing.T) {
+	runSeeds(t, 3, func(t *testing.T, seed uint64) {
+		const jitter = 20 * time.Millisecond
+		clean := gatewayUplink{rate: 1000 * wire.Mbit, queueDuration: time.Second}
+		lossy := clean
+		lossy.jitter, lossy.lossFraction = jitter, 0.02
+		limit := (newCellBehindUplink(t, seed, 6, &clean).measureRequestP95() + 2*jitter) * 5 / 4
+		p95 := newCellBehindUplink(t, seed, 6, &lossy).measureRequestP95()
+		if t.Logf("p95 = %v, limit = %v", p95, limit); p95 > limit {
+			t.Error("p95 exceeds the limit")
+		}
+	})
+}
+
+func TestDownloadsDoNotOverflowTheGatewayLink(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		const duration = 20 * time.Second
+		uplink := gatewayUplink{rate: 15 * wire.Mbit, queueDuration: []time.Duration{200, 60}[seed/3] * time.Millisecond}
+		n := newCellBehindUplink(t, seed, []int{6, 12, 20}[seed%3], &uplink)
+		for _, user := range n.users {
+			user.openFlow(planDownload(math.MaxInt32))
+		}
+		n.world.RunFor(duration)
+		uplink.sentCount, uplink.overflowCount = 0, 0
+		n.world.RunFor(duration)
+		loss := float64(uplink.overflowCount) / float64(uplink.sentCount)
+		t.Logf("queue of %v, %d users: loss = %.3f", uplink.queueDuration, len(n.users), loss)
+		n.require(loss <= 0.03, "loss = %.3f, expected at most 0.03", loss)
+		minCount := uplink.rate.GetByteCount(duration) / wire.MaxDatagramSize * 3 / 4
+		n.require(uplink.sentCount >= minCount, "the gateway sent %d datagrams, expected at least %d", uplink.sentCount, minCount)
+	})
+}

@@ -1,0 +1,107 @@
+package congestion
+
+import (
+	"slices"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// Sessions share lossBucketCount counters. A round needs minLossBucketCount of them with minBucketBytes each.
+	lossBucketCount    = 32
+	minLossBucketCount = 5
+	minBucketBytes     = 20 * PacketSize
+	// ticksPerLossRound ticks of the event loop cover a round trip of most sessions.
+	ticksPerLossRound = 4
+	// trialLoss starts a trial, and excessLoss above the loss after that trial lowers the limit again.
+	trialLoss  = 0.045
+	excessLoss = 0.015
+	// limitStep is the increase of the limit per round, times the rounds since the last decrease.
+	limitStep = 0.005
+)
+
+type gatewayLinkPhase uint8
+
+const (
+	// linkUnlimited has no limit.
+	linkUnlimited gatewayLinkPhase = iota
+	// linkLossy has seen one round with trialLoss, which the failure of relays causes too.
+	linkLossy
+	// linkTrial limits the rate to find out whether the loss ends.
+	linkTrial
+	// linkLimited follows the rate of a bottleneck.
+	linkLimited
+)
+
+// GatewayLink limits all sessions of an event loop together while the gateway's own link overflows. Each
+// session has so small a part of that link that the loss outlasts its own reductions, and looks random to it.
+type GatewayLink struct {
+	buckets [lossBucketCount]struct{ confirmedBytes, lostBytes int }
+	limit   wire.Rate
+	// randomLoss is the loss that remained in the last trial.
+	randomLoss float64
+	// tickCount is negative until the acknowledgments reflect a lower limit.
+	tickCount, increaseCount int
+	phase                    gatewayLinkPhase
+}
+
+// AddOutcomes records the packets of session that one acknowledgment has resolved.
+func (g *GatewayLink) AddOutcomes(session wire.SessionID, confirmedBytes, lostBytes int) {
+	bucket := &g.buckets[hashToIndex(uint64(session))%lossBucketCount]
+	bucket.confirmedBytes += confirmedBytes
+	bucket.lostBytes += lostBytes
+}
+
+// UpdateLimit is called for each tick of the event loop. It returns the limit, or zero if there is none.
+func (g *GatewayLink) UpdateLimit(sentRate wire.Rate) wire.Rate {
+	if g.tickCount++; g.tickCount == ticksPerLossRound {
+		g.tickCount = 0
+		g.finishRound(g.computeMedianLoss(), sentRate)
+	}
+	if g.tickCount <= 0 {
+		clear(g.buckets[:])
+	}
+	return g.limit
+}
+
+// computeMedianLoss returns zero for too few sessions. The median keeps a few users from limiting the others.
+func (g *GatewayLink) computeMedianLoss() float64 {
+	losses := make([]float64, 0, lossBucketCount)
+	for _, bucket := range g.buckets {
+		if totalBytes := bucket.confirmedBytes + bucket.lostBytes; totalBytes >= minBucketBytes {
+			losses = append(losses, float64(bucket.lostBytes)/float64(totalBytes))
+		}
+	}
+	if len(losses) < minLossBucketCount {
+		return 0
+	}
+	slices.Sort(losses)
+	return losses[(len(losses)-1)/2]
+}
+
+func (g *GatewayLink) finishRound(loss float64, sentRate wire.Rate) {
+	switch {
+	case g.phase == linkTrial && loss > g.randomLoss*2/3:
+		*g = GatewayLink{randomLoss: loss}
+	case g.phase == linkTrial:
+		g.phase, g.randomLoss, g.limit = linkLimited, loss, g.limit.Scale(1+rateError)
+	case g.phase == linkLimited && g.limit > 2*sentRate:
+		*g = GatewayLink{randomLoss: g.randomLoss}
+	case g.phase == linkLimited && loss > g.randomLoss+excessLoss && g.increaseCount > 0:
+		g.lowerLimit(sentRate.Scale(1 - (loss - g.randomLoss) - excessLoss))
+	case g.phase == linkLimited && loss <= g.randomLoss+excessLoss:
+		g.increaseCount++
+		g.limit = g.limit.Scale(1 + limitStep*float64(g.increaseCount))
+	case g.phase != linkLimited && loss <= max(trialLoss, g.randomLoss*3/2):
+		g.phase, g.randomLoss = linkUnlimited, max(g.randomLoss-limitStep, min(g.randomLoss, loss))
+	case g.phase == linkUnlimited:
+		g.phase = linkLossy
+	default:
+		g.phase, g.randomLoss = linkTrial, loss
+		g.lowerLimit(sentRate.Scale((1 - min(loss, 0.5)) * overflowGain))
+	}
+}
+
+func (g *GatewayLink) lowerLimit(limit wire.Rate) {
+	g.limit, g.increaseCount, g.tickCount = max(limit, minLossBucketCount*MinRate), 0, -ticksPerLossRound/2
+}
