@@ -89,8 +89,6 @@ type AccessLink struct {
 	measurement shareMeasurement
 
 	phaseStart, measureAt, peakAt, overflowAt machine.Time
-	// sustainedLossAt is the last overflow that followed another one at once.
-	sustainedLossAt machine.Time
 	// drainedAt is the last sample that was not busy, or in which even the upper bound of the delay showed no queue.
 	drainedAt machine.Time
 	// Until slowGrowthEnd, phaseProbe grows no faster than a TCP flow, which would suffer from each overflow.
@@ -238,17 +236,13 @@ func (a *AccessLink) handleOverflow(now machine.Time, sample AccessSample) {
 	if a.GetRate() > a.bandwidth.Scale(maxProbeGain) {
 		a.peakAt = 0 // The link has not returned to its peak.
 	}
-	if sample.IsBusy && overflowInterval < minYieldDuration+2*(a.baseRTT+a.delay) {
-		a.sustainedLossAt = now
+	if sample.IsBusy && !a.isShared && overflowInterval < minYieldDuration+2*(a.baseRTT+a.delay) {
 		// The paths' windows may have kept the session far below its pacing rate.
 		a.bandwidth = min(a.bandwidth, 2*sample.Rate)
 	}
 	deliveredRate := min(a.GetRate().Scale(1-sample.OverflowLoss), a.bandwidth)
 	if a.isCompeting() {
 		reducedRate := max(deliveredRate, a.bandwidth.Scale(0.7)).Scale(competeOverflowGain)
-		if a.sustainedLossAt == now {
-			a.peakBandwidth = min(a.peakBandwidth, reducedRate.Scale(1/fairShare))
-		}
 		// The capacity is at least what the link has recently delivered.
 		a.bandwidth = max(reducedRate, min(a.bandwidth, a.getRecentPeak(now).Scale(fairShare)))
 		a.capacity = a.bandwidth.Scale(1 / fairShare)
@@ -378,7 +372,10 @@ func (a *AccessLink) updateCompete(now machine.Time, sample AccessSample) {
 
 func (a *AccessLink) updateMeasure(now machine.Time, sample AccessSample) {
 	if sample.IsBusy && sample.SendTime < a.phaseStart.Add(-minAccessInterval) && sample.Rate < a.bandwidth.Scale(1-2*rateError) {
-		a.bandwidth = sample.Rate
+		if a.bandwidth = sample.Rate; a.isShared {
+			// A burst of the other traffic can displace nearly all packets of a sample.
+			a.bandwidth = max(a.bandwidth, a.capacity.Scale(fairShare*2/3))
+		}
 		a.setGain(1)
 	}
 	if !sample.IsBusy {
@@ -406,10 +403,6 @@ func (a *AccessLink) updateMeasure(now machine.Time, sample AccessSample) {
 			a.floor = 0
 		} else {
 			share = min(max(share, fairShare), (fairShare+soleShare)/2)
-		}
-		if now < a.sustainedLossAt+2*measureInterval {
-			// The link may carry more sessions than can have fairShare.
-			share = max(share, fairShare)
 		}
 		targetShare := fairShare * (1 + float64(measurement.pauseDuration-minPauseDuration)/float64(measureInterval))
 		a.capacity = a.bandwidth.Scale(math.Pow(targetShare/max(share, fairShare/3), measurement.getWeight()) / fairShare)
