@@ -15,9 +15,9 @@ const (
 	ticksPerLossRound = 4
 	// trialLoss starts a trial, and excessLoss above the loss after that trial lowers the limit again.
 	trialLoss  = 0.045
-	excessLoss = 0.015
+	excessLoss = 0.01
 	// limitStep is the increase of the limit per round, times the rounds since the last decrease.
-	limitStep = 0.005
+	limitStep = 0.003
 )
 
 type gatewayLinkPhase uint8
@@ -90,7 +90,7 @@ func (g *GatewayLink) finishRound(loss float64, sentRate wire.Rate) {
 	case g.phase == linkLimited && loss > g.randomLoss+excessLoss && g.increaseCount > 0:
 		g.lowerLimit(sentRate.Scale(1 - (loss - g.randomLoss) - excessLoss))
 	case g.phase == linkLimited && loss <= g.randomLoss+excessLoss:
-		g.increaseCount++
+		g.increaseCount, g.randomLoss = g.increaseCount+1, min(g.randomLoss, (g.randomLoss+loss)/2)
 		g.limit = g.limit.Scale(1 + limitStep*float64(g.increaseCount))
 	case g.phase != linkLimited && loss <= max(trialLoss, g.randomLoss*3/2):
 		g.phase, g.randomLoss = linkUnlimited, max(g.randomLoss-limitStep, min(g.randomLoss, loss))
