@@ -100,7 +100,8 @@ func (s *AccessSampler) AddDelivery(delivery Delivery) {
 	}
 	if delivery.BaseRTT > 0 {
 		averagedBytes := max(s.meanRate.GetByteCount(s.baseRTT)/2, 2*minIntervalBytes) + delivery.ConfirmedBytes
-		s.baseRTT += (min(delivery.BaseRTT, 2*s.baseRTT) - s.baseRTT) * time.Duration(delivery.ConfirmedBytes) / time.Duration(averagedBytes)
+		// The common delay lags behind a queue that grows fast, which must not raise the in-flight limit.
+		s.baseRTT += (min(delivery.BaseRTT, s.baseRTT*5/4) - s.baseRTT) * time.Duration(delivery.ConfirmedBytes) / time.Duration(averagedBytes)
 	}
 }
 
