@@ -40,6 +40,9 @@ Virtual time, seeds 7101 to 7105 (relay tests: 102 to 106). The users are light,
 | Most relays in a restarted cell, of a mean of 50 | 52 | 49 | 62 |
 | Three quarters are full: all users have service | 3.1 to 4.1 s | 4.1 to 6.1 s | 10 s |
 
+A later run of seeds 7311 to 7315 repeated these figures, except that one of 1,800 refused users waited over 10 s. We doubled the rate at which cells shed beside little spare headroom.
+That seed then took 5.1 s, and seeds 7401 to 7405 took 3.1 to 4.1 s.
+
 With 12 cells of 333 relays, of which one in 80 is fast, a restarted cell had 0.90 to 1.14 of the mean configured rate after 60 s. That is the true rate and not the gateway's estimate, and it was not run with 40 cells.
 
 `gateway-failover.toml` at scale 0.6 with four gateways, for the probes of the dead cell's users in the next 10 s:
@@ -56,7 +59,7 @@ With 12 cells of 333 relays, of which one in 80 is fast, a restarted cell had 0.
 | Without directories after 15 minutes, three gateways, scale 0.36 | 0 | **2.61** |
 
 The last run also shows the cost of renewing standbys: 0.0023 lookups per user and second before the first renewals, 0.0035 during them, and 0.0027 overall, against a budget of 0.0033.
-All its users started together, and its cells are small, which raises the base rate.
+All its users started together, and its cells are small, which raises the base rate. Another seed, after the fix below, had a p99 of 2.03 s, and 0.0030, 0.0040 and 0.0033 lookups.
 
 With 40 gateways and no directory, relays took 23.8 s without Hellos to several gateways, and over 30 s without Hellos between gateways. With both they take 7.7 s.
 
@@ -77,6 +80,21 @@ On `field.toml` at scale 1, 99.6 to 99.9% of the users were in their nearest reg
   Three rounds, and a delay above a round trip of 1.67 s, restored it: 12 to 55 s with two regions, and 32 s with one, as before.
 - **An idle failover spread over 6 s at any round trip** gave a p99 of 5.1 s in `long-rtt-failover`. With a spread that leaves time for the round trips it is 2.5 s, beside 2.4 s for plain TCP.
 - **Counting eight unproven relays per prefix** left the displaced cell with 561 of 993 relays, because all their capacity still counted, and with 218 of 250 when eight capacities counted. With one it keeps 231.
+
+## The return of a region
+
+On real machines in three sites, 5,623 of 5,625 users started in their nearest region, and no displaced probe failed from 10 s after a region's loss. But 2.0% of requests failed in the minute after its return, nearly all
+at the users of the donor regions. We blamed the refill, because the donors keep the streams of the users who return. The same scenario in virtual time at scale 0.4, with the failed requests of the next 70 s:
+
+| Variant | Seed 1 | Seed 2 | Seed 7401 | Seed 7402 |
+|---|---|---|---|---|
+| Before | 0.86% | 0.46% | 0.05% | 0.30% |
+| A donor pauses while it has less capacity per user and load than the target | 0.34% | 1.18% | | |
+| A donor also pauses above 70% utilization | 0.18% | 1.12% | | |
+| Only an impaired gateway sheds idle users (chosen) | 0.10% | 0.10% | 0 | **0.21%** |
+
+The variants also delay distant relays by 15 s, and have the higher shedding rate. A cell that was short of relays had shed hundreds of idle users, which relieved nothing, lowered its demand for relays and overloaded the next cell.
+We chose on seeds 1 and 2. The gain on the other two is smaller, and the limit of 0.1% is still missed.
 
 ## Ten times launch
 
