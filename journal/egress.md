@@ -6,7 +6,7 @@ When one origin has used all source ports, Linux searches the whole range for 17
 
 | Option | Decision |
 |---|---|
-| `IP_LOCAL_PORT_RANGE` limits each of three attempts to 128 ports at a random position | Adopted. The other user completed 10 of 10 long and 1,286 short flows, with a longest stall of 0.05 s |
+| `IP_LOCAL_PORT_RANGE` limits each of three attempts to 128 ports at a random position | Adopted. The other user completed 10 of 10 long and 1,286 short flows, with a longest stall of 0.05 s. A second run agreed. Another, beside ten other test networks on an overloaded machine, failed, and its output was not kept |
 | Every connect on a goroutine | Used only before Linux 6.3, with one queue per destination. The searches would still take a core |
 | Bind to a port of our choice | Rejected without a measurement: the kernel's automatic choice skips bound ports, so other programs on the host would run out |
 

@@ -11,4 +11,4 @@ Credits are not revoked: that would need ordered messages, to save at most 16 fl
 
 It is off by default because a failed connect loses its error code, and because an open to a gateway that has just died is reset instead of moving to the standby.
 
-On `peak.toml` in virtual time (scale 0.3, seed 1), the probe p99 with `--fast-open` was 0.90 times the ideal, and the p50 0.79 times. That misses the target of 0.8.
+On `peak.toml` in virtual time (scale 0.3, seeds 1 and 2, different commits), the probe p99 with `--fast-open` was 0.90 and 0.94 times the ideal. That misses the target of 0.8.

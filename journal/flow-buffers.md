@@ -34,7 +34,8 @@ Wrong guesses:
   The buffer is therefore locked only during each read, and gets an eighth more room afterwards. A writer on the same host can still lose 2 to 20 segments per run during reads, which it resends at once; at 6 ms there were none.
 
 **Remaining limit.** A third of 1.3 MB in 60 s is 7 kB/s. Below that rate per flow, nginx with BBR still times out: 23 of 32 downloads on the same link, before the last two changes.
-Likewise, a local application with BBR keeps about 0.9 MB in its own send buffer.
+Likewise, a local application with BBR keeps 1.1 to 1.4 MB in its own send buffer. The added room after reads undid half of the gain at 1 Mbit/s: the upload of 3 MB ends 8.0 to 10.3 s after its last write (six runs), so a 10 s timeout can still expire.
+A window of 125 ms gave 9.4 to 11.1 s and was not kept. With the final settings, nginx closed none of 16 downloads in 200 s, at an MTU of 1,500 or 65,536.
 Reading ahead faster than the path drains would only postpone that, and would delay every later byte of the flow.
 
 `SO_RCVBUF` stops at `net.core.rmem_max`, 208 KiB by default, so a larger window returns the socket to automatic tuning with `SO_BUF_LOCK`. That path gave 111, 111 and 97 Mbit/s at the three round trips.
@@ -48,7 +49,7 @@ With `--buffer-memory 16MB` and 2,100 blocked readers, a gateway held 82 MB and 
 - Beyond its share, a session's flows take turns with reads of half a second of its rate divided by their number, so all progress.
 - A receiver without memory writes in-order data straight to the socket, and suspends the peers of blocked readers.
 
-The case now uses 5.5 MB and 29 MB in the kernel, and another user completes 110 of 110 requests. With a window of 128 KiB per socket the kernel held 262 MB, so a socket starts with 16 KiB once half of the budget for windows is used.
+The case now uses 6.4 MB and 39 to 46 MB in the kernel, and another user completes 110 of 110 requests. With a window of 128 KiB per socket the kernel held 262 MB, so a socket starts with 16 KiB once half of the budget for windows is used.
 
 Reading only within the credit first broke the stall bound: the last segment looked like the end of a message, so the receiver did not time its wait. Each read now takes one byte more,
 which is stored outside the chunks. It also lets a flow without memory announce that it has data, and see an EOF.

@@ -145,7 +145,17 @@ The limit on opens refused all users alike, and a gateway saw no backlog in uplo
 | 40% of an equal share | 73.9, 0.7, 59 | 75.9, 0.2, 0.096 |
 
 A larger share admits more probes, but open streams then fall behind and time out after the overload. A probe cannot be told from a page's flow, and users retry pages until they are at their share, so about half of the probes are refused at any setting.
-We kept 30%.
+We kept 30%. The unseen seed 11 is worse than seed 1, and both goodput criteria fail on it:
+
+| Build | `upload-overload`: goodput, starved (%) | `overload`: goodput, starved, failed afterwards (%) |
+|---|---|---|
+| `327d0ea` | | 74.4, 6.6, 0.13 |
+| 40% | 72.3, 1.0 | 75.0, 0.3, 0.22 |
+| 30%, with weighted sessions and more repair symbols (kept) | 71.0, 1.6 | 73.6, 0.9, 0.08 |
+| And offers to every backlogged session of a saturated cell | 71.1, 1.9 | 73.9, 0.8, 0.23 |
+| The same at 40% | 70.6, 1.4 | 73.8, 0.4, 0.22 |
+
+So neither the share nor the offers explain the lost 1.3 points. We did not separate the weights from the repair symbols.
 
 A cell of 24 users could never reach the threshold of 16 sessions plus 0.75 per relay. A session now counts once more per eight waiting flows, up to four times.
 
