@@ -31,3 +31,11 @@ With 10 relays the response fitted into a small one, which hid the fault. At an 
 
 Listeners of directories and relays now announce and use segments of 960 bytes, which covers both directions and senders on every system. Both cases work, at 2.3 of 3 Mbit/s for the second.
 Headers take 5.2% instead of 3.5%. Segments of 536 bytes would cover every IPv4 path, but cost 9%, and halve the first flight of a lookup's response again.
+
+## A long round trip looked like a policer
+
+With 300 flows that echo 100 bytes every 3 s, adding 2.5 s to the round trip of a lossless link reset 5 to 211 flows in 12 of 14 runs. `327d0ea` reset none in three.
+We first suspected the rate control, which does fall to a twentieth there. The cause was a trial of TCP. Each receipt was compared with the count at the newest request,
+so overlapping requests showed false loss, and moving all attachments interrupts them for round trips.
+
+With trials disabled, three runs reset nothing. A receipt now matches the closest pending request, and five runs reset nothing. Real loss above 10% at such a round trip can still start a trial.

@@ -1,6 +1,7 @@
 package fallback
 
 import (
+	"math"
 	"math/bits"
 	"net/netip"
 	"slices"
@@ -15,6 +16,8 @@ const (
 	lossDivisor    = 10
 	// minLossySampleCount of the last eight samples must be lossy, so one relay's false receipts decide nothing.
 	minLossySampleCount = 4
+	// maxPendingRequestCount covers the receipt requests of a round trip of 3 s.
+	maxPendingRequestCount = 16
 )
 
 // meteredAttachment counts the forwarded bytes of one attachment.
@@ -23,8 +26,8 @@ type meteredAttachment struct {
 	token                    wire.AttachToken
 	sentBytes, receivedBytes uint64
 	receiveTime              machine.Time
-	// requestedSentBytes is sentBytes at the last receipt request. That request and its answer cross the link in order with the data.
-	requestedSentBytes uint64
+	// pendingRequests holds sentBytes at each unanswered receipt request. A request and its answer cross the link in order with the data.
+	pendingRequests []uint64
 	// The last sample ended at these counts of the sender and of the relay.
 	sampledBytes, reportedBytes uint64
 	// discardsSample is set if the current sample began before restartSamples.
@@ -60,7 +63,7 @@ func (m *lossMeter) recordSent(relay netip.AddrPort, datagram []byte) {
 	case datagramType.IsForwarded():
 		a.sentBytes += uint64(len(datagram))
 	case datagramType == wire.TypeReceiptRequest:
-		a.requestedSentBytes = a.sentBytes
+		a.pendingRequests = append(slices.Delete(a.pendingRequests, 0, max(len(a.pendingRequests)+1-maxPendingRequestCount, 0)), a.sentBytes)
 	}
 }
 
@@ -77,14 +80,29 @@ func (m *lossMeter) recordReceived(now machine.Time, relay netip.AddrPort, datag
 	case signal.Type == wire.TypeAttached && (a == nil || a.token != signal.Token):
 		m.removeAttachment(relay)
 		m.attachments = append(m.attachments[max(len(m.attachments)-maxSenderConnectionCount, 0):], &meteredAttachment{relay: relay, token: signal.Token})
-	case signal.Type == wire.TypeReceipt && a != nil && signal.Token == a.token:
+	case signal.Type == wire.TypeReceipt && a != nil && signal.Token == a.token && len(a.pendingRequests) > 0:
 		m.addSample(a, signal.ReceivedBytes)
 	}
 }
 
+// takeClosestRequest returns the sender's own count for a sample of reported bytes. A receipt does
+// not name its request, and several are pending at a long round trip, so the closest one counts.
+func (a *meteredAttachment) takeClosestRequest(reported uint64) (own uint64) {
+	takenCount, minDifference := 0, uint64(math.MaxUint64)
+	for index, sentBytes := range a.pendingRequests {
+		count := sentBytes + a.receivedBytes - a.sampledBytes
+		if difference := max(count, reported) - min(count, reported); difference < minDifference {
+			own, takenCount, minDifference = count, index+1, difference
+		}
+	}
+	a.pendingRequests = slices.Delete(a.pendingRequests, 0, takenCount)
+	return own
+}
+
 // addSample counts the difference in either direction: the relay has counted more if downloads lose packets, and less if uploads do.
 func (m *lossMeter) addSample(a *meteredAttachment, reportedBytes uint64) {
-	own, reported := a.requestedSentBytes+a.receivedBytes-a.sampledBytes, reportedBytes-a.reportedBytes
+	reported := reportedBytes - a.reportedBytes
+	own := a.takeClosestRequest(reported)
 	larger := max(own, reported)
 	if larger < minSampleBytes && !a.discardsSample {
 		return
