@@ -19,7 +19,8 @@ Each ablation is one seed, and the other scenarios were not run.
 | Probes when the link returns | None at first, so it was deleted. Then 3 of 20 recoveries took over 3 s | Restored |
 | Probe budget; the window's congestion rule | None | Kept, see below |
 | Rule for unanswered reconnects; sustained loss; lookup backoff | None, but the scenario hardly triggers them | Kept without evidence |
-| Lag timer; lag echo; jitter of recovery probes | None | Deleted |
+| Lag timer; lag echo | None at first, so they were deleted. A shared queue then showed a gain, see below | Restored |
+| Jitter of recovery probes | None | Deleted |
 
 The state machines also made three rules redundant: `HasRunOut`, `FailIncompleteFlows` and the rule for a congested start.
 
@@ -35,3 +36,25 @@ and the harness lagged by 0.25 s or more, so only runs in the same row are compa
 
 Where the harness lagged by 1.5 to 3 s, about two thirds of the requests failed, and stalls reached 11 to 16 s both before and after the rewrite.
 The senders were starved too in those runs, so they are invalid. Two runs beside the second row also had stalls of 11.6 and 13.7 s.
+
+## A regression that those runs missed
+
+With the whole fleet on two cores (`peak`, scale 0.5), the tree delivered 8 to 38 Mbit/s where the previous release delivered 100 to 210.
+For repeatable figures, all datagrams of a simulation (`promises`, scale 0.08, one gateway, a cold start) passed through one FIFO queue in a temporary filter.
+Its rate is in datagrams per user and second. Cells show Mbit/s from second 20 to 60, and broken flows, for one seed.
+
+| Build | Rate 20 | Rate 30 | Rate 45 |
+|---|---|---|---|
+| Previous release | 10.3; 55 | 17.9; 5 | 35.7; 0 |
+| Directly before the state machines | 10.5; 37 | 18.6; 2 | |
+| Directly after them | 5.0; 396 | 16.7; 12 | |
+| With the deletions, NAT traversal and the new rate control | 0.6; 5 | 3.9; 1,379 | 23.7; 0 |
+| That with the lag echo | 1.9; 819 | 4.1; 1,639 | 24.1; 0 |
+| And the lag timer | 1.8; 1,062 | 4.2; 1,389 | 26.2; 0 |
+| Current: also timeouts of two congested round trips, no announcements of refusals, no traversals under congestion | | 5.2; 1,643 | 31.0; 0 |
+
+**The regression is only partly fixed.** The current build is stable at a rate of 38 and collapses at 33, where the previous release was stable at 20. It was not measured again on real sockets.
+When the queue first drains, the gateway admits all waiting flows and all windows refill at once. The queue then grows faster than the round-trip estimates.
+
+Only a larger combination matched the previous release at a rate of 30 (16.7; 1). It also delayed each window's refill by up to 30 s, sent no copies of opens,
+spaced keepalives by the round trip, and sent no NAT keepalives. The last is needed behind short-lived NAT mappings. With the others, 3 or 4 instead of 1 of 1,200 runs on slow links failed.

@@ -66,6 +66,9 @@ Hostile relays raise that estimate a little: at scale 0.15 the p99 ratio of `dro
 ## Remaining failures
 
 A sweep of 10,000 seeds of seven random fault tests had no stall, one refused open, eight evictions of honest relays at long round trips, and five late evictions of 15.0 to 18.5 s.
-Large probes no longer weigh more in the probe budget, which caused the eight. The late evictions had delay changes of over 3 s, or first drops in a session that had already ended. Both are documented limits.
+Large probes no longer weigh more in the probe budget, which probably caused the eight. The late evictions had delay changes of over 3 s, or first drops in a session that had already ended. Both are documented limits.
 
 Suspend is tested with a simulated clock only. With a clock that stops during the suspend, about 1 seed in 100 of `TestIdleFlowSurvivesSystemSuspend` misses its 1 s recovery target.
+
+`eviction-stress` (seed 2, scale 0.2, three gateways, no pooled state) once reported an upload stall of 10.9 s. Origins had read two or three bytes of some flows in that interval,
+which the checker could not attribute before the fourth. That this explains the report is inferred.
