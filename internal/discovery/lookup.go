@@ -34,9 +34,10 @@ func (r AssignmentRequest) append(buffer []byte) []byte {
 }
 
 func readAssignmentRequest(reader *wire.Reader) AssignmentRequest {
-	request := AssignmentRequest{Preference: placement.ReadPreference(reader), ProtocolVersion: uint8(reader.ReadUint(1)), NeedsLandmarks: reader.ReadUint(1)&1 != 0}
-	avoidedCount := reader.ReadUint(1)
-	if avoidedCount > MaxAvoidedCount {
+	request := AssignmentRequest{Preference: placement.ReadPreference(reader), ProtocolVersion: uint8(reader.ReadUint(1))}
+	landmarkFlag, avoidedCount := reader.ReadUint(1), reader.ReadUint(1)
+	request.NeedsLandmarks = landmarkFlag == 1
+	if landmarkFlag > 1 || avoidedCount > MaxAvoidedCount {
 		reader.Fail()
 	}
 	for range min(avoidedCount, MaxAvoidedCount) {
