@@ -34,6 +34,8 @@ type Delivery struct {
 	SendTime machine.Time
 	// BaseRTT is the mean age of the confirmed bytes without the common delay.
 	BaseRTT time.Duration
+	// PathLag is the delay by which the path is known to be slower than the fastest.
+	PathLag time.Duration
 	// BurstBytes is the backlog of the AccessLink that ended with the packet, and QueueDelay the packet's DelayParts.Total.
 	BurstBytes int
 	QueueDelay time.Duration
@@ -101,7 +103,7 @@ func (s *AccessSampler) AddDelivery(delivery Delivery) {
 	if delivery.BaseRTT > 0 {
 		averagedBytes := max(s.meanRate.GetByteCount(s.baseRTT)/2, 2*minIntervalBytes) + delivery.ConfirmedBytes
 		// The common delay lags behind a queue that grows fast, which must not raise the in-flight limit.
-		s.baseRTT += (min(delivery.BaseRTT, s.baseRTT*5/4) - s.baseRTT) * time.Duration(delivery.ConfirmedBytes) / time.Duration(averagedBytes)
+		s.baseRTT += (min(delivery.BaseRTT, s.baseRTT*5/4+delivery.PathLag) - s.baseRTT) * time.Duration(delivery.ConfirmedBytes) / time.Duration(averagedBytes)
 	}
 }
 
