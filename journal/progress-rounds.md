@@ -29,4 +29,8 @@ It cannot count flows that are idle when they open. `TestEveryAcceptedFlowProgre
 
 ## Remaining
 
-If a twentyfold fall of the rate turns the queue into more than 3 s, flows are still reset. So are a few on 64 kbit/s links with a round trip of 3 s or a queue of three packets.
+After a twentyfold fall of the rate behind a deep queue, the in-flight limit followed the growing round trip, and suspect paths sent large probes into the queue.
+Ending both lowered the simulated runs with resets from 17 to 10 of 40. With real processes, 6 of 6 runs with one busy direction have none, but 4 of 6 with both directions busy do: their round trip reaches about 8 s.
+An in-flight margin of 0.15 instead of 0.4 still failed 2 of 4, and cost goodput on poor relays.
+
+On 300 new seeds each, the two property tests pass, and 7 of 600 field tests fail. Earlier failures of those were on 64 kbit/s links with a round trip of 3 s or a queue of three packets.
