@@ -31,6 +31,6 @@ With that fixed, six runs without the field stalled for at most 9.55 s.
 
 ## Left open
 
-- A twentyfold rate drop behind a queue that keeps its size in bytes can give a round trip of 6 s or more. It reset 21 to 30 of 30 downloads until the rate control stopped adding to such a queue. After that, 1 of 20 runs on ten links reset flows.
+- A twentyfold rate drop behind a queue that keeps its size in bytes can give a round trip of 6 s or more. It reset 21 to 30 of 30 downloads until the rate control stopped adding to such a queue. At `f7cc6b1`, 4 of 12 runs on different links or loads still reset flows. All four had both directions loaded and queues of at least 4 s after the drop. With a queue of 30 s, every transfer was reset.
 - Idle flows do not survive a 20 s pause of the sender at a round trip of 900 ms when all NAT mappings expire after 15 s, because reconnecting takes over 7 s. The same holds at `327d0ea`.
 - A packet that is overtaken on its path counts as lost. With 25% of packets delayed by 100 ms on the relays' links, a download gets 0.5 of 3 Mbit/s, against 0.3 at `327d0ea`.
