@@ -79,7 +79,8 @@ func measureFlowRate(ctx context.Context, dial dialFunc, d direction, duration t
 	writer, reader := opened.getEnds(d)
 	startTime := time.Now()
 	byteCount, err := transferPattern(writer, reader, math.MaxInt64, duration)
-	return convertToGigabits(byteCount) / time.Since(startTime).Seconds(), errors.Join(err, reader.Close(), writer.Close())
+	defer writer.Close() // It may report the reset that closing the reader causes.
+	return convertToGigabits(byteCount) / time.Since(startTime).Seconds(), errors.Join(err, reader.Close())
 }
 
 // measureSenderMemory keeps 1,000 SOCKS5 flows open, each after one response.
