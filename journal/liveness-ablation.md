@@ -53,7 +53,7 @@ Its rate is in datagrams per user and second. Cells show Mbit/s from second 20 t
 | And the lag timer | 1.8; 1,062 | 4.2; 1,389 | 26.2; 0 |
 | Current: also timeouts of two congested round trips, no announcements of refusals, no traversals under congestion | | 5.2; 1,643 | 31.0; 0 |
 
-**The regression is only partly fixed.** The current build is stable at a rate of 38 and collapses at 33, where the previous release was stable at 20. It was not measured again on real sockets.
+**The regression is only partly fixed.** The current build is stable at a rate of 38 and collapses at 33, where the previous release was stable at 20. On real sockets and two cores (scale 0.8, one invalid run each) it delivered 22 Mbit/s, and the previous release 83.
 When the queue first drains, the gateway admits all waiting flows and all windows refill at once. The queue then grows faster than the round-trip estimates.
 
 Only a larger combination matched the previous release at a rate of 30 (16.7; 1). It also delayed each window's refill by up to 30 s, sent no copies of opens,

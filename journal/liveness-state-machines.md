@@ -71,4 +71,14 @@ Large probes no longer weigh more in the probe budget, which probably caused the
 Suspend is tested with a simulated clock only. With a clock that stops during the suspend, about 1 seed in 100 of `TestIdleFlowSurvivesSystemSuspend` misses its 1 s recovery target.
 
 `eviction-stress` (seed 2, scale 0.2, three gateways, no pooled state) once reported an upload stall of 10.9 s. Origins had read two or three bytes of some flows in that interval,
-which the checker could not attribute before the fourth. That this explains the report is inferred.
+which the checker could not attribute before the fourth. With a checker that counts each byte, the longest stall of the same run is 9.6 s.
+
+A later sweep of 2,000 seeds had no stall and three failures, whose causes are not known:
+
+| Test | Seed | Failure |
+|---|---|---|
+| `TestDegradedGatewayWithBlackholes` | 311942 | Eviction after 19.7 s |
+| `TestDegradedGatewayWithLowSizeThresholds` | 311480 | Eviction after 18.5 s |
+| `TestLongRoundTripBreaksNoFlowAndEvictsNoRelay` | 310267 | An honest relay is evicted |
+
+`gateway-paused` at scale 0.3 breaks 8 of 14,153 flows with seed 1 and none with seed 2. The previous release breaks none in its version of that scenario.
