@@ -232,3 +232,13 @@ Four simultaneous runs had the product code of `16a1dc1`. The default one, the o
 With `--block-udp`, the second fault of `window` broke 8 flows, refused 31 opens and gave 3 stalls of up to 12.7 s. A sender on TCP counts as symmetric, so it took a batch of 12 or more
 for a sample of a large cell, and kept the first fault's relays in quarantine. We inferred that from the window's size, and a simulation of it failed on 18 of 20 seeds.
 A rescue's batch without an admissible relay now counts as a whole cell*. No seed then failed, and two runs of that phase passed. The full run was not repeated.
+
+## TUN, slow links and bad disks
+
+At `b7c49d5` the four runs of that time had no violation in 68,866 flows. The extended audit then found three defects in new code:
+
+| Finding | Cause | Afterwards |
+|---|---|---|
+| Through TUN, two uploads stalled for over 10 s after a slow open | The late SYN-ACK raised the kernel's retransmission timeout to 21 s | Fixed in `e6350c2` |
+| A download was not broken during an outage of 25 s | Inferred from the code: a repair symbol was marked as the message's tail | Fixed in `f399b69`; not seen again |
+| A relay that drops only large packets got 10,358 bytes from one user in 30 s, against 8,611 | Repeated small probes | At most 5,533 bytes in six phases |
