@@ -64,3 +64,8 @@ The first version counted the stall bound from the end of the wait, and one of 2
 
 `--user-rate` reserved 20 ms of the rate for every socket call. At 100 Mbit/s, 100-byte pushes to 600 flows took over 10 s. The limiter now charges the bytes transferred, and divides one second of the rate among the waiting
 sockets, so that 200 flows in both directions progress at 128 kbit/s.
+
+## The cost of locking the buffer during reads
+
+`473d9ee` ended stalls of 11 to 24 s from dropped origin segments. It also lowered `cost-flow` from 1.0 to 3.2 Gbit/s to 0.15 to 0.27, measured beside its parent.
+A revert restores the rate and the stalls. With the lock, `backpressure.py download` takes 33 to 54 s, and exceeds its 45 s in two of six runs.
