@@ -233,3 +233,20 @@ Only `start-time` **misses** a target at scale 1, with 0.31% of the bytes swallo
 
 A relay without a configured rate, saturated by four users, adds a median of 30 to 35 ms (p95 199 to 225 ms) to its owner's packets on a 500 kbit/s uplink, and 21 to 28 ms
 (p95 60 to 65 ms) at 4 Mbit/s, over four seeds at `aaccec7`. Under uploads the median is 5 to 9 ms. The target is about 60 ms. Method: `go test ./internal/testing/systemtest -run ForItsOwner -v`.
+
+## Latency at peak load, `25f693d`
+
+`lirra-fleet run scenarios/latency.toml --seed N` for seeds 801 to 806, alternating with the baseline: 1,000 relays, 3,750 users and 722 to 778 Mbit/s. A probe is a 50 KB request on a new flow.
+Two of the baseline's runs met a contended host and are omitted.
+
+| Measure | Target | `25f693d` | Baseline |
+|---|---|---|---|
+| Probe p50; p99 (s) | | 0.40 to 0.42; 0.84 to 0.91 | 0.40 to 0.41; 0.85 to 0.91 |
+| Probe p99 / ideal | 1.15 | 1.08 to 1.12 | 1.08 to 1.14 |
+| Wire bytes per goodput byte | 1.2 | 1.15 to 1.16 | 1.16 |
+| Late stream segments | 1% | 0.02 to 0.16% | 0.3 to **1.9%** |
+| Bulk download; upload (Mbit/s) | The baseline's | 4.7 to 5.3; 1.9 to 2.2 | 2.6 to 3.7; 1.9 to 2.1 |
+| Gbit/s per operator core | 1.7 | **0.94 to 1.03** | **0.69 to 0.73** |
+
+The p99 of identical runs differs by 3%. This scenario is a best case: it has no TLS, no slow start at the origin and no competing traffic.
+Dividing each probe's time by its own ideal gives a p99 of 1.65.

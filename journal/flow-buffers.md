@@ -69,3 +69,6 @@ sockets, so that 200 flows in both directions progress at 128 kbit/s.
 
 `473d9ee` ended stalls of 11 to 24 s from dropped origin segments. It also lowered `cost-flow` from 1.0 to 3.2 Gbit/s to 0.15 to 0.27, measured beside its parent.
 A revert restores the rate and the stalls. With the lock, `backpressure.py download` takes 33 to 54 s, and exceeds its 45 s in two of six runs.
+
+Skipping the lock once the window reaches `maxBatchWindow` gave 1.4 to 2.5 Gbit/s on warm sessions, but 0.07 to 0.34 on new ones (one run of 1 s each, beside the test suite).
+It is not adopted, because it has not been checked for dropped segments and stalls.
