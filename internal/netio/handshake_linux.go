@@ -14,9 +14,14 @@ func prepareHandshake(fd uintptr, windowSize int) {
 	_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, maxSegmentSize)
 	// A locked buffer size would also limit the window scale, and only Linux 5.14 can unlock it.
 	if unlockBuffers(int(fd)) == nil {
-		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, windowSize/receiveBufferFactor)
-		_ = unlockBuffers(int(fd))
+		setReceiveBuffer(int(fd), windowSize)
 	}
+}
+
+// setReceiveBuffer removes the lock that SO_RCVBUF sets.
+func setReceiveBuffer(fd, size int) {
+	_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, size/receiveBufferFactor)
+	_ = unlockBuffers(fd)
 }
 
 func unlockBuffers(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, 0) }

@@ -159,11 +159,7 @@ func (s *tcpSocket) Read(buffers [][]byte) (int, error) {
 		return 0, s.err
 	}
 	isSlow := s.buffers.window.isSlow(s.loop.now)
-	isLocked := s.lockReadWindow()
-	count, err := s.transfer(unix.SYS_RECVMSG, "recvmsg", buffers, machine.Readable)
-	if isLocked {
-		s.unlockReadWindow()
-	}
+	count, err := s.receive(buffers)
 	if count == 0 {
 		return 0, cmp.Or(s.err, err, io.EOF)
 	}

@@ -3,9 +3,6 @@
 package netio
 
 import (
-	"fmt"
-	"os"
-	"sync"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -14,9 +11,9 @@ import (
 )
 
 const (
-	// defaultMaxReceiveBuffer is the default of net.core.rmem_max, which a network namespace may hide.
-	defaultMaxReceiveBuffer = 212992
-	defaultReadWindowBytes  = 1 << 30
+	// From tunedReadWindow on, the kernel tunes the buffer. SO_RCVBUF can set no more with the default net.core.rmem_max.
+	tunedReadWindow        = 416 << 10
+	defaultReadWindowBytes = 1 << 30
 	// The bytes that the kernel buffers before it can transmit them are limited to between these sizes.
 	minUnsentBytes = 16 << 10
 	maxUnsentBytes = 128 << 10
@@ -53,46 +50,36 @@ func (s *tcpSocket) adoptBuffers() {
 	}
 }
 
-// getMaxLockedWindow returns the largest buffer that SO_RCVBUF can set.
-var getMaxLockedWindow = sync.OnceValue(func() int {
-	limit := defaultMaxReceiveBuffer
-	text, _ := os.ReadFile("/proc/sys/net/core/rmem_max")
-	_, _ = fmt.Sscan(string(text), &limit)
-	return min(limit, maxReadWindow) * receiveBufferFactor
-})
-
-// lockReadWindow precedes a read, at which the kernel would take the read's size for the rate and enlarge the buffer.
-// It reports whether the caller must call unlockReadWindow. Between reads the buffer must be able to grow:
-// a locked one drops segments inside the window, and their writer then backs off for as long as it was blocked.
-func (s *tcpSocket) lockReadWindow() (isLocked bool) {
+// growReadWindow precedes a read. The kernel's buffer never shrinks, because it would drop segments inside
+// the advertised window, and their writer would then back off for as long as it was blocked.
+func (s *tcpSocket) growReadWindow() {
 	window := &s.buffers.window
 	if window.size == 0 {
-		return false
+		return
 	}
-	if size := window.getNextSize(s.loop.now, s.getRoundTrip); size > window.size || size < window.size && s.isWindowClosed() {
-		window.size = s.loop.poller.windowBudget.resizeWindow(window.size, size)
+	requested, wasLimited := window.getNextSize(s.loop.now, s.getRoundTrip), s.buffers.isLimited()
+	if requested <= window.size {
+		return
+	}
+	previous := window.size
+	if window.size = s.loop.poller.windowBudget.resizeWindow(previous, requested); wasLimited && window.size > previous {
+		setReceiveBuffer(s.fd, window.size)
 		// The kernel would keep the clamp of an earlier, smaller buffer.
 		_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, int32(window.size))
 	}
-	// Only the kernel's tuning can exceed the limit.
-	return window.size <= getMaxLockedWindow() && s.lockReceiveBuffer(window.size) == nil
 }
 
-// unlockReadWindow adds room, so that the window reopens for a segment that was dropped during the read.
-func (s *tcpSocket) unlockReadWindow() {
-	size := s.buffers.window.size
-	_ = s.lockReceiveBuffer(size + size/8 + 2*maxSegmentSize)
-	_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(0))
-}
+// isLimited reports whether reads must not enlarge the kernel's receive buffer.
+func (b *kernelBuffers) isLimited() bool { return b.window.size > 0 && b.window.size < tunedReadWindow }
 
-func (s *tcpSocket) lockReceiveBuffer(size int) error {
-	return setOption(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF, int32(size/receiveBufferFactor))
-}
-
-// isWindowClosed relies on the writer's silence before Linux 6.2, which reports every window as zero.
-func (s *tcpSocket) isWindowClosed() bool {
-	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.Rcv_wnd == 0 && time.Duration(info.Last_data_recv)*time.Millisecond > s.buffers.roundTrip
+// receive locks a limited buffer during the read, whose size the kernel would take for the rate. Between reads
+// the buffer is unlocked, so that it grows instead of dropping a segment that needs more memory than expected.
+func (s *tcpSocket) receive(buffers [][]byte) (int, error) {
+	if s.growReadWindow(); s.buffers.isLimited() {
+		_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(unix.SOCK_RCVBUF_LOCK))
+		defer func() { _ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(0)) }()
+	}
+	return s.transfer(unix.SYS_RECVMSG, "recvmsg", buffers, machine.Readable)
 }
 
 func (s *tcpSocket) getRoundTrip() time.Duration {

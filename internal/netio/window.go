@@ -9,9 +9,12 @@ import (
 const (
 	minReadWindow = 16 << 10
 	// initialReadWindow is for a remote writer. An application, which is near, starts with minReadWindow.
-	initialReadWindow  = 64 << 10
-	maxReadWindow      = 16 << 20
+	initialReadWindow = 64 << 10
+	maxReadWindow     = 16 << 20
+	// A sample of the read rate ends after readSampleInterval, or after maxSampleBytes,
+	// which is more than a slow flow reads to fill its own buffer.
 	readSampleInterval = 100 * time.Millisecond
+	maxSampleBytes     = 256 << 10
 	// A window holds the bytes read in batchDuration, up to maxBatchWindow, so that reads are large.
 	batchDuration  = 250 * time.Millisecond
 	maxBatchWindow = 2 << 20
@@ -60,7 +63,7 @@ func (w *readWindow) updateBacklog(now machine.Time) {
 // returns the round-trip time to the writer, and is called only at the end of a sample.
 func (w *readWindow) getNextSize(now machine.Time, getRoundTrip func() time.Duration) int {
 	elapsed := now.Sub(w.sampleStart)
-	if elapsed < readSampleInterval || w.sampleBytes < minReadWindow/2 {
+	if w.sampleBytes < maxSampleBytes && (elapsed < readSampleInterval || w.sampleBytes < minReadWindow/2) {
 		return w.size
 	}
 	w.updateBacklog(now)
