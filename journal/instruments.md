@@ -14,9 +14,18 @@ A review ran builds with deliberate faults through the fleet. Several passed.
 | Colluders reported only after 10 to 59 s | They report at once |
 | Directory bytes omitted pushed candidates; the slowest 1% omitted failed probes | Both included |
 | The audit compared a blackhole's total with the allowance of the whole fault | It also runs a token bucket in nftables |
-| A stall beyond the origin proxy is not charged | Still not charged, but a headline counts it. Making it invalidate the run was rejected: the format defines validity, and one TCP retransmission on top of a legal 9.3 s stall would do it |
+| A stall beyond the origin proxy is not charged | `stall_s` is the longer of the waits at the origin and at the proxy; [see below](#the-origin-proxys-hop) |
 
 A count that advances when the gateway confirms, instead of the origin, is not in the mutation check. The fleet's origins read at once, so that count is true there. The system tests have origins that do not.
+
+## The origin proxy's hop
+
+| Option | Assessment |
+|---|---|
+| Measure at the proxy, and count the longer waits in a headline | Used first. A run passed although applications had waited over 10 s, and the gateway's own traffic can cause that hop's loss |
+| Such a wait invalidates the run | Rejected: the format defines validity |
+| Measure at the origin only | Rejected: if the hop delays the bytes before a gap, the origin sees a shorter gap than the proxy |
+| Charge the longer of the two, and report the proxy's maximum beside it | Chosen. It matches a run without the proxy, which charges the origin's TCP hop too. The cost: one TCP retransmission on top of a legal 9.3 s stall fails the run, and only the second figure and the incident's kind show why |
 
 ## Mutation check
 

@@ -178,6 +178,22 @@ func TestSeveralMachinesMerge(t *testing.T) {
 		t.Fatal(err)
 	}
 	startFleet(t, "merge", directory, "--output-dir", mergedDirectory).expectExit(t, 2, "1 of 4 machines are missing, starting with indexes [2]")
+	if err := os.Truncate(filepath.Join(directory, "0", "machine-0.json.gz"), 100); err != nil {
+		t.Fatal(err)
+	}
+	startFleet(t, "merge", directory, "--output-dir", mergedDirectory).expectExit(t, 2, "2 of 4 machines are missing, starting with indexes [0 2]")
+}
+
+func TestMergeReportsTheErrorOfAFailedMachine(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	hostsPath := filepath.Join(directory, "hosts")
+	if err := os.WriteFile(hostsPath, []byte("127.0.0.1\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	startFleet(t, "run", scenarioPath, "--output-dir", directory, "--hosts", hostsPath, "--host-index", "0", "--start-time", "1", "--lirra", "/nonexistent").
+		expectExit(t, 2, "/nonexistent")
+	startFleet(t, "merge", directory, "--output-dir", t.TempDir()).expectExit(t, 2, "/nonexistent")
 }
 
 func waitUntil(t *testing.T, description string, condition func() bool) {

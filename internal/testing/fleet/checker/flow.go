@@ -141,6 +141,9 @@ func (f *FlowMonitor) addStallSamples() {
 			stall.target.histogram.Add(stall.seconds)
 		}
 	}
+	if r := f.user.recorder; f.proxy != nil {
+		r.addSample(ProxyStallSeconds, fleetScopes, r.getSecondsInRun(f.endTime), f.proxy.longestStall.Seconds())
+	}
 }
 
 // CheckDelivered compares the system's count of delivered upload bytes with

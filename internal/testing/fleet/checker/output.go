@@ -3,12 +3,13 @@ package checker
 import (
 	"net/netip"
 	"slices"
+	"strings"
 )
 
 const (
 	// OutputVersion is the format version of a stored Output.
 	OutputVersion = 2
-	// maxMessageCount bounds each list of messages in an Output.
+	// maxMessageCount bounds the invalid reasons of an Output, and its incidents of each kind.
 	maxMessageCount = 40
 )
 
@@ -70,7 +71,7 @@ func (o *Output) Merge(other *Output) {
 	mergeMaps(&o.Diagnostics, other.Diagnostics, addNumbers)
 	mergeMaps(&o.HostCPU, other.HostCPU, func(left, right float64) float64 { return max(left, right) })
 	o.InvalidReasons = appendMessages(o.InvalidReasons, other.InvalidReasons...)
-	o.Incidents = appendMessages(o.Incidents, other.Incidents...)
+	o.Incidents = appendIncidents(o.Incidents, other.Incidents...)
 }
 
 func mergeMaps[K comparable, V any](target *map[K]V, source map[K]V, combine func(V, V) V) {
@@ -95,6 +96,18 @@ func addVectors(sum, addend []int64) []int64 {
 		sum[index] += value
 	}
 	return sum
+}
+
+// appendIncidents limits each kind separately, so that broken flows cannot displace a violation.
+func appendIncidents(list []string, incidents ...string) (kept []string) {
+	counts := map[string]int{}
+	for _, incident := range slices.Concat(list, incidents) {
+		kind, _, _ := strings.Cut(incident, " at ")
+		if counts[kind]++; counts[kind] <= maxMessageCount {
+			kept = append(kept, incident)
+		}
+	}
+	return kept
 }
 
 func appendMessages(list []string, messages ...string) []string {

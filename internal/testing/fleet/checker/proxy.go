@@ -1,14 +1,16 @@
 package checker
 
-import "lirra.example/lirra/internal/machine"
+import (
+	"time"
 
-// ProxyHopStallCounter names the count of waits over PromisedStall that includes the hop between the proxy and the origin.
-const ProxyHopStallCounter = "fleet.stall_count_including_proxy_hop"
+	"lirra.example/lirra/internal/machine"
+)
 
 // proxyState measures a flow at an origin proxy, whose timestamped reports arrive late and in order.
 type proxyState struct {
 	upload, download waitQueue
 	lastReadTime     machine.Time
+	longestStall     time.Duration
 	// lateBytes reached the proxy's socket after the flow's end.
 	lateBytes int64
 	// checkDelivered is the deferred call of CheckDelivered with deliveredBytes, or nil.
@@ -47,7 +49,8 @@ func (q *waitQueue) addWait(wait progressWait) {
 		q.waits = append(q.waits, wait)
 		return
 	}
-	q.stream.recordStall(max(wait.start, q.ranges[0].start), wait.end, wait.event)
+	proxy := q.stream.flow.proxy
+	proxy.longestStall = max(proxy.longestStall, q.stream.recordStall(max(wait.start, q.ranges[0].start), wait.end, "stall", wait.event))
 }
 
 func (q *waitQueue) addRange(added pendingRange) {

@@ -59,6 +59,8 @@ const (
 	LinkLagSeconds
 	// SourceFlows is counted by source address instead.
 	SourceFlows
+	// ProxyStallSeconds is StallSeconds without the hop between an origin proxy and the origin.
+	ProxyStallSeconds
 	quantityCount
 )
 
@@ -146,7 +148,7 @@ func ListQueries(s *scenario.Scenario) []Query {
 		addSummaries(class.Name, RelayUplinkBytes, RelayCapacityBytes, RelayMilliseconds, CollapsedMilliseconds)
 	}
 	for _, quantity := range []Quantity{IntegrityErrors, SilentTruncations, AcceptedFlows, BrokenFlows, OvercountedBytes,
-		StallSeconds, EvictionSeconds, GeneratorLagSeconds, LinkLagSeconds} {
+		StallSeconds, ProxyStallSeconds, EvictionSeconds, GeneratorLagSeconds, LinkLagSeconds} {
 		queries = append(queries, NewRunQuery(s, quantity))
 	}
 	for _, quantity := range []Quantity{OfferedBytes, GoodputBytes, FailedRequests, DirectoryRequests, RelayInputBytes,

@@ -15,6 +15,9 @@ import (
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
 
+// CrashCounter names the count of RecordCrash calls.
+const CrashCounter = "fleet.crashed_node_count"
+
 // Progress holds a recorder's running totals.
 type Progress struct {
 	OpenFlowCount         int64
@@ -49,7 +52,8 @@ func (a *accumulator) overlaps(interval scenario.Window) bool {
 // Recorder collects the observations of one event loop. It is not safe for
 // concurrent use. A user argument is an index in the scenario, or -1 if unknown.
 type Recorder struct {
-	// UsesOriginProxy measures stalls and delivered bytes at the origin proxy. Set it before the first flow.
+	// UsesOriginProxy measures delivered bytes at the origin proxy, and stalls both there and at the origin.
+	// Set it before the first flow.
 	UsesOriginProxy bool
 
 	scenario *scenario.Scenario
@@ -169,8 +173,14 @@ const maxIncidentsPerKind = 3
 func (r *Recorder) recordIncident(seconds float64, kind, format string, arguments ...any) {
 	if r.incidentCounts[kind]++; r.incidentCounts[kind] <= maxIncidentsPerKind {
 		message := fmt.Sprintf("%s at %.3f s: %s", kind, seconds, fmt.Sprintf(format, arguments...))
-		r.output.Incidents = appendMessages(r.output.Incidents, message)
+		r.output.Incidents = appendIncidents(r.output.Incidents, message)
 	}
+}
+
+// RecordCrash records that a gateway or directory exited without an event.
+func (r *Recorder) RecordCrash(seconds float64, detail string) {
+	r.AddDiagnostic(CrashCounter, 1)
+	r.recordIncident(seconds, "crash", "%s", detail)
 }
 
 // RecordGeneratorLag records how late the load generator ran a scheduled action.

@@ -88,28 +88,30 @@ func TestPromisesAreMeasuredAtTheProxy(t *testing.T) {
 		dialDuration, clockOffset      time.Duration
 		failedDialCount                int
 		stallSeconds, overcountedBytes float64
-		isInvalid                      bool
+		// chargedSeconds is stall_s, which unlike stallSeconds includes the hop.
+		chargedSeconds float64
+		isInvalid      bool
 	}{
-		"delayed request and response":          {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(40), deliverResponse, breakFlow(100)}},
-		"break with bytes in the hop":           {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(15), breakFlow(100), resetGateway}},
-		"delayed dial":                          {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(15), breakFlow(100), resetGateway}, dialDuration: 25 * time.Second},
-		"idle time between requests in the hop": {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(15), sendRequest, deliverUpload(100, 200), breakFlow(200)}},
-		"break with the response in the hop":    {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(35), breakFlow(100)}},
+		"delayed request and response":          {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(40), deliverResponse, breakFlow(100)}, chargedSeconds: 20},
+		"break with bytes in the hop":           {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(15), breakFlow(100), resetGateway}, chargedSeconds: 15},
+		"delayed dial":                          {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(15), breakFlow(100), resetGateway}, chargedSeconds: 15, dialDuration: 25 * time.Second},
+		"idle time between requests in the hop": {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(15), sendRequest, deliverUpload(100, 200), breakFlow(200)}, chargedSeconds: 15},
+		"break with the response in the hop":    {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(35), breakFlow(100)}, chargedSeconds: 20},
 		"upload stall until progress": {
-			steps: []testStep{sendRequest, deliverUpload(0, 40), advanceSeconds(12), deliverUpload(40, 100), breakFlow(100)}, stallSeconds: 12,
+			steps: []testStep{sendRequest, deliverUpload(0, 40), advanceSeconds(12), deliverUpload(40, 100), breakFlow(100)}, chargedSeconds: 12, stallSeconds: 12,
 		},
 		"upload stall until the break": {
-			steps: []testStep{sendRequest, advanceSeconds(3), deliverUpload(0, 40), advanceSeconds(12), breakFlow(40), resetGateway}, stallSeconds: 12,
+			steps: []testStep{sendRequest, advanceSeconds(3), deliverUpload(0, 40), advanceSeconds(12), breakFlow(40), resetGateway}, chargedSeconds: 15, stallSeconds: 12,
 		},
-		"upload stall before the tag": {steps: []testStep{sendRequest, advanceSeconds(12), breakFlow(0), shutDownProxy}, stallSeconds: 12},
+		"upload stall before the tag": {steps: []testStep{sendRequest, advanceSeconds(12), breakFlow(0), shutDownProxy}, chargedSeconds: 12, stallSeconds: 12},
 		"upload stall with a link outage": {
-			steps:        []testStep{sendRequest, setLinkDown(true), advanceSeconds(5), setLinkDown(false), advanceSeconds(11), deliverUpload(0, 100), setLinkDown(true), breakFlow(100)},
+			steps: []testStep{sendRequest, setLinkDown(true), advanceSeconds(5), setLinkDown(false), advanceSeconds(11), deliverUpload(0, 100), setLinkDown(true), breakFlow(100)}, chargedSeconds: 11,
 			stallSeconds: 11,
 		},
 		"download stall until progress": {
-			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(52), deliverResponse, breakFlow(100)}, stallSeconds: 12,
+			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(52), deliverResponse, breakFlow(100)}, chargedSeconds: 32, stallSeconds: 12,
 		},
-		"download stall until the break": {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(70), breakFlow(100)}, stallSeconds: 30},
+		"download stall until the break": {steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(70), breakFlow(100)}, chargedSeconds: 50, stallSeconds: 30},
 		"overcount":                      {steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(41), resetGateway}, overcountedBytes: 1},
 		"overcount before the tag":       {steps: []testStep{sendRequest, breakFlow(100), resetGateway}, overcountedBytes: 100},
 		"overcount of bytes that arrive later": {
@@ -119,13 +121,13 @@ func TestPromisesAreMeasuredAtTheProxy(t *testing.T) {
 			steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(100), advanceSeconds(0.005), deliverUpload(40, 100)}, overcountedBytes: 60,
 		},
 		"response that reaches the proxy after the reset": {
-			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(25), resetGateway, advanceSeconds(30), breakFlow(100)}, stallSeconds: 30,
+			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(25), resetGateway, advanceSeconds(30), breakFlow(100)}, chargedSeconds: 35, stallSeconds: 30,
 		},
 		"break before the report of the reset": {
-			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(35), resetGateway, advanceSeconds(9), breakFlow(100)}, stallSeconds: 9,
+			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(35), resetGateway, advanceSeconds(9), breakFlow(100)}, chargedSeconds: 24, stallSeconds: 9,
 		},
 		"failed dials": {
-			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(15), breakFlow(100), resetGateway}, dialDuration: 10 * time.Second, failedDialCount: 3,
+			steps: []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(15), breakFlow(100), resetGateway}, chargedSeconds: 15, dialDuration: 10 * time.Second, failedDialCount: 3,
 		},
 		"proxy clock ahead": {steps: []testStep{sendRequest, deliverUpload(0, 100), breakFlow(100)}, clockOffset: 15 * time.Second},
 		"overcount with the proxy clock behind": {
@@ -168,7 +170,9 @@ func TestPromisesAreMeasuredAtTheProxy(t *testing.T) {
 			world.RunFor(3 * hopLatency)
 			server.Finish(world.Now())
 			output := recorder.Finish()
-			for quantity, expected := range map[checker.Quantity]float64{checker.StallSeconds: testCase.stallSeconds, checker.OvercountedBytes: testCase.overcountedBytes} {
+			for quantity, expected := range map[checker.Quantity]float64{
+				checker.ProxyStallSeconds: testCase.stallSeconds, checker.StallSeconds: testCase.chargedSeconds, checker.OvercountedBytes: testCase.overcountedBytes,
+			} {
 				if actual := output.GetHistogram(checker.NewRunQuery(s, quantity)).GetQuantile(1); math.IsNaN(actual) || math.Abs(actual-expected) > 0.01 {
 					t.Errorf("maximum of quantity %v = %v, expected %v; incidents = %q", quantity, actual, expected, output.Incidents)
 				}

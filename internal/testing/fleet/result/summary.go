@@ -33,6 +33,7 @@ type Summary struct {
 	BrokenFlowCount       Number             `json:"broken_flow_count"`
 	StallP99S             Number             `json:"stall_p99_s"`
 	StallMaxS             Number             `json:"stall_max_s"`
+	ProxyStallMaxS        Number             `json:"proxy_stall_max_s,omitempty"`
 	EvictionP99S          Number             `json:"eviction_p99_s"`
 	EvictionMaxS          Number             `json:"eviction_max_s"`
 	GeneratorLagP99S      Number             `json:"generator_lag_p99_s"`
@@ -141,6 +142,7 @@ func (summary *Summary) addRunTotals(s *scenario.Scenario, output *checker.Outpu
 	summary.OvercountedBytesMax = run.getQuantile(checker.OvercountedBytes, 1)
 	summary.AcceptedFlowCount, summary.BrokenFlowCount = run.getTotal(checker.AcceptedFlows), run.getTotal(checker.BrokenFlows)
 	summary.StallP99S, summary.StallMaxS = run.getQuantile(checker.StallSeconds, 0.99), run.getQuantile(checker.StallSeconds, 1)
+	summary.ProxyStallMaxS = run.getQuantile(checker.ProxyStallSeconds, 1)
 	summary.EvictionP99S, summary.EvictionMaxS = run.getQuantile(checker.EvictionSeconds, 0.99), run.getQuantile(checker.EvictionSeconds, 1)
 	summary.GeneratorLagP99S = run.getQuantile(checker.GeneratorLagSeconds, 0.99)
 	summary.LinkLagP99S = run.getQuantile(checker.LinkLagSeconds, 0.99)

@@ -111,8 +111,11 @@ func (r *Result) ListHeadlines() []string {
 		fmt.Sprintf("Relays: %v wire bytes per goodput byte, %v%% swallowed, eviction p99 %v s and max %v s",
 			s.RelayBytesPerGoodputByte, s.SwallowedByteFraction*100, s.EvictionP99S, s.EvictionMaxS),
 	)
-	if count := s.Counters[checker.ProxyHopStallCounter]; count > 0 {
-		lines = append(lines, fmt.Sprintf("Origin proxy: applications waited over %v for progress %v times; stall_s omits the hop beyond the proxy", checker.PromisedStall, count))
+	if s.ProxyStallMaxS > 0 {
+		lines = append(lines, fmt.Sprintf("Stalls: max %v s, and %v s without the hop between the origin proxy and the origin", s.StallMaxS, s.ProxyStallMaxS))
+	}
+	if count := s.Counters[checker.CrashCounter]; count > 0 {
+		lines = append(lines, fmt.Sprintf("Crashes: %v gateways or directories exited without an event; the incidents have their logs", count))
 	}
 	if s.OperatorRSSBytes == 0 { // Virtual time measures no process.
 		return lines

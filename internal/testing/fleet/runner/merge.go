@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -15,6 +16,8 @@ const (
 	machineFilePattern = "machine-*.json.gz"
 	maxListedMachines  = 20
 )
+
+var errDamagedFile = errors.New("is damaged")
 
 // runIdentity is equal in all machine files of one run.
 type runIdentity struct {
@@ -50,7 +53,7 @@ func readMachineFile(path string) (*machineFile, error) {
 	var file machineFile
 	switch err := checker.DecodeCompressed(compressed, &file); {
 	case err != nil:
-		return nil, fmt.Errorf("%s is damaged: %w", path, err)
+		return nil, fmt.Errorf("%s %w: %w", path, errDamagedFile, err)
 	case file.Version != checker.OutputVersion || file.Run.Scenario == nil || file.Output == nil:
 		return nil, fmt.Errorf("%s is not a machine output of format version %d", path, checker.OutputVersion)
 	}
@@ -82,7 +85,7 @@ func findMachineFiles(roots []string) ([]string, error) {
 
 // Merge combines the machine outputs in or below paths and returns the exit
 // status. It uses only the output directory and the writers of options. A
-// missing machine makes the result invalid, unless allowMissing is set.
+// missing or damaged file makes the result invalid, unless allowMissing is set.
 func Merge(options Options, paths []string, allowMissing bool) (int, error) {
 	paths, err := findMachineFiles(paths)
 	if err != nil {
@@ -94,6 +97,9 @@ func Merge(options Options, paths []string, allowMissing bool) (int, error) {
 	for _, path := range paths {
 		file, err := readMachineFile(path)
 		switch {
+		case errors.Is(err, errDamagedFile):
+			options.printMessage("warning: %v", err)
+			continue
 		case err != nil:
 			return ExitInvalid, err
 		case len(pathsByIndex) > 0 && !reflect.DeepEqual(file.Run, run):
@@ -103,6 +109,9 @@ func Merge(options Options, paths []string, allowMissing bool) (int, error) {
 		}
 		run, pathsByIndex[file.MachineIndex] = file.Run, path
 		merged.Merge(file.Output)
+	}
+	if len(pathsByIndex) == 0 {
+		return ExitInvalid, errors.New("every machine file is damaged")
 	}
 
 	var missing []int

@@ -195,7 +195,7 @@ func (o *operatorNodes) reportCrashes(seconds float64) {
 	for _, node := range o.nodes {
 		if node.killCount == 0 && !node.isCrashReported && node.GetPID() == 0 {
 			node.isCrashReported = true
-			o.run.recorder.AddDiagnostic("fleet.crashed_node_count", 1)
+			o.run.recorder.RecordCrash(seconds, fmt.Sprintf("%s has:\n%s", node.LogPath, readFailureLog(node.LogPath)))
 			o.run.printMessage("warning: %s exited before second %.0f without an event: %v", node.Name, seconds, node.GetExitError())
 		}
 	}

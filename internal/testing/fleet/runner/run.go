@@ -108,19 +108,32 @@ func Run(ctx context.Context, options RunOptions) (int, error) {
 	if err := r.planLayout(ctx); err != nil {
 		return ExitInvalid, err
 	}
-	if err := r.runProcesses(ctx); err != nil {
+	switch err := r.runProcesses(ctx); {
+	case r.HostsPath != "":
+		return r.publishMachineFile(err)
+	case err != nil:
 		return ExitInvalid, err
 	}
+	return r.publishResult(s, r.mergeOutputs())
+}
+
+func (r *machineRun) mergeOutputs() *checker.Output {
 	output := r.recorder.Finish()
 	for _, workerOutput := range r.outputs {
 		output.Merge(workerOutput)
 	}
-	if r.HostsPath == "" {
-		return r.publishResult(s, output)
+	return output
+}
+
+// publishMachineFile also stores runError, so that the merged result names the cause of a machine's failure.
+func (r *machineRun) publishMachineFile(runError error) (int, error) {
+	if runError != nil {
+		r.recorder.RecordInvalid(fmt.Sprintf("machine %d failed: %v", r.HostIndex, runError))
 	}
-	file := machineFile{checker.OutputVersion, runIdentity{s, r.Policy, r.Scale, r.StartTime.UnixNano(), len(r.layout.hosts)}, r.HostIndex, output}
+	run := runIdentity{r.scenario, r.Policy, r.Scale, r.StartTime.UnixNano(), len(r.layout.hosts)}
+	file := machineFile{checker.OutputVersion, run, r.HostIndex, r.mergeOutputs()}
 	path, err := file.writeFile(r.OutputDirectory)
-	if err != nil {
+	if err := errors.Join(runError, err); err != nil {
 		return ExitInvalid, err
 	}
 	r.printMessage("wrote %s; combine the files of all machines with lirra-fleet merge", path)
