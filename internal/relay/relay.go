@@ -77,11 +77,12 @@ type Relay struct {
 	mappedPort                     uint16
 	keepalives                     keepalives
 
-	attachments attachmentTable
-	admission   admission
-	traversals  traversalTable
-	shaper      shaper
-	activity    activityMeter
+	attachments        attachmentTable
+	admission          admission
+	traversals         traversalTable
+	shaper             shaper
+	activity           activityMeter
+	firstHeartbeatTime machine.Time
 
 	counters         Counters
 	trafficLimit     uint64
