@@ -198,3 +198,41 @@ On loopback, a small receive window moves the origin's transmission into the gat
 
 **Roofline.** In a `perf` profile at 0.70 Gbit/s per core, system calls take 46% (UDP sends 23, TCP reads and writes 10, UDP receives 4, connects and closes 4), AES-GCM 6% and repair coding 1%.
 Free protocol logic would thus give 1.9 times that rate. 1.5 times `327d0ea` would leave about 4 of the other 47 points, so it needs fewer messages, not faster code.
+
+## A second search for the lost CPU time
+
+**No change came of it.** `perf` ran on the gateways of two simultaneous `peak.toml` runs for 20 s, at 0.85 and 0.73 Gbit/s per core. A sample is 0.5 ms.
+
+| Samples, callees included | `327d0ea` | `ae97e2e` |
+|---|---|---|
+| Total | 34,983 | 39,108 |
+| System calls | 17,222 | 17,434 |
+| Of those, `sendmmsg` | 9,141 | 8,643 |
+| AES-GCM | 2,379 | 2,636 |
+| Origin reads | 1,252 | 2,296 |
+| `runTurn` without `sendNextPacket` | 1,564 | 2,639 |
+| `handleAck` | 2,452 | 3,117 |
+| Prefetch loads, partly within the rows above | 1,392 | 2,163 |
+
+Origin reads, scheduling and acknowledgments explain two thirds of the difference. A sent message holds 2.9 datagrams, against 3.0.
+
+**Roofline.** System calls, AES-GCM and repair coding take 52%, so free protocol logic would give 1.9 times the rate of `ae97e2e`, or 1.7 times that of `327d0ea`.
+The target of 1.5 allows 23,300 samples. That leaves 2,900 for logic that takes 18,600, so it requires fewer messages.
+
+An experimental build switched five prefetches independently every 20 ms. A regression of each loop's busy time gives their effects.
+This is one run on a busy machine (4,253 slots), with a standard error of 0.63%. None was adopted: only the first two exceed twice that error, and no test or whole run checked them.
+
+| Change | Busy time |
+|---|---|
+| Inline the loads of `prefetchPaths` and `prefetchRelays` with `runtime.KeepAlive`, without a call or package `reflect` | -1.9% |
+| Also load byte 60 of each `relaystate.Relay`. We suspect that an allocation header moves `flags` and `timeoutCount` to a second cache line | -1.4% |
+| Load all woken sessions before `Advance` | -0.7% |
+| Load an acknowledgment's paths and their oldest packets first | -0.6% |
+| Load paths and their oldest packets in `checkPaths` | -0.3% |
+
+Comparisons of profile-guided optimization and of 4 ms polling were invalid, because the machine was saturated. Longer bursts, fewer acknowledgments and larger datagrams were not tried again.
+Running both loops on one thread was not built: together they already need a whole core.
+
+**Idle memory** was 17.5 against 15.75 KiB per user in one run each. A heap profile shows about 13 KiB live: paths 5.1, flows 2.4, ciphers 1.5, the session 1.3, its rate control 0.9 and relay attachments 0.7.
+The users' arrival allocates more than twice the live size, much of it for key derivation, and the runtime returns those pages slowly.
+We did not force a collection after the arrival, because that would improve the benchmark and not a busy gateway.
