@@ -242,3 +242,35 @@ At `b7c49d5` the four runs of that time had no violation in 68,866 flows. The ex
 | Through TUN, two uploads stalled for over 10 s after a slow open | The late SYN-ACK raised the kernel's retransmission timeout to 21 s | Fixed in `e6350c2` |
 | A download was not broken during an outage of 25 s | Inferred from the code: a repair symbol was marked as the message's tail | Fixed in `f399b69`; not seen again |
 | A relay that drops only large packets got 10,358 bytes from one user in 30 s, against 8,611 | Repeated small probes | At most 5,533 bytes in six phases |
+
+## The reports on slow links and under loss
+
+Full runs at `3eadf41` with 1.5% loss, with blocked UDP, and with `--slow-links --tun --nat` had no violation in 56,487 flows. The run with `--slow-links` had 24 reports.
+None of the product's faults below is fixed.
+
+| Reports | Mechanism | Reproduction with `--slow-links` |
+|---|---|---|
+| 6 `resolution` | Downloads still progress at the client's 90 s. The session gets 15 to 30% of the link beside the kernel's BBR, little more than the steady load | `--phases overload`: 14 and 37 reports; 22 and 64 with one more phase |
+| 8 `recovery` | Two followed a change of address: the outage started after 1.5 s, and the session then sent nothing for 1.6 s. We infer that it waited for the second reconnect round. Two waited 3.3 s for the TCP fallback. We did not read the others | `--phases overload,address` |
+| 6 `survival` | All 13 relays of a window died, in a cell of 22. The window attached no other in 6.5 s, while the standby's grew to 24 members. The cause is unknown | None: two runs of `--phases no-gateway,window` passed |
+| 3 `stall` | The audit's error, below | |
+| 1 `coverage` | No data reached the three blackholes | |
+
+A trace of `AccessLink` showed about one overflow a second, because BBR ignores loss. Each lowers the estimated capacity, and only a measurement every 2 s raises it.
+The estimate often stayed at 400 to 600 of 1,000 kB/s, and 30% of the time went to measurements, which lower the rate by up to a third.
+In the same run a sender evicted 7 of its 10 relays as blackholes within 35 s, although all were honest. No rule reports that.
+
+We first suspected the revalidation budget for the late recoveries, because the earlier ones had followed an outage of 25 s. Seven `recovery` phases alone had no such report.
+
+### A withheld EOF is not a stall
+
+`confirmation` forbids an EOF before the upload's end, and `stall` reported the wait for that EOF, so no system could pass both with an upload of over 10 s.
+The wait now starts at the upload's last progress. That applies only if both ends have half-closed and the client has the whole download. Each gap of the upload is still limited to 10 s.
+The unit test has the newly passing case and five neighbors that must fail. The stored record's three reports disappear, and its longest stall falls from 14.01 to 9.30 s.
+This change has had no independent review.
+
+We kept `resolution` for flows that progress, and `recovery` after a change of address. Both are stricter than the promises, and both found real slowness.
+
+### Power loss on one machine
+
+Power loss had run only on a cluster, at `95c57a7`. The phase `power-loss` puts state directories on ext4 images, partitions the node, kills it, and shuts its file system down without flushing the journal.

@@ -49,6 +49,12 @@ func (r *testRun) breakIdleFlow(responseTime Seconds) {
 	r.breakFlow()
 }
 
+// delayEOF makes the half-closed client wait for EOF from 102 s to 130 s. The origin's last read returns at uploadEndTime.
+func (r *testRun) delayEOF(uploadEndTime Seconds) *testRun {
+	r.client.Gaps, r.origin.ReadEndTime = []Gap{{102, 130, 1000}}, uploadEndTime
+	return r
+}
+
 func TestEveryRuleFindsItsViolation(t *testing.T) {
 	for name, test := range map[string]struct {
 		expected Rule
@@ -109,6 +115,16 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 		}},
 		"loss without drops": {RuleCoverage, func(r *testRun) { r.addFault(101, 120, RoleRelay, AllHosts, ActionRandomLoss).faults[0].EarlyBytes = 0 }},
 		"loss breaks":        {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleRelay, AllHosts, ActionRandomLoss).breakFlow() }},
+
+		"EOF after slow upload":    {"", func(r *testRun) { r.delayEOF(120) }},
+		"late EOF after upload":    {RuleStall, func(r *testRun) { r.delayEOF(119.9) }},
+		"EOF after stalled upload": {RuleStall, func(r *testRun) { r.delayEOF(129).origin.Gaps = []Gap{{110, 120.1, 7}} }},
+		"EOF before half-close":    {RuleStall, func(r *testRun) { r.delayEOF(129).client.FINTime = 125 }},
+		"bytes behind slow upload": {RuleStall, func(r *testRun) { r.delayEOF(129).client.Gaps[0].Offset-- }},
+		"upload reset only at origin": {RuleStall, func(r *testRun) {
+			r.delayEOF(125)
+			r.origin.Outcome, r.origin.Gaps = OutcomeReset, []Gap{{119.9, 125, 1000}}
+		}},
 
 		"answer at 19 s": {"", func(r *testRun) { r.delayOpen(119) }},
 		"late answer":    {RuleResolution, func(r *testRun) { r.delayOpen(119.1) }},

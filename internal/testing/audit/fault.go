@@ -22,9 +22,10 @@ const (
 // Action is what a fault does to a node.
 type Action string
 
-// The actions. ActionKill includes power loss. It and ActionDrain, a SIGTERM, end with a restart on the same state.
+// The actions. ActionKill, ActionPowerLoss and ActionDrain, a SIGTERM, end with a restart on the same state.
 const (
 	ActionKill          Action = "kill"
+	ActionPowerLoss     Action = "power-loss"
 	ActionRestartEmpty  Action = "restart-empty"
 	ActionRestartOld    Action = "restart-old"
 	ActionPause         Action = "pause"
@@ -47,7 +48,7 @@ const AllHosts = "all"
 var (
 	faultRoles = []Role{RoleSender, RoleRelay, RoleGateway, RoleDirectory}
 	actions    = []Action{
-		ActionKill, ActionRestartEmpty, ActionRestartOld, ActionPause, ActionPartition,
+		ActionKill, ActionPowerLoss, ActionRestartEmpty, ActionRestartOld, ActionPause, ActionPartition,
 		ActionDropInbound, ActionDropOutbound, ActionBlackhole, ActionRevoke, ActionOverload,
 		ActionDrain, ActionChangeAddress, ActionFlushNAT, ActionRandomLoss, ActionBlockUDP,
 	}
@@ -101,7 +102,7 @@ func (f Fault) hasByteCounts() bool {
 }
 
 func (f Fault) isCrash() bool {
-	return f.Action == ActionKill || f.Action == ActionRestartEmpty || f.Action == ActionRestartOld
+	return f.Action == ActionKill || f.Action == ActionPowerLoss || f.Action == ActionRestartEmpty || f.Action == ActionRestartOld
 }
 
 func (f Fault) isUserLinkOutage() bool {

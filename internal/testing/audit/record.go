@@ -65,6 +65,14 @@ type Record struct {
 	Error string `json:",omitempty"`
 }
 
+// getLastProgressTime returns when the reader got its last byte or EOF, or up to minRecordedGap later. It is zero while the flow is open.
+func (r *Record) getLastProgressTime() Seconds {
+	if last := len(r.Gaps) - 1; r.Outcome != OutcomeEOF && last >= 0 && r.Gaps[last].Offset == r.ReadBytes {
+		return r.Gaps[last].Start
+	}
+	return r.ReadEndTime
+}
+
 // Recorder appends records to a file. It is safe for concurrent use.
 type Recorder struct {
 	mutex sync.Mutex

@@ -207,7 +207,12 @@ func (f flow) measureStall(faults []Fault) Seconds {
 	for _, gap := range client.Gaps {
 		// A sender cannot know of a message of which it has received nothing.
 		isIdle := gap.Offset%chunkSize == 0 || gap.Offset == client.Plan.DownloadBytes || client.Plan.IsPaced
-		longest = max(longest, f.measureWait(max(gap.Start, pendingTime), gap.End, isIdle && origin.ReadBytes == client.WrittenBytes, faults))
+		start := max(gap.Start, pendingTime)
+		if gap.Offset == client.Plan.DownloadBytes && origin.FINTime != 0 && client.FINTime != 0 && client.FINTime <= start {
+			// RuleConfirmation forbids this EOF until the upload ends, and origin.Gaps covers the upload.
+			start = max(start, origin.getLastProgressTime())
+		}
+		longest = max(longest, f.measureWait(start, gap.End, isIdle && origin.ReadBytes == client.WrittenBytes, faults))
 	}
 	return longest
 }

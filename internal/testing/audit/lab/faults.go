@@ -33,6 +33,8 @@ func (l *lab) planFaultDuring(action audit.Action, inner step, nodes ...*node) s
 			err = errors.Join(signalNodes(nodes, syscall.SIGSTOP), inner(ctx), signalNodes(nodes, syscall.SIGCONT))
 		case audit.ActionKill, audit.ActionRestartEmpty, audit.ActionRestartOld:
 			err = restartNodes(ctx, action, inner, nodes)
+		case audit.ActionPowerLoss:
+			err = l.interruptPower(ctx, inner, nodes)
 		case audit.ActionDrain:
 			err = drainNodes(ctx, nodes)
 		case audit.ActionChangeAddress:
@@ -52,12 +54,16 @@ func signalNodes(nodes []*node, signal syscall.Signal) error {
 	return applyToNodes(nodes, func(n *node) error { return n.process.Process.Signal(signal) })
 }
 
+func (n *node) killProcess() error {
+	if err := stopProcess(n.process, syscall.SIGKILL); n.process.ProcessState.Exited() {
+		return errors.Join(fmt.Errorf("%s exited before SIGKILL", n.getName()), err)
+	}
+	return nil
+}
+
 func restartNodes(ctx context.Context, action audit.Action, inner step, nodes []*node) error {
 	err := applyToNodes(nodes, func(n *node) error {
-		if err := stopProcess(n.process, syscall.SIGKILL); n.process.ProcessState.Exited() {
-			return errors.Join(fmt.Errorf("%s exited before SIGKILL", n.getName()), err)
-		}
-		return n.replaceState(action)
+		return errors.Join(n.killProcess(), n.replaceState(action))
 	})
 	if err = errors.Join(err, inner(ctx)); err != nil {
 		return err

@@ -135,6 +135,7 @@ func (l *lab) createNetwork() error {
 func (l *lab) removeNetwork() {
 	for _, n := range l.nodes {
 		_ = stopProcess(n.process, syscall.SIGKILL)
+		_ = syscall.Unmount(n.getMountPoint(), 0) // Most nodes have no disk image.
 		_, _ = runCommand("ip", "netns", "delete", n.getNamespace())
 		_, _ = runCommand("ip", "netns", "delete", n.getPublicNamespace())
 	}

@@ -26,7 +26,7 @@ const (
 var PhaseNames = []string{
 	"directory", "relay", "gateway", "sender", "rollback", "overload",
 	"restart", "drain", "address", "slow-reader", "recovery", "outage", "no-gateway", "eviction", "window", "fallback", "fallback-outage",
-	"fallback-address", "roaming", "rebinding", "drain-no-directory", "flapping", "nginx", "full-disk", "slow-disk",
+	"fallback-address", "roaming", "rebinding", "drain-no-directory", "flapping", "nginx", "full-disk", "slow-disk", "power-loss",
 }
 
 var phases = map[string]func(*lab) step{
@@ -55,6 +55,7 @@ var phases = map[string]func(*lab) step{
 	"nginx":              func(l *lab) step { return l.runNginxPhase },
 	"full-disk":          func(l *lab) step { return l.planDiskPhase(fullDiskWrapper) },
 	"slow-disk":          func(l *lab) step { return l.planDiskPhase(slowDiskWrapper) },
+	"power-loss":         (*lab).planPowerLossPhase,
 }
 
 // step is a part of the schedule.
@@ -215,7 +216,7 @@ func (l *lab) planRecoveryPhase() step {
 	}
 	// Without load, no waiting open makes the second sender probe during the outage.
 	openAfterOutage := combineSerial(0, l.planFault(audit.ActionPartition, longFault, senders[1]), planFlows(senders[1], 1, audit.Plan{DownloadBytes: 20_000}))
-	return combineSerial(recoveryDelay, append(steps, l.planWithIdleFlows(longFault+shortFault, openAfterOutage))...)
+	return combineSerial(recoveryDelay, append(steps, l.planWithIdleFlows(longFault+shortFault, openAfterOutage), planDelay(0))...)
 }
 
 // planNoGatewayPhase leaves opens unanswered for longer than the 19 s within which they must be refused.
