@@ -77,12 +77,11 @@ type Relay struct {
 	mappedPort                     uint16
 	keepalives                     keepalives
 
-	attachments        attachmentTable
-	admission          admission
-	traversals         traversalTable
-	shaper             shaper
-	activity           activityMeter
-	firstHeartbeatTime machine.Time
+	attachments attachmentTable
+	admission   admission
+	traversals  traversalTable
+	shaper      shaper
+	activity    activityMeter
 
 	counters         Counters
 	trafficLimit     uint64

@@ -11,9 +11,8 @@ import (
 )
 
 const (
-	channelIDSize = 4
-	// counterSize holds the low bits of the counter. A registration times out long before 65,536 consecutive messages are lost.
-	counterSize      = 2
+	channelIDSize    = 4
+	counterSize      = 5
 	sealedHeaderSize = 1 + channelIDSize + counterSize
 	minSealedSize    = sealedHeaderSize + 1 + chacha20poly1305.Overhead
 	// maxForgeryCount is the integrity limit of ChaCha20-Poly1305 (RFC 9001, section 6.6).
@@ -56,7 +55,8 @@ func ParseChannelID(datagram []byte) ChannelID {
 	return ChannelID(binary.BigEndian.Uint32(datagram[1:]))
 }
 
-// buildNonce uses all 64 bits of counter, so no nonce repeats.
+// buildNonce uses all 64 bits of counter, so an overflow of the 40-bit field in
+// the header makes the channel fail and never reuses a nonce.
 func (c *Channel) buildNonce(counter uint64) []byte {
 	binary.LittleEndian.PutUint64(c.nonce[4:], counter)
 	return c.nonce[:]
@@ -79,9 +79,11 @@ func (c *Channel) Open(datagram []byte) (Message, error) {
 		return Message{}, ErrRejected
 	}
 	header, body := datagram[:sealedHeaderSize], datagram[sealedHeaderSize:]
-	// This is the next counter with the header's low bits. An older datagram has another nonce, and fails authentication.
-	counter := c.receiveCounter + 1
-	counter += uint64(binary.BigEndian.Uint16(header[1+channelIDSize:]) - uint16(counter))
+	reader := wire.NewReader(header[1+channelIDSize:])
+	counter := reader.ReadUint(counterSize)
+	if counter <= c.receiveCounter {
+		return Message{}, ErrRejected
+	}
 	plaintext, err := c.receiveCipher.Open(body[:0], c.buildNonce(counter), body, header)
 	if err != nil {
 		c.forgeryCount++
