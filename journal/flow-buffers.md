@@ -71,4 +71,37 @@ sockets, so that 200 flows in both directions progress at 128 kbit/s.
 A revert restores the rate and the stalls. With the lock, `backpressure.py download` takes 33 to 54 s, and exceeds its 45 s in two of six runs.
 
 Skipping the lock once the window reaches `maxBatchWindow` gave 1.4 to 2.5 Gbit/s on warm sessions, but 0.07 to 0.34 on new ones (one run of 1 s each, beside the test suite).
-It is not adopted, because it has not been checked for dropped segments and stalls.
+
+## The buffer only grows, and the clamp follows the rate
+
+This replaces the resizing described above. Linux 6.18, load average 10 to 85. The kernel's behavior was read in the source of 6.12.
+
+`473d9ee` shrank the buffer by an eighth before every read, while the writer could still fill the larger window, and grew it only every 100 ms.
+`ae97e2e` never shrinks it, and sets only `SO_BUF_LOCK` around a read. `cost-flow` returned to 1.9 to 3.1 Gbit/s, and `nstat` counted no receive-queue drop or timeout in ten runs of `backpressure.py`.
+
+A BBR writer's send buffer is three congestion windows. Near the reader, that window is three bursts of 64 KiB plus a multiple of the bytes in flight.
+`TCP_WINDOW_CLAMP` bounds the bytes in flight, not the queue, so it can shrink without a drop. The rest is a floor of about 29 s for the script's download.
+
+| Design | Download (s, limit 45) | Upload (s, limit 7.5) | Runs |
+|---|---|---|---|
+| No lock | 65 to 70 | 9.4 to 16.5 | 3 |
+| No lock; restore the size after the kernel has enlarged it | 69 to 70 | 13.1 to 17.0 | 3 |
+| `ae97e2e`: lock during reads | 38 to 43 | 6.2 to 7.4 | 7, 8 |
+| The same with segments of 1,400 bytes | 39 to 41 | | 2 |
+| A clamp of 16 KiB on slow reads instead of `TCP_QUICKACK` | 39 to 43 | 4.5 to 4.9 | 2, 3 |
+| The same without the adaptive read size | 37 | | 2 |
+| A clamp of 16 KiB, a buffer of 128 KiB and a first read of 128 or 224 KiB | 41 to 47 | | 6 |
+| A clamp from 8 KiB that follows the rate; no adaptive read size | 32 to 34 | 6.1 to 6.7 | 7, 3 |
+| `81d8040`: applications start at 8 KiB, on a listener without MPTCP | As above | 2.3 to 3.3 | 4 |
+
+With the last row, an upload of 3 MB at 1 Mbit/s ends 4.4 to 5.1 s after its last write, instead of 9.6 to 15.4 s with the row before.
+
+A flow that gets 256 KiB ahead of 512 KiB/s receives 416 KiB from the budget, and the kernel then tunes its buffer, with no further `setsockopt`. The budget does not count that later growth.
+`buffer-memory` held 29 MB in the kernel. From origins at about 20, 80 and 300 ms, a download on a link of 50 Mbit/s gives 46.6, 46.7 and 46.9, against 47.0 to 47.1 at `327d0ea` (one run each).
+
+Wrong guesses and open points:
+
+- We tuned the application's window for several rounds with little effect. Go's listeners use MPTCP by default, and their connections did not get the listener's buffer of 16 KiB.
+- `TCP_QUICKACK` enlarged an application's send buffer from 1.25 to 1.6 MB.
+- Segments of 1,400 bytes should have halved the origin's buffer, which Linux rounds per segment to a power of two. On this kernel 1,460 bytes already fit 2 KiB. A kernel with a larger `MAX_TCP_HEADER` may differ.
+- On `peak.toml` at `ae97e2e`, origin reads take 5.9% of the gateway's time, against 3.6% at `327d0ea`. Larger first reads need the larger buffer, which fails the download's limit.
