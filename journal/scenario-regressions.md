@@ -1,0 +1,53 @@
+# Scenarios that regressed after `327d0ea`
+
+Figures are single runs of `lirra-fleet simulate --scale 0.3 --seed 1` unless noted. No change below was adopted.
+
+## The sweep
+
+We ran the files in `scenarios/` and `scenarios/hostile/`, except the 15-minute, soak and multi-machine ones, at `3eadf41` or `0fc4b60`. These fail a promise or a derived criterion:
+
+| Scenario | Measure (limit) | `327d0ea` | Sweep |
+|---|---|---|---|
+| `gateway-starved` | **Longest stall (10 s)** | Passes | **12.5 s** |
+| `flash-crowd` | Probe p99 (7 s); mean and peak lookups (0.0033, 0.033) | 6.96 s; both pass | 7.10 s; 0.011, 0.076 |
+| `idle-or-dead` | Overhead (150 B/s); peak lookups | 144; passes | 158; 0.058 |
+| `gateway-paused` | Broken flows (0) | 0 | 3, all idle flows of user 2 |
+| `gateway-partitioned` | Broken flows | Not run | 0.04% |
+| `gateway-restarted` | Broken flows, two criteria | Passes | 0.06%, 0.08% |
+| `herding` | Goodput without fiber (90%) | 88.7% | 87.6% |
+| `few-public-relays` | Failed requests (0.1%); broken flows (0.01%) | 34%; 25% | 0.11%; 0.08% |
+| `overload`, `upload-overload` | Goodput (75%) | Not run | 74.0%; 71.1%, with 2.04% starved |
+| `own-bulk` | p95 (0.22 s) | See below | 0.26 s |
+| `region-lost-ipv4` | Failed requests, two criteria | Not run | 1.6%, 3.5% |
+| `hostile/start-time` | Swallowed bytes | Not run | 0.56% |
+
+In the stall, an upload had no progress from 74.85 s, while its gateway ran only from 80.9 to 81.2 s. The reset at 87.3 s implies that the sender's timer restarted at 78.8 s.
+Our first guess was a confirmed duplicate, but `getProgressTime` already excludes resends. The remaining suspect, not verified, is `canPostponeWrite`, with which a gateway confirms bytes before it writes them.
+
+Two new combinations of field conditions kept every promise. `second-fleet` with regions, TLS, cross traffic, varying links and 30% fewer users failed no request (p99 1.63 times the ideal).
+`field` with a 260 ms region link and slow shared user links failed 0.05%, and just missed 1.15.
+
+## Ablations at `d89015f`
+
+| `second-fleet` | Probe p50 (s) | p99 / ideal | Stream p99 (s) | Failed (%) | Wire ratio |
+|---|---|---|---|---|---|
+| `327d0ea` | 0.75 | 1.93 | 3.5 | 0.02 | 1.297 |
+| `3eadf41` | 0.84 | 2.25 | 10.1 | 0.06 | 1.319 |
+| `d89015f` | 0.83 | 2.08 | 8.3 | 0.05 | 1.312 |
+| No fast relays | 0.85 | 2.77 | Infinite | 0.86 | 1.300 |
+| Idle delay does not mark a link as shared | 0.82 | 2.10 | 6.6 | 0.02 | 1.314 |
+| Twice the access link's in-flight limit | 0.83 | 2.46 | 11.1 | 0.07 | 1.316 |
+| A queue counts as empty up to 25 ms | 0.83 | 2.20 | 5.9 | 0.20 | 1.315 |
+| No pacer for the gateway's link | 0.83 | 2.12 | 4.8 | 0.07 | 1.313 |
+| No reaction to access link overflows | 0.80 | 1.95 | 5.3 | 0.06 | 1.319 |
+| Less sender redundancy, and no repair of later responses | 0.78 | 2.12 | 4.5 | 0.14 | 1.302 |
+| Seed 2: `d89015f` | 0.82 | 2.08 | 6.6 | 0.06 | 1.327 |
+| Seed 2: less sender redundancy | 0.80 | 1.93 | 5.4 | 0.004 | 1.316 |
+
+"Less sender redundancy" sends repair symbols only for a flow's first message, and no copies after the initial exchanges.
+
+- The failed fraction varies tenfold between unrelated changes, so one run cannot attribute it.
+- The DSL and server relays run at about 90%, and the senders' redundant bytes rose from 66 to 112 MB. Reducing them is the best lead. It left the p99 of `field` unchanged (seed 2), and together with no repair of later responses it raised `overload` from 74.0% (`3eadf41`) to 74.7%. It was not measured on lossy or shared user links, where that redundancy matters most.
+- We suspected fast relays on `second-fleet`, but removing them was worst.
+- Fast relays do cause the excess lookups, since their offers count as lookups. Without them `flash-crowd` passes every criterion (6.89 s instead of 7.69 s), and `idle-or-dead` passes its lookup limits. The next thing to try is to offer them only to sessions that open flows repeatedly.
+- They explain neither `herding` (87.6% without them) nor the idle overhead (161 B/s either way).
