@@ -11,13 +11,13 @@ We ran the files in `scenarios/` and `scenarios/hostile/`, except the 15-minute,
 | `gateway-starved` | **Longest stall (10 s)** | Passes | **12.5 s** |
 | `flash-crowd` | Probe p99 (7 s); mean and peak lookups (0.0033, 0.033) | 6.96 s; both pass | 7.10 s; 0.011, 0.076 |
 | `idle-or-dead` | Overhead (150 B/s); peak lookups | 144; passes | 158; 0.058 |
-| `gateway-paused` | Broken flows (0) | 0 | 3, all idle flows of user 2 |
+| `gateway-paused` | Broken flows (0) | 0 | 3, all idle flows of one colluding user |
 | `gateway-partitioned` | Broken flows | Not run | 0.04% |
 | `gateway-restarted` | Broken flows, two criteria | Passes | 0.06%, 0.08% |
 | `herding` | Goodput without fiber (90%) | 88.7% | 87.6% |
 | `few-public-relays` | Failed requests (0.1%); broken flows (0.01%) | 34%; 25% | 0.11%; 0.08% |
 | `overload`, `upload-overload` | Goodput (75%) | Not run | 74.0%; 71.1%, with 2.04% starved |
-| `own-bulk` | p95 (0.22 s) | See below | 0.26 s |
+| `own-bulk` | p95 (0.22 s) | 0.28 s | 0.26 s |
 | `region-lost-ipv4` | Failed requests, two criteria | Not run | 1.6%, 3.5% |
 | `hostile/start-time` | Swallowed bytes | Not run | 0.56% |
 
@@ -51,3 +51,14 @@ Two new combinations of field conditions kept every promise. `second-fleet` with
 - We suspected fast relays on `second-fleet`, but removing them was worst.
 - Fast relays do cause the excess lookups, since their offers count as lookups. Without them `flash-crowd` passes every criterion (6.89 s instead of 7.69 s), and `idle-or-dead` passes its lookup limits. The next thing to try is to offer them only to sessions that open flows repeatedly.
 - They explain neither `herding` (87.6% without them) nor the idle overhead (161 B/s either way).
+
+## Repeated at `81d8040`
+
+| Scenario | Result |
+|---|---|
+| `gateway-starved`, seeds 1 to 3 | Passes. No change addressed the stall, so it is rare and not fixed. `0fc4b60` has it |
+| `gateway-paused`, `gateway-restarted` | Pass |
+| `flash-crowd` | 7.54 s; lookups 0.009 and 0.075 |
+| `idle-or-dead` | 161 B/s; peak lookups 0.059 |
+| `own-bulk` | 0.26 s |
+| `peak` | Passes, with a p99 of 1.05 times the ideal |
