@@ -61,3 +61,12 @@ The reset and half-close cases stay, because the audit has no reset by the clien
 | `x/net/proxy` | | Used. Only its error text tells a refusal from a broken handshake |
 | Strict `go-toml` decoding | v2.4.3 rejects `user_count = 3750.0`, which the format allows | The reflection decoder stays |
 | `hdrhistogram-go` | 45 kB per histogram at 0.66% error, or 336 kB at 0.07%. Ours has at most 0.5%, and about 11 kB for 0.1 ms to 100 s. It also lacks infinite samples and exact sums | Ours stays |
+
+## Nondeterministic tests
+
+The tests with real time ran 112 times in two groups on a loaded machine: plain, with the race detector, on two cores and with the portable event loop. Two runs failed.
+
+| Test | Failure | Cause | Remedy |
+|---|---|---|---|
+| `TestPublishNeedsADurableMajorityAndRefusesForks` | `EADDRINUSE`, 1 of 56 | A replica restarts on its ephemeral port, which another socket can take meanwhile | A port below the ephemeral range |
+| `TestShutdownReportsUndeliveredBytes` | A reset before the write, 1 of 110 | Inferred from the code: the origin's listener closes while the gateway still runs, and resets a connection that it has not accepted | The origin outlives the network |
