@@ -253,3 +253,24 @@ It could not review its own changes, which are marked. No scenario's limit or se
 | Own: the fake system of the delivery test claims its bytes at the flow's end | A new case covers the earlier claim, which mid-flow sampling now rejects |
 
 Progress rounds give each flow as little as 1 to 12 bytes. Under overload, `stall_s` therefore no longer shows that flows are usable: read it with goodput and starved users.
+
+## Changes from `02791e0` to `81d8040`
+
+A model that changed no product code read every hunk that removes a line from a test, a scenario or `.ci/run`. It did not read pure additions,
+or the edited unit tests between `327d0ea` and `02791e0`, which the previous review also omitted. No regression seed was removed.
+
+| Change | Verdict |
+|---|---|
+| Both `TestFieldConditions` tests run 20 seeds, although later seeds are known to fail | **Rejected, and still open.** The failing seeds belong in CI |
+| The traversal case "accepting input chain" was removed because it failed | Rejected. `6496082` restores it unchanged, with a fix |
+| `TestPrivateNames` and `TestQueryOmitsDeniedAddresses` became one test (`62cd5e9`) | **Weaker, and still open.** It lacks A records, IPv6 reverse names, `.local` and the public reverse names that must pass |
+| `gateway-failover.toml` lost an advisory limit on lookups (`0835842`) | **Weaker**, without a replacement. The metric counted attempts that reached no directory |
+| `TestSaturatedCellAdmitsLightUser` needs 10 requests under saturation instead of all after 35 s | Accepted: every request from 5 s on must succeed, and 100 opens must be refused |
+| A flow with early data may count as refused after its open; fast open may report before the origin connects | Accepted: both apply only to those modes |
+| `TestDuplicateEndsResendsOfReceivedBytes` and `streak_test.go` are deleted | `progress_report_test.go` has a test of the first one's property, and the second moved |
+| New expected values for read windows, the fallback's backlog, a queue after an idle period and the moves of idle users | They follow changed behavior, with bounds as narrow |
+| `TestOverflowLowersTheRate` measures half of the fair share first | Accepted, but it no longer covers an overflow at the fair share |
+| The relay's traversal test waits for the new probe schedule | Accepted: its assertions are unchanged |
+| `stall_s` includes the origin proxy's hop (`0fc4b60`) | Stricter. Each old expected value remains, for the proxy's own figure |
+
+The audit's own change to `stall` is in [the independent check](independent-check.md#a-withheld-eof-is-not-a-stall), and has no second reviewer.
