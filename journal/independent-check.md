@@ -274,3 +274,42 @@ We kept `resolution` for flows that progress, and `recovery` after a change of a
 ### Power loss on one machine
 
 Power loss had run only on a cluster, at `95c57a7`. The phase `power-loss` puts state directories on ext4 images, partitions the node, kills it, and shuts its file system down without flushing the journal.
+Its first run failed with I/O errors after the remount, because other nodes' mount namespaces kept the stopped file system alive. It now mounts a copy of the image.
+
+### Partial runs at `81d8040`
+
+Six of seven runs had no violation in 30,745 flows. The one with slow links had 22 reports of `resolution`, all for flows that started within 10 s of the overload's start, and one of `stall`.
+
+That flow connected 2.8 s before an outage and was reset after 11.02 s. The origin never got its whole header. The reset came 8.5 s after a moment just before the outage, which fits a progress round
+that delivered a few bytes of the header. The origin records no partial header, so we could neither confirm nor exclude a violation. The rule is unchanged.
+
+A run at `0fc4b60` reported 12.66 s for an origin's reset that was pending when the user's link failed. The client got it 0.7 s after the link's return, which the guarantees allow for a push. The rule still reports it.
+
+## Files and commands of `327d0ea`
+
+The old binary created a network, node keys, three invitations, a revocation, a relay's usage count and the state of `lirra up`, and ran with its example configuration.
+`81d8040` then ran 85 checks on that state: every role, the operator's procedures, both proxies, `connect`, `status`, and the presence of every old flag. Keys were unchanged, and the usage count continued.
+
+81 checks passed. The other four expected the word "revoked" in the refusal of a revoked user, which neither version prints. We repeated one of them, for the old revocation:
+it is refused with "credential rejected" and gets no byte. The two for new revocations were not repeated; the phase `rollback` covers such a revocation.
+No JSON key of `status` or `network show` was missing. Six runtime metrics are gone, as the changelog says. Docker, systemd and `ssh` were not run.
+
+## Earlier series
+
+### Repeated gateway faults
+
+In the `gateway` phase all relays end up in one cell, so a failover must wait up to 6 s for them to move. `--phases gateway --loss-per-mille 15` gave these results on a shared 32-core machine:
+
+| Commit | Runs | At a time | Median of the runs' longest failovers (s) | Longest (s) | Runs with a violation |
+|---|---|---|---|---|---|
+| `810ebe7` | 28 | 4 on six cores | 6.2 | 7.52 | 0 |
+| `b09856b` | 36 | 12 on four cores | 7.1 | 8.00 | 0 |
+| `af47f98` | 36 | 12 on four cores | 7.2 | 9.07 | **3 of `availability`** |
+
+Twelve runs leave four cores no idle time. A gateway with fewer than 64 relays then takes their scheduling delay for congestion, lowers their rates, and can refuse opens after a failover.
+
+### Power loss
+
+At `95c57a7` on seven one-core machines, the directory, each of two gateways, each half of 24 relays and three senders lost power in turn, with unsynced writes discarded.
+Each restarted from its disk. The 2,754 flows had no violation; 12 broke visibly with their gateway, and the longest stall was 7.25 s. Every key and manifest kept its checksum, and no sampled usage count fell.
+A sender's clients die with it, so those flows are checked only at the origin.
