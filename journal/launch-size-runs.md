@@ -138,7 +138,7 @@ An earlier run of that seed on other machines had a steady p99 of 1.57 times the
 
 `81d8040` with seed 61903 ran on 256 machines, 114 of them gateways. The names in the hosts file had been permuted to group the machines by size, but each machine still passed
 its own number as `--host-index`, which must be the index of its line. 133 of the 138 workers could not bind their line's address and exited at the start, and the run was not stopped.
-Two rehearsals hid the error: a lost region's cells come last, so there the permutation is the identity, and the seed at scale 2 gave no failure either. It cost about 395 core-hours.
+Two smaller rehearsals had not shown the error. It cost about 395 core-hours.
 
 The remaining five workers' relays and users had all 114 cells, so the figures say nothing about the launch size. They do show a weakness of a network with about 13 relays per gateway:
 a steady p99 of 5.1 times the ideal, 1.2 to 6.7% failed requests during the faults, and a longest stall of 10.46 s, which is over the bound. The harness's p99 lag was 20 ms. The stall's cause is unknown.
