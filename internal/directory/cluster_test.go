@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
@@ -43,9 +44,9 @@ func startCluster(t testing.TB, maxLookupRate int) *cluster {
 	c := &cluster{Network: identitytest.NewNetwork(1), t: t, replicas: make([]runningReplica, 2)}
 	c.keys = c.Directories[:]
 	for index := range c.replicas {
-		c.Manifest.Directories[index].Addresses = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:0")}
+		// Tests restart replicas, and another socket could take an ephemeral port meanwhile.
+		c.Manifest.Directories[index].Addresses = identitytest.RequireValue(localnet.FindFreeAddresses(netip.MustParseAddr("127.0.0.1"), 1))
 		c.startReplica(index, 1, maxLookupRate)
-		c.Manifest.Directories[index].Addresses[0] = c.replicas[index].GetAddress()
 	}
 	for index := range c.replicas {
 		c.publishManifest(index, c.SignManifest(currentSerial))

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/testing/fleet/checker"
@@ -123,14 +124,14 @@ func TestProxyForwardsServerReset(t *testing.T) {
 
 func TestProxyRetriesRefusedDial(t *testing.T) {
 	loopback := netip.MustParseAddrPort("127.0.0.1:0")
-	serverListener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(loopback))
+	addresses, err := localnet.FindFreeAddresses(loopback.Addr(), 1)
 	requireNoError(t, err)
-	serverAddress := serverListener.Addr().(*net.TCPAddr)
+	serverAddress := net.TCPAddrFromAddrPort(addresses[0])
 	loop, err := netio.NewLoop(netio.LoopConfig{})
 	requireNoError(t, err)
 	proxy := NewProxy(loop)
 	proxyListener, err := proxy.ForwardPort(loopback, serverAddress.AddrPort())
-	requireNoError(t, errors.Join(err, serverListener.Close()))
+	requireNoError(t, err)
 	go func() { _ = loop.Run(t.Context()) }()
 	gateway, err := net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(proxyListener.GetLocalAddress()))
 	requireNoError(t, err)
@@ -143,7 +144,7 @@ func TestProxyRetriesRefusedDial(t *testing.T) {
 		}
 	}
 
-	serverListener, err = net.ListenTCP("tcp", serverAddress)
+	serverListener, err := net.ListenTCP("tcp", serverAddress)
 	requireNoError(t, err)
 	defer func() { _ = serverListener.Close() }()
 	requireNoError(t, serverListener.SetDeadline(time.Now().Add(time.Minute)))
