@@ -89,7 +89,10 @@ func NewSenderSession(now machine.Time, config Config) *SenderSession {
 
 func (*SenderSession) recordMessageStart(machine.Time, *Flow) {}
 
-func (*SenderSession) recordEvent(now machine.Time) machine.Time { return now }
+func (s *SenderSession) recordEvent(now machine.Time) machine.Time {
+	s.scheduleAnnouncements(now)
+	return now
+}
 
 func (*SenderSession) acceptPath(machine.Time, wire.PathID, netip.AddrPort, wire.Route, wire.PacketNumber, []byte) (*Path, []byte) {
 	return nil, nil
@@ -104,11 +107,12 @@ type gatewaySession struct {
 
 // NewGatewaySession returns a session without paths. config must have an Acceptor.
 func NewGatewaySession(now machine.Time, config Config) *Session {
-	s := &gatewaySession{watermark: watermarkCache{announceAt: machine.Never}}
+	s := &gatewaySession{}
 	s.initialize(now, config, s, &gatewayTraits)
 	return &s.Session
 }
 
+func (*gatewaySession) advanceRole(machine.Time) machine.Time           { return machine.Never }
 func (*gatewaySession) applyWatermark(machine.Time)                     {}
 func (*gatewaySession) getWaitStart(now machine.Time) machine.Time      { return now }
 func (*gatewaySession) releasePath(machine.Time, *Path)                 {}
