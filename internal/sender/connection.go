@@ -28,6 +28,8 @@ type gatewayConnection struct {
 	// handshakeSince is the first transmission of the unanswered handshake, or zero.
 	handshakeSince    machine.Time
 	handshakeInterval time.Duration
+	// handshakeResponse is the last authentic response, with which its copies are compared.
+	handshakeResponse string
 	// refusal is the gateway's answer to the last handshake.
 	refusal wire.Reason
 
@@ -95,7 +97,7 @@ func (c *gatewayConnection) advance(now machine.Time) machine.Time {
 func (c *gatewayConnection) handleForwarded(now machine.Time, source netip.AddrPort, route wire.Route, datagram []byte) bool {
 	switch {
 	case route.Type == wire.TypeHandshakeResponse:
-		return route.Session == c.handshakeTag && (c.initiator == nil || c.finishHandshake(now, datagram[wire.RouteSize:]))
+		return route.Session == c.handshakeTag && c.handleHandshakeResponse(now, source, datagram[wire.RouteSize:])
 	case c.session == nil || route.Session != c.session.ID:
 		return false
 	case route.Type == wire.TypeData:

@@ -2,6 +2,7 @@ package sender
 
 import (
 	"cmp"
+	"net/netip"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -44,12 +45,23 @@ func (c *gatewayConnection) advanceHandshake(now machine.Time) machine.Time {
 	return c.handshakeAt
 }
 
+func (c *gatewayConnection) handleHandshakeResponse(now machine.Time, source netip.AddrPort, response []byte) bool {
+	if c.initiator != nil && !c.finishHandshake(now, response) {
+		return false
+	}
+	if string(response) == c.handshakeResponse {
+		c.window.RecordHandshakeResponse(now, source)
+	}
+	return true
+}
+
 func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) bool {
 	outcome, err := c.initiator.Finish(response)
 	if err != nil {
 		return false
 	}
 	c.initiator.Erase()
+	c.handshakeResponse = string(response)
 	sender := c.sender
 	if outcome.Reason != wire.ReasonNone && outcome.Reason != c.refusal {
 		sender.config.Logger.Error("gateway refused the session", "gateway", c.gateway.Name, "reason", outcome.Reason.String(),

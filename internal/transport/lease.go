@@ -35,11 +35,18 @@ const (
 type pathLease struct {
 	// peerSince is the send time of the peer's oldest unvalidated packet, or earlier.
 	peerSince machine.Time
-	// inheritedSince is the start of the lease of the relay's previous path, until a full-size echo arrives. Otherwise it is zero.
-	inheritedSince machine.Time
-	loss           unresolvedLoss
+	// inherited points to that of the relay's RelayBudget. It is nil at a gateway.
+	inherited *unresolvedLoss
+	loss      unresolvedLoss
 	// lastLargeAt is the send time of the last packet above smallPacketSize.
 	lastLargeAt machine.Time
+}
+
+func (l *pathLease) getInherited() unresolvedLoss {
+	if l.inherited == nil {
+		return unresolvedLoss{}
+	}
+	return *l.inherited
 }
 
 // unresolvedLoss summarizes lost packets. A later confirmed packet may have overtaken them, and passed
@@ -51,8 +58,6 @@ type unresolvedLoss struct {
 	size int32
 	// needsProbe is set from the loss of a large packet to the confirmation of another.
 	needsProbe bool
-	// includesPeer is set if packets of the peer, of any size, may be among them.
-	includesPeer bool
 }
 
 // add records lost packets of up to size bytes that were sent from oldestAt to newestAt.
@@ -65,19 +70,19 @@ func (l *unresolvedLoss) recordLost(packet *sentPacket) {
 	l.needsProbe = l.needsProbe || packet.size > smallPacketSize
 }
 
-func (l *unresolvedLoss) recordConfirmed(packet *sentPacket) {
+func (l *unresolvedLoss) recordConfirmed(sendTime machine.Time, size int32) {
 	switch {
-	case l.size == 0 || packet.size < l.size:
-	case packet.sendTime.Sub(l.newestAt) >= maxReorderDelay:
+	case l.size == 0 || size < l.size:
+	case sendTime.Sub(l.newestAt) >= maxReorderDelay:
 		*l = unresolvedLoss{}
 	default:
-		l.since, l.needsProbe = max(l.since, packet.sendTime), false
+		l.since, l.needsProbe = max(l.since, sendTime), false
 	}
 }
 
 // getUnvalidatedSince returns the send time of this end's oldest unvalidated packet, or now.
 func (p *Path) getUnvalidatedSince(now machine.Time) machine.Time {
-	return min(cmp.Or(p.trackedSince, now), cmp.Or(p.untrackedSince, now), cmp.Or(p.lease.loss.since, now), cmp.Or(p.lease.inheritedSince, now))
+	return min(cmp.Or(p.trackedSince, now), cmp.Or(p.untrackedSince, now), cmp.Or(p.lease.loss.since, now), cmp.Or(p.lease.getInherited().since, now))
 }
 
 // getUnconfirmedSize returns the size of this end's largest packet that is neither confirmed nor known to be lost, or zero.

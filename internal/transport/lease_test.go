@@ -125,7 +125,7 @@ func TestNextPathWaitsForTheAllowanceToRefill(t *testing.T) {
 func TestHandshakesAreLimitedOnlyLongAfterAnUnvalidatedPacket(t *testing.T) {
 	now := machine.Time(time.Hour)
 	for leaseStart, expected := range map[machine.Time]bool{0: true, now.Add(-time.Second): true, now.Add(-leaseDuration): false} {
-		budget := RelayBudget{leaseStart: leaseStart}
+		budget := RelayBudget{inherited: unresolvedLoss{since: leaseStart}}
 		if first, second := budget.TakeHandshake(now, 200), budget.TakeHandshake(now.Add(time.Second), 200); !first || second != expected {
 			t.Errorf("leaseStart = %d: the results are %t and %t, expected true and %t", leaseStart, first, second, expected)
 		}

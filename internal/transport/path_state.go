@@ -76,7 +76,7 @@ func (s *Session) admitPacket(now machine.Time, path *Path, size int32) bool {
 
 // getLeaseAge returns the age of path's lease. It may return too much, unless that is baseDataAge or more.
 func (s *Session) getLeaseAge(now machine.Time, path *Path) time.Duration {
-	if now.Sub(path.leaseStart) >= baseDataAge && path.lease.inheritedSince == 0 {
+	if now.Sub(path.leaseStart) >= baseDataAge && !path.lease.getInherited().needsProbe {
 		path.leaseStart = s.getLeaseStart(now, path)
 	}
 	return now.Sub(path.leaseStart)

@@ -1,6 +1,7 @@
 package window
 
 import (
+	"net/netip"
 	"slices"
 
 	"lirra.example/lirra/internal/machine"
@@ -66,4 +67,13 @@ func (w *Window) SendHandshake(now machine.Time, tag wire.SessionID, request []b
 		}
 	}
 	return sentCount
+}
+
+// RecordHandshakeResponse counts an authentic response that arrived from source.
+func (w *Window) RecordHandshakeResponse(now machine.Time, source netip.AddrPort) {
+	for _, member := range w.members {
+		if member.address == source {
+			w.Relays.getRecord(now, member.candidate.ID).budget.RecordHandshakeResponse()
+		}
+	}
 }
