@@ -167,8 +167,9 @@ func TestShutdownReportsUndeliveredBytes(t *testing.T) {
 	t.Parallel()
 	var dialer *lirra.Dialer
 	var conn *lirra.Conn
-	t.Run("with the network", func(t *testing.T) {
-		dialer = clienttest.RequireValue(lirra.NewDialer(t.Context(), lirra.Config{Invitation: clienttest.StartNetwork(t)}))
+	// The origin outlives the network, because closing its listener resets a connection that it has not yet accepted.
+	t.Run("with the network", func(networkTest *testing.T) {
+		dialer = clienttest.RequireValue(lirra.NewDialer(t.Context(), lirra.Config{Invitation: clienttest.StartNetwork(networkTest)}))
 		conn = dialOrigin(t, dialer, clienttest.EchoBytes)
 	})
 	clienttest.RequireValue(conn.Write(make([]byte, 100)))
