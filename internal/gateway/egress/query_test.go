@@ -35,6 +35,29 @@ func TestAnswersOmitDeniedAddressesWhateverPortIsDenied(t *testing.T) {
 	}
 }
 
+func TestIPv4AnswersOmitDeniedAddresses(t *testing.T) {
+	answers := newFixture(t, Config{}).sendQuery("name/10.0.0.1/192.0.2.7/203.0.113.1.", dnsmessage.TypeA).Answers
+	if len(answers) != 1 || answers[0].Body.(*dnsmessage.AResource).A != [4]byte{192, 0, 2, 7} {
+		t.Errorf("the answers are %v, expected only 192.0.2.7", answers)
+	}
+}
+
+func TestOnlyPrivateNamesGetNameErrors(t *testing.T) {
+	f := newFixture(t, Config{})
+	for name, expectedCode := range map[string]dnsmessage.RCode{
+		"1.0.0.10.in-addr.arpa":                               dnsmessage.RCodeNameError,
+		"7.2.0.192.in-addr.arpa":                              dnsmessage.RCodeSuccess,
+		"_db._tcp.cluster.local":                              dnsmessage.RCodeNameError,
+		"local.test":                                          dnsmessage.RCodeSuccess,
+		strings.Repeat("0.", 30) + "d.f.ip6.arpa":             dnsmessage.RCodeNameError,
+		strings.Repeat("0.", 24) + "8.b.d.0.1.0.0.2.ip6.arpa": dnsmessage.RCodeSuccess,
+	} {
+		if code := f.sendQuery(name, dnsmessage.TypePTR).RCode; code != expectedCode {
+			t.Errorf("%s gave %v, expected %v", name, code, expectedCode)
+		}
+	}
+}
+
 func TestUnansweredQueriesAreLimitedPerUser(t *testing.T) {
 	f := newFixture(t, Config{})
 	f.loop.Call(func(machine.Time) {
