@@ -196,6 +196,17 @@ func TestMergeReportsTheErrorOfAFailedMachine(t *testing.T) {
 	startFleet(t, "merge", directory, "--output-dir", t.TempDir()).expectExit(t, 2, "/nonexistent")
 }
 
+func TestIndexOfAnotherMachineIsRefusedAtTheStart(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	hostsPath := filepath.Join(directory, "hosts")
+	if err := os.WriteFile(hostsPath, []byte("127.0.0.1 gateway\n# A comment has no index.\n192.0.2.1\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	startFleet(t, "run", scenarioPath, "--output-dir", directory, "--hosts", hostsPath, "--host-index", "1", "--start-time", "1").
+		expectExit(t, 2, `--host-index 1 selects "192.0.2.1" in the hosts file, but this machine is "127.0.0.1", with index 0`)
+}
+
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(50 * time.Millisecond) {

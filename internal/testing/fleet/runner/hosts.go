@@ -7,8 +7,11 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
+
+	"lirra.example/lirra/internal/testing/link"
 )
 
 // Roles is a set of the kinds of process that a machine runs.
@@ -65,6 +68,32 @@ func LoadHosts(ctx context.Context, path string) ([]Host, error) {
 		namesByAddress[host.Address] = host.Name
 	}
 	return hosts, nil
+}
+
+// checkHostIndex verifies that this machine has the address of hosts[hostIndex], and with needsIPv6 the IPv6 address that belongs to it.
+func checkHostIndex(hosts []Host, hostIndex int, needsIPv6 bool) error {
+	host := hosts[hostIndex]
+	if err := checkLocalAddress(host.Address); err != nil {
+		hint := "no line has one of this machine's addresses"
+		if localIndex := slices.IndexFunc(hosts, func(other Host) bool { return checkLocalAddress(other.Address) == nil }); localIndex >= 0 {
+			hint = fmt.Sprintf("this machine is %q, with index %d", hosts[localIndex].Name, localIndex)
+		}
+		return fmt.Errorf("--host-index %d selects %q in the hosts file, but %s: %w", hostIndex, host.Name, hint, err)
+	}
+	if address := link.GetIPv6Address(host.Address); needsIPv6 {
+		if err := checkLocalAddress(address); err != nil {
+			return fmt.Errorf("ipv6_share with --hosts needs the address %v on this machine, and a route to %v: %w", address, link.IPv6Prefix, err)
+		}
+	}
+	return nil
+}
+
+func checkLocalAddress(address netip.Addr) error {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
+	if err != nil {
+		return err
+	}
+	return socket.Close()
 }
 
 func parseHosts(text string) ([]Host, error) {

@@ -81,13 +81,3 @@ func configureOwnNamespace(hasIPv6 bool) (netip.Addr, error) {
 		netlink.RouteAdd(&netlink.Route{LinkIndex: loopback.Attrs().Index, Dst: prefix, Type: unix.RTN_LOCAL, Table: unix.RT_TABLE_LOCAL}),
 		os.WriteFile("/proc/sys/net/ipv6/ip_nonlocal_bind", []byte("1"), 0))
 }
-
-// checkIPv6Address verifies that a machine of a run on several has the IPv6 address that belongs to its IPv4 address.
-func checkIPv6Address(address netip.Addr) error {
-	address = link.GetIPv6Address(address)
-	socket, err := net.ListenUDP("udp6", net.UDPAddrFromAddrPort(netip.AddrPortFrom(address, 0)))
-	if err != nil {
-		return fmt.Errorf("ipv6_share with --hosts needs the address %v on this machine, and a route to %v: %w", address, link.IPv6Prefix, err)
-	}
-	return socket.Close()
-}

@@ -169,8 +169,8 @@ func (r *machineRun) planLayout(ctx context.Context) (err error) {
 	case r.WorkerCount < 0 || r.GatewayLoopCount < 1:
 		return fmt.Errorf("--workers (%d) must not be negative, and --gateway-loops (%d) must be positive", r.WorkerCount, r.GatewayLoopCount)
 	}
-	if r.HostsPath != "" && r.scenario.HasIPv6() {
-		if err := checkIPv6Address(hosts[r.HostIndex].Address); err != nil {
+	if r.HostsPath != "" {
+		if err := checkHostIndex(hosts, r.HostIndex, r.scenario.HasIPv6()); err != nil {
 			return err
 		}
 	}
