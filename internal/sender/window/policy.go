@@ -34,7 +34,7 @@ type Observation struct {
 
 // Decision is a Policy's result for one member.
 type Decision struct {
-	// CloseReason evicts the relay unless it is PathOpen.
+	// CloseReason removes the relay unless it is PathOpen. PathRetired does not quarantine it.
 	CloseReason wire.PathCloseReason
 	// NeedsReceipt asks for a receipt although the path is healthy.
 	NeedsReceipt bool

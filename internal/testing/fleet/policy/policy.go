@@ -3,6 +3,7 @@
 package policy
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -105,6 +106,7 @@ func HandleGatewayMessage(now machine.Time, session *transport.Session, message 
 var falseReportLimit = machine.RateLimit{PerSecond: 0.3, Burst: 8}
 
 // colluder never reports its group's relays, and reports every other relay as a blackhole.
+// It runs ordinary traffic, so its false reports quarantine no relay in its own window.
 type colluder struct {
 	window.Policy
 	isGroupMember func(wire.RelayID) bool
@@ -116,10 +118,19 @@ func (c *colluder) Review(observation window.Observation) window.Decision {
 	switch {
 	case !c.isGroupMember(observation.Candidate.ID):
 		if c.falseReports.Take(observation.Time, falseReportLimit, 1) {
-			decision.CloseReason = wire.PathBlackhole
+			sendFalseReport(observation)
+			decision.CloseReason = cmp.Or(decision.CloseReason, wire.PathRetired)
 		}
 	case decision.CloseReason != wire.PathOpen:
 		decision.CloseReason = wire.PathRetired
 	}
 	return decision
+}
+
+// sendFalseReport closes the path at the gateway, with the relay ID that makes the message a failure report.
+func sendFalseReport(observation window.Observation) {
+	observation.Session.SendMessage(observation.Time, wire.Message{
+		Kind: wire.MessageClosePath, Subject: uint64(observation.Path.ID), Value: uint64(wire.PathBlackhole),
+		Payload: wire.AppendUint(nil, uint64(observation.Path.Relay), 8),
+	})
 }

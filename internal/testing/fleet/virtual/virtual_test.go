@@ -121,6 +121,22 @@ func TestGatewayFaultsStopTrafficForTheirDuration(t *testing.T) {
 	}
 }
 
+func TestColludersReportHonestRelaysAndKeepTheirFlows(t *testing.T) {
+	t.Parallel()
+	config := loadConfig(t, "ci")
+	s := config.Scenario
+	s.Run.MeasureEndS, s.Run.DrainEndS, s.Events = 60, 70, nil
+	s.HostileGroups[0].ColludingUserCount, s.HostileGroups[0].StartS = 2, s.Run.DrainEndS
+	evaluated, _ := evaluateRun(t, config)
+	counters := evaluated.Summary.Counters
+	// No relay drops data, and each colluder may send 29 reports.
+	reportCount, quarantineCount := counters["gateway.blackhole_count"], counters["sender.window.blackhole_evictions"]
+	if reportCount < 40 || quarantineCount > reportCount/2 || evaluated.Summary.BrokenFlowCount > 0 {
+		t.Errorf("%v reports, %v quarantines and %v broken flows, expected at least 40 reports, half as many quarantines at most, and no broken flow",
+			reportCount, quarantineCount, evaluated.Summary.BrokenFlowCount)
+	}
+}
+
 func TestCancellationStopsTheRun(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
