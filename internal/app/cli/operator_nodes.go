@@ -53,13 +53,14 @@ SIGTERM or SIGINT starts a drain: users move to other gateways, and open flows g
 	flags.Var(config.NewCount(&limits.MaxSessionCount, 100_000, 1, math.MaxInt32), "max-sessions", "limit on sessions")
 	flags.Var(config.NewCount(&limits.MaxUserFlowCount, 2048, 1, math.MaxInt32), "max-user-flows", "limit on one user's open flows; each of the user's senders can have at most 4096")
 	flags.Var(config.NewValue((*int64)(&limits.UserRate), "RATE", "unlimited", config.ParseRate), "user-rate", "limit on one user's rate, both directions together")
-	flags.Var(config.NewValue(&limits.MemoryBytes, "SIZE", "4GiB", parseBufferMemory), "buffer-memory", "limit on the memory in flow buffers")
+	flags.Var(config.NewValue(&limits.MemoryBytes, "SIZE", "4GiB", parseSizeLimit), "buffer-memory", "limit on the memory in flow buffers")
+	flags.Var(config.NewValue(&settings.FlowLogBytes, "SIZE", "4GiB", parseSizeLimit), "flow-log-size", "limit on the disk space of the flow log; the oldest records are deleted first")
 	config.AddBoolean(flags, &settings.SeparateAddresses, "separate-addresses", false, "treat relays that share an IP address as unrelated; only for test networks")
 	config.AddBoolean(flags, &settings.PooledState, "pooled-state", true, "share relay measurements between sessions; turn off only for comparisons")
 	return command
 }
 
-func parseBufferMemory(text string) (int64, error) {
+func parseSizeLimit(text string) (int64, error) {
 	const minSize = 16_000_000
 	size, err := config.ParseSize(text)
 	if err == nil && size < minSize {

@@ -46,6 +46,8 @@ type GatewayConfig struct {
 	DrainTimeout  time.Duration
 	EgressSources []netip.Addr
 	EgressAllow   []netip.Prefix
+	// FlowLogBytes limits the size of the flow log.
+	FlowLogBytes int64
 	// Limits.MaxFlowCount must be positive. It is lowered to fit the descriptor limit.
 	Limits                         gateway.Limits
 	SeparateAddresses, PooledState bool

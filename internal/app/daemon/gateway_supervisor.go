@@ -33,7 +33,7 @@ func (c *GatewayConfig) StartService(ctx context.Context, node lifecycle.NodeCon
 		return nil, err
 	}
 	s := &gatewaySupervisor{operatorIdentity: self, config: c, node: node, updates: make(chan struct{}, 1)}
-	s.flowLog = flowlog.New(filepath.Join(node.StateDirectory, FlowLogDirectoryName), func() time.Duration { return s.store.Get().FlowLogRetention })
+	s.flowLog = flowlog.New(filepath.Join(node.StateDirectory, FlowLogDirectoryName), c.FlowLogBytes, func() time.Duration { return s.store.Get().FlowLogRetention })
 	if err := s.startGateway(*s.findEntry()); err != nil {
 		return nil, err
 	}

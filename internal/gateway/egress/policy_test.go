@@ -46,7 +46,7 @@ func TestPolicyFollowsTheManifestsNodesAndDenyList(t *testing.T) {
 
 func TestFlowLogHasEachConnectionAndNotEachDatagram(t *testing.T) {
 	f, directory, startTime := openUDPFlow(t), t.TempDir(), time.Now()
-	f.config.FlowLog = flowlog.New(directory, func() time.Duration { return time.Hour })
+	f.config.FlowLog = flowlog.New(directory, 1<<30, func() time.Duration { return time.Hour })
 	f.checkDial("name/192.0.2.1", 80, wire.ReasonNone, "192.0.2.1")
 	for range 4 {
 		f.writeBytes(encodeFrame("192.0.2.2", 53, "query"))

@@ -30,9 +30,10 @@ type Record struct {
 	Source netip.Addr `json:"source,omitzero"`
 }
 
-// Log appends records to segment files, and deletes them within the retention. It is safe for concurrent use.
+// Log appends records to segment files, and deletes the oldest at the retention or the size limit. It is safe for concurrent use.
 type Log struct {
 	directory    string
+	maxBytes     int64
 	getRetention func() time.Duration
 
 	mutex           sync.Mutex
@@ -40,11 +41,13 @@ type Log struct {
 	recentDatagrams *lru.Cache[Record, struct{}]
 	droppedCount    int
 	lastError       error
+	// evictedStart is the start of the newest segment within the retention that maxBytes has removed, or zero.
+	evictedStart time.Time
 }
 
 // New returns the log in directory. While getRetention returns zero, it records and keeps nothing.
-func New(directory string, getRetention func() time.Duration) *Log {
-	return &Log{directory: directory, getRetention: getRetention, recentDatagrams: lru.New[Record, struct{}](maxRecentDatagramCount)}
+func New(directory string, maxBytes int64, getRetention func() time.Duration) *Log {
+	return &Log{directory: directory, maxBytes: maxBytes, getRetention: getRetention, recentDatagrams: lru.New[Record, struct{}](maxRecentDatagramCount)}
 }
 
 // Add queues record with the current time. It never waits for the disk. A nil Log discards it.
@@ -86,6 +89,8 @@ func (l *Log) GetError() error {
 		return fmt.Errorf("the flow log lacks %d records: %w", l.droppedCount, l.lastError)
 	case l.droppedCount > 0:
 		return fmt.Errorf("the flow log lacks %d records: the disk of %s was slow or not writable", l.droppedCount, l.directory)
+	case !l.evictedStart.IsZero():
+		return fmt.Errorf("the flow log has reached --flow-log-size (%d bytes), and deleted records before the end of their retention", l.maxBytes)
 	default:
 		return nil
 	}
@@ -111,10 +116,13 @@ func (l *Log) flush(now time.Time) {
 	if len(records) > 0 && retention > 0 {
 		writeError = appendRecords(l.directory, records, retention)
 	}
-	err := errors.Join(writeError, removeExpiredSegments(l.directory, now, retention))
+	evictedStart, removeError := removeOldSegments(l.directory, now, retention, l.maxBytes)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.lastError = err; writeError != nil {
+	if !evictedStart.IsZero() || now.Sub(l.evictedStart) >= retention {
+		l.evictedStart = evictedStart
+	}
+	if l.lastError = errors.Join(writeError, removeError); writeError != nil {
 		l.droppedCount += len(records)
 	}
 }

@@ -29,7 +29,7 @@ func TestLogKeepsRecordsOnlyWhileEnabledAndWithinTheRetention(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var retention atomic.Int64
 		directory := filepath.Join(t.TempDir(), "flows")
-		log := New(directory, func() time.Duration { return time.Duration(retention.Load()) })
+		log := New(directory, 1<<30, func() time.Duration { return time.Duration(retention.Load()) })
 		go log.Run(t.Context())
 		log.Add(Record{})
 		time.Sleep(time.Minute)
@@ -56,7 +56,7 @@ func TestLogKeepsRecordsOnlyWhileEnabledAndWithinTheRetention(t *testing.T) {
 }
 
 func TestUnwritableDiskDropsAndCountsRecords(t *testing.T) {
-	log := New(filepath.Join(os.DevNull, "flows"), func() time.Duration { return time.Hour })
+	log := New(filepath.Join(os.DevNull, "flows"), 1<<30, func() time.Duration { return time.Hour })
 	for range maxPendingCount + 5 {
 		log.Add(Record{})
 	}
@@ -78,6 +78,34 @@ func FuzzCorruptSegmentLosesNoLaterRecord(f *testing.F) {
 		}
 		if !slices.Contains(searchAll(t, directory, record.Time, record.Time), record) {
 			t.Error("the record is missing")
+		}
+	})
+}
+
+func TestSizeLimitRemovesTheOldestRecordsAndWarns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxBytes = 2000
+		directory := t.TempDir()
+		log := New(directory, maxBytes, func() time.Duration { return time.Hour })
+		for user := range wire.UserID(50) {
+			log.Add(Record{User: user})
+			log.flush(time.Now())
+			totalBytes := 0
+			segments, _ := listSegments(directory)
+			for _, segment := range segments {
+				content, _ := os.ReadFile(segment.path)
+				totalBytes += len(content)
+			}
+			if totalBytes > maxBytes {
+				t.Fatalf("the log has %d bytes, expected at most %d", totalBytes, maxBytes)
+			}
+			time.Sleep(time.Minute)
+		}
+		if records := searchAll(t, directory, time.Time{}, time.Now()); len(records) < 20 || int(records[0].User) != 50-len(records) || log.GetError() == nil {
+			t.Errorf("the log has %v and the error %v, expected the newest records and a warning", records, log.GetError())
+		}
+		if log.flush(time.Now().Add(time.Hour)); log.GetError() != nil {
+			t.Errorf("the warning outlasts the retention: %v", log.GetError())
 		}
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 )
 
@@ -60,14 +61,25 @@ func appendRecords(directory string, records []Record, retention time.Duration) 
 	return errors.Join(err, file.Close())
 }
 
-func removeExpiredSegments(directory string, now time.Time, retention time.Duration) error {
+// removeOldSegments keeps the newest segments that are within retention and together within maxBytes.
+// It returns the start of the newest one that it removed only because of maxBytes, or the zero time.
+func removeOldSegments(directory string, now time.Time, retention time.Duration, maxBytes int64) (evictedStart time.Time, err error) {
 	segments, err := listSegments(directory)
-	for _, segment := range segments {
-		if retention == 0 || now.Sub(segment.startTime) >= retention {
-			err = errors.Join(err, os.Remove(segment.path))
+	var totalBytes int64
+	for _, segment := range slices.Backward(segments) {
+		if info, err := os.Stat(segment.path); err == nil {
+			totalBytes += info.Size()
 		}
+		isExpired := retention == 0 || now.Sub(segment.startTime) >= retention
+		if !isExpired && totalBytes <= maxBytes {
+			continue
+		}
+		if !isExpired && evictedStart.IsZero() {
+			evictedStart = segment.startTime
+		}
+		err = errors.Join(err, os.Remove(segment.path))
 	}
-	return err
+	return evictedStart, err
 }
 
 // Search returns the records in directory from start to end whose destination isMatch accepts.
