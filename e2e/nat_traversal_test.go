@@ -21,11 +21,22 @@ func (h *host) flushConnections() {
 
 func TestSymmetricUserTraversesToConeRelays(t *testing.T) {
 	t.Parallel()
-	for name, userRule := range map[string]natRule{"random ports": symmetricNAT, "port block": "meta l4proto { tcp, udp } masquerade to :20000-21023 random"} {
+	for name, test := range map[string]struct {
+		userRule          natRule
+		relayRouterScript string
+	}{
+		"random ports":          {symmetricNAT, "true"},
+		"port block":            {"meta l4proto { tcp, udp } masquerade to :20000-21023 random", "true"},
+		"accepting input chain": {symmetricNAT, "nft flush chain ip home input"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDeployment(newTopology(t), "eu")
-			d.startRelays(d.addPrivateHost(coneNAT), d.addPrivateHost(coneNAT), d.addPrivateHost(coneNAT))
-			user := d.addPrivateHost(userRule)
+			relays := []*host{d.createHost(), d.createHost(), d.createHost()}
+			for _, relay := range relays {
+				d.linkToHomeRouter(relay, coneNAT).runScript("%s", test.relayRouterScript)
+			}
+			d.startRelays(relays...)
+			user := d.addPrivateHost(test.userRule)
 			d.startSender(user, "")
 			requireSuccess(t, d.downloadPayload(user, "1MB"))
 		})

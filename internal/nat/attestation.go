@@ -10,10 +10,17 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// In a traversal, a relay sends up to TraversalProbeCount probes to an attested address within TraversalDuration.
+// In a traversal, a relay sends LeadingProbeCount probes to an attested address, pauses for
+// TraversalPause while the sender opens ports, and then continues up to TraversalProbeCount.
+//
+// A router that accepts unsolicited input keeps an entry for it, and gives its own host another
+// port toward that peer, so its side must send first. The relay leads because Linux also uses that
+// other port for all later peers, which makes the relay unreachable at its listed address.
 const (
-	TraversalProbeCount = 2048
-	TraversalDuration   = 10 * time.Second
+	LeadingProbeCount      = 512
+	TraversalProbeCount    = 2048
+	TraversalProbeInterval = 2500 * time.Microsecond
+	TraversalPause         = 5 * time.Second
 )
 
 // attestationRequestSize is the padded size of a request, which exceeds that of an Attestation.

@@ -17,7 +17,6 @@ const (
 	maxAttestationAge    = 15 * time.Second
 	maxClockRequestCount = 4
 	probeBatchSize       = 8
-	probeBatchInterval   = nat.TraversalDuration * probeBatchSize / nat.TraversalProbeCount
 	// NATs assign natPortCount ports from firstNATPort on. portStride has no common divisor with that count.
 	firstNATPort = 1024
 	natPortCount = 1<<16 - firstNATPort
@@ -117,7 +116,10 @@ func (r *Relay) transmitTraversal(now machine.Time, t *traversal) bool {
 		r.counters.TraversalProbeCount++
 		r.sendSignal(now, netip.AddrPortFrom(ip, t.getProbePort()), wire.Signal{Type: wire.TypeTraversalProbe, Token: t.attestation.Token})
 	}
-	t.transmitTime = now.Add(probeBatchInterval)
+	t.transmitTime = now.Add(probeBatchSize * nat.TraversalProbeInterval)
+	if t.transmissionCount == nat.LeadingProbeCount {
+		t.transmitTime = now.Add(nat.TraversalPause)
+	}
 	return t.transmissionCount < nat.TraversalProbeCount
 }
 

@@ -35,7 +35,7 @@ func (f *fixture) countProbedPorts(introduction identity.Introduction) int {
 	}
 	sealed := identitytest.RequireValue(identity.NewIntroductionKey([32]byte{1}).Seal(f.relay.Key.Public, introduction, f.Entropy))
 	f.getGateway().Introduce(f.Now(), discovery.Introduction{Relay: f.getStatus().ID, Sealed: sealed})
-	f.RunFor(nat.TraversalDuration + time.Second)
+	f.RunFor(nat.TraversalProbeCount*nat.TraversalProbeInterval + nat.TraversalPause + time.Second)
 	return len(probed)
 }
 
