@@ -105,3 +105,10 @@ Wrong guesses and open points:
 - `TCP_QUICKACK` enlarged an application's send buffer from 1.25 to 1.6 MB.
 - Segments of 1,400 bytes should have halved the origin's buffer, which Linux rounds per segment to a power of two. On this kernel 1,460 bytes already fit 2 KiB. A kernel with a larger `MAX_TCP_HEADER` may differ.
 - On `peak.toml` at `ae97e2e`, origin reads take 5.9% of the gateway's time, against 3.6% at `327d0ea`. Larger first reads need the larger buffer, which fails the download's limit.
+
+## Why the clamp was reverted once
+
+With `81d8040`, the mutation check's unmutated `endings` run had a goodput of 0.9491 of the offered bytes, against 0.9528 before and a limit of 0.95. The traversal order, which was reverted with it, had no part.
+Virtual time has no kernel sockets, so the only cause could be the removed limit on a flow's first read. It lost no data: without cancelled uploads, both builds reach exactly 1.
+A cancelling application aborts once the sender has *read* its bytes, and those that are still unsent count as offered. A larger read makes the abort earlier.
+The limit stays, and the ratio is 0.9528 again. Cancelled uploads use up 94% of that criterion's margin.

@@ -80,7 +80,7 @@ func TestWindowBudgetBoundsAllWindows(t *testing.T) {
 	budget, sizes, extraBytes := windowBudget{limit, limit}, make([]int, 100), 0
 	for index := range sizes {
 		sizes[index] = budget.resizeWindow(0, maxReadWindow)
-		extraBytes += sizes[index] - minReadWindow
+		extraBytes += sizes[index] - minReceiveBuffer
 	}
 	for _, size := range sizes {
 		budget.resizeWindow(size, 0)
@@ -107,4 +107,23 @@ func TestGrownWindowIsAdvertisedAndUnlocked(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestSlowReadsShrinkTheWindowButNotTheBuffer(t *testing.T) {
+	pair := openSocketPair(t, "dialed")
+	callOnLoop(t, pair.loop, func() {
+		socket, start := pair.socket.(*tcpSocket), pair.loop.now.Add(-time.Minute)
+		socket.buffers.window.markReadable(start)
+		socket.buffers.window.recordRead(start, 2*initialReadWindow, false)
+		_, _ = socket.Read([][]byte{{0}})
+		clamp := requireValue(unix.GetsockoptInt(socket.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP))
+		bufferSize := requireValue(unix.GetsockoptInt(socket.fd, unix.SOL_SOCKET, unix.SO_RCVBUF))
+		if clamp != minReadWindow || bufferSize != initialReadWindow {
+			t.Errorf("TCP_WINDOW_CLAMP = %d and SO_RCVBUF = %d, expected %d and %d", clamp, bufferSize, minReadWindow, initialReadWindow)
+		}
+		socket.Reset()
+		if budget := pair.loop.poller.windowBudget; budget.freeBytes != budget.totalBytes {
+			t.Errorf("freeBytes = %d after Reset, expected %d", budget.freeBytes, budget.totalBytes)
+		}
+	})
 }

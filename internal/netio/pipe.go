@@ -39,7 +39,7 @@ type pipe struct {
 // socket's loop, like Loop.Post. Each direction buffers up to 256 KiB, less toward
 // a socket that is read slowly, and holds no buffer while it is empty.
 func NewPipe(post func(func(machine.Time)) bool) (*PipeSocket, *PipeConn) {
-	shared := &pipe{post: post, resetError: syscall.ECONNRESET, window: readWindow{size: initialReadWindow}}
+	shared := &pipe{post: post, resetError: syscall.ECONNRESET, window: newReadWindow(initialReadWindow)}
 	shared.dispatch = shared.dispatchEvents
 	shared.readable.L, shared.writable.L = &shared.mutex, &shared.mutex
 	return &PipeSocket{shared}, &PipeConn{pipe: shared}

@@ -26,7 +26,7 @@ type acceptFunc = func(now machine.Time, socket machine.Socket, remote netip.Add
 
 // ConfigureListener is the net.ListenConfig.Control function of a listener whose connections go to AdoptTCP.
 func ConfigureListener(_, _ string, rawConn syscall.RawConn) error {
-	return rawConn.Control(func(fd uintptr) { prepareHandshake(fd, minReadWindow) })
+	return rawConn.Control(func(fd uintptr) { prepareHandshake(fd, minReceiveBuffer) })
 }
 
 // ListenWithSmallSegments returns a listener without keepalives whose connections, on Linux, cross a path MTU of 1,000 bytes.

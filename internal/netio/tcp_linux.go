@@ -158,14 +158,9 @@ func (s *tcpSocket) Read(buffers [][]byte) (int, error) {
 	if s.closed {
 		return 0, s.err
 	}
-	isSlow := s.buffers.window.isSlow(s.loop.now)
 	count, err := s.receive(buffers)
 	if count == 0 {
 		return 0, cmp.Or(s.err, err, io.EOF)
-	}
-	if isSlow {
-		// BBR would take a delayed acknowledgment for the round-trip time, and enlarge the writer's send buffer.
-		_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, int32(1))
 	}
 	s.buffers.window.recordRead(s.loop.now, count, count < countBytes(buffers))
 	if s.hasUrgentData {
@@ -236,7 +231,7 @@ func (s *tcpSocket) Reset() {
 	if s.err == nil {
 		s.err = net.ErrClosed
 	}
-	s.loop.poller.windowBudget.resizeWindow(s.buffers.window.size, 0)
+	s.loop.poller.windowBudget.resizeWindow(s.buffers.receiveBufferSize, 0)
 	s.loop.poller.closeDescriptor(s.descriptor)
 }
 

@@ -82,19 +82,17 @@ func (s *tcpSocket) copyFromConn() {
 
 // copyUntilReadError returns nil if the pipe fails first.
 func (s *tcpSocket) copyUntilReadError() error {
-	window := readWindow{size: initialReadWindow}
+	window := newReadWindow(initialReadWindow)
 	for buffer := make([]byte, chunkSize); ; {
 		count, err := s.conn.Read(buffer)
 		if err != nil {
 			return err
 		}
-		// The time until the pipe has taken the bytes counts as backlog.
-		window.markReadable(Now())
 		if written, _ := s.pipeConn.Write(buffer[:count]); written < count {
 			return nil
 		}
-		// Loopback segments, which only Linux limits, may not fit a smaller window.
-		if size := max(window.getNextSize(Now(), s.getRoundTrip), initialReadWindow); size != window.size {
+		// A buffer that shrinks would drop segments that were already permitted.
+		if size := window.getNextSize(Now(), s.getRoundTrip); size > window.size {
 			window.size = size
 			_ = s.conn.SetReadBuffer(size / receiveBufferFactor)
 		}

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// From tunedReadWindow on, the kernel tunes the buffer. SO_RCVBUF can set no more with the default net.core.rmem_max.
-	tunedReadWindow        = 416 << 10
 	defaultReadWindowBytes = 1 << 30
 	// The bytes that the kernel buffers before it can transmit them are limited to between these sizes.
 	minUnsentBytes = 16 << 10
@@ -24,10 +22,11 @@ const (
 
 // kernelBuffers holds the limits of a TCP socket's kernel buffers.
 type kernelBuffers struct {
-	// window has size zero while the kernel tunes it.
-	window      readWindow
-	roundTrip   time.Duration
-	unsentLimit int32
+	window readWindow
+	// receiveBufferSize is the largest size that window has had, which windowBudget has granted.
+	receiveBufferSize int
+	roundTrip         time.Duration
+	unsentLimit       int32
 	// writeBlockedAt is the time of the last write if that was short, else zero.
 	writeBlockedAt machine.Time
 }
@@ -36,46 +35,57 @@ type kernelBuffers struct {
 func (s *tcpSocket) initializeBuffers(windowSize int) {
 	budget := &s.loop.poller.windowBudget
 	if unlockBuffers(s.fd) == nil {
-		s.buffers.window.size = budget.resizeWindow(0, windowSize)
+		s.buffers.receiveBufferSize = budget.resizeWindow(0, windowSize)
+		s.buffers.window = newReadWindow(s.buffers.receiveBufferSize)
 	}
 	s.limitUnsentBytes(int32(budget.getFirstWindow()))
 }
 
-// adoptBuffers starts from the window that the handshake advertised. Without ConfigureListener,
-// one segment may exceed minReadWindow, so the socket keeps the kernel's tuning.
+// adoptBuffers starts with minReadWindow, because BBR sizes an application's send buffer by its first bursts. Without
+// ConfigureListener, one segment may exceed minReceiveBuffer, so the socket keeps the kernel's tuning.
 func (s *tcpSocket) adoptBuffers() {
 	segmentSize, _ := unix.GetsockoptInt(s.fd, unix.IPPROTO_TCP, unix.TCP_MAXSEG)
 	if size, err := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF); err == nil && segmentSize <= maxSegmentSize {
 		s.initializeBuffers(size)
 	}
-}
-
-// growReadWindow precedes a read. The kernel's buffer never shrinks, because it would drop segments inside
-// the advertised window, and their writer would then back off for as long as it was blocked.
-func (s *tcpSocket) growReadWindow() {
-	window := &s.buffers.window
-	if window.size == 0 {
-		return
-	}
-	requested, wasLimited := window.getNextSize(s.loop.now, s.getRoundTrip), s.buffers.isLimited()
-	if requested <= window.size {
-		return
-	}
-	previous := window.size
-	if window.size = s.loop.poller.windowBudget.resizeWindow(previous, requested); wasLimited && window.size > previous {
-		setReceiveBuffer(s.fd, window.size)
-		// The kernel would keep the clamp of an earlier, smaller buffer.
-		_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, int32(window.size))
+	if s.buffers.isLimited() {
+		s.buffers.window = newReadWindow(minReadWindow)
+		s.advertiseWindow()
 	}
 }
 
-// isLimited reports whether reads must not enlarge the kernel's receive buffer.
-func (b *kernelBuffers) isLimited() bool { return b.window.size > 0 && b.window.size < tunedReadWindow }
+// isLimited reports whether the window limits the writer. Once a flow has been fast, the kernel tunes its buffer.
+func (b *kernelBuffers) isLimited() bool {
+	return b.receiveBufferSize > 0 && b.receiveBufferSize < fastReadWindow
+}
+
+// updateReadWindow shrinks only the advertised window. A smaller buffer would drop segments
+// that were already permitted, and their writer would then back off for as long as it was blocked.
+func (s *tcpSocket) updateReadWindow() {
+	buffers := &s.buffers
+	size := buffers.window.getNextSize(s.loop.now, s.getRoundTrip)
+	if size > buffers.receiveBufferSize {
+		size = s.loop.poller.windowBudget.resizeWindow(buffers.receiveBufferSize, size)
+	}
+	if size > buffers.receiveBufferSize {
+		buffers.receiveBufferSize = size
+		setReceiveBuffer(s.fd, size)
+	}
+	if size != buffers.window.size {
+		buffers.window.size = size
+		s.advertiseWindow()
+	}
+}
+
+func (s *tcpSocket) advertiseWindow() {
+	_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, int32(s.buffers.window.size))
+}
 
 // receive locks a limited buffer during the read, whose size the kernel would take for the rate. Between reads
 // the buffer is unlocked, so that it grows instead of dropping a segment that needs more memory than expected.
 func (s *tcpSocket) receive(buffers [][]byte) (int, error) {
-	if s.growReadWindow(); s.buffers.isLimited() {
+	if s.buffers.isLimited() {
+		s.updateReadWindow()
 		_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(unix.SOCK_RCVBUF_LOCK))
 		defer func() { _ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(0)) }()
 	}
@@ -89,11 +99,6 @@ func (s *tcpSocket) getRoundTrip() time.Duration {
 		}
 	}
 	return s.buffers.roundTrip
-}
-
-// isSlow reports whether the waiting bytes are older than batchDuration.
-func (w *readWindow) isSlow(now machine.Time) bool {
-	return w.readableSince != 0 && now.Sub(w.readableSince) > batchDuration
 }
 
 func (s *tcpSocket) recordWrite(isShort bool) {
@@ -118,13 +123,13 @@ func (s *tcpSocket) limitUnsentBytes(limit int32) {
 	}
 }
 
-// windowBudget bounds the sum of a loop's read windows beyond minReadWindow each.
+// windowBudget bounds the sum of a loop's read windows beyond minReceiveBuffer each.
 type windowBudget struct{ totalBytes, freeBytes int64 }
 
 // getFirstWindow leaves half of the budget to the sockets that have shown their rate.
 func (b *windowBudget) getFirstWindow() int {
 	if b.freeBytes < b.totalBytes/2 {
-		return minReadWindow
+		return minReceiveBuffer
 	}
 	return initialReadWindow
 }
@@ -132,8 +137,8 @@ func (b *windowBudget) getFirstWindow() int {
 // resizeWindow returns the size up to requested that a window of the current size gets. No window
 // gets more than remains afterwards, so every socket finds a part of the budget.
 func (b *windowBudget) resizeWindow(current, requested int) int {
-	b.freeBytes += int64(max(current-minReadWindow, 0))
-	granted := int(min(int64(requested), max(int64(current), minReadWindow+b.freeBytes/2)))
-	b.freeBytes -= int64(max(granted-minReadWindow, 0))
+	b.freeBytes += int64(max(current-minReceiveBuffer, 0))
+	granted := int(min(int64(requested), max(int64(current), minReceiveBuffer+b.freeBytes/2)))
+	b.freeBytes -= int64(max(granted-minReceiveBuffer, 0))
 	return granted
 }

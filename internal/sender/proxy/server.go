@@ -123,7 +123,9 @@ func ListenTCP(address netip.AddrPort) (*net.TCPListener, error) {
 	if address.Addr().Is4() {
 		network = "tcp4"
 	}
-	listener, err := (&net.ListenConfig{Control: netio.ConfigureListener}).Listen(context.Background(), network, address.String())
+	config := net.ListenConfig{Control: netio.ConfigureListener}
+	config.SetMultipathTCP(false) // The connections of an MPTCP listener would not inherit its receive buffer.
+	listener, err := config.Listen(context.Background(), network, address.String())
 	if err != nil {
 		return nil, err
 	}
