@@ -106,6 +106,9 @@ func TestRestartWithoutTheDataCapLogsAWarning(t *testing.T) {
 
 func TestStartNamesTheCauseOfAnError(t *testing.T) {
 	valid := startNetwork(t).config
+	first := startRelay(t, valid)
+	waitForState(t, first, StateNoDemand)
+	closeRelay(t, first) // Close waits for the background write of the manifest.
 	status := waitForState(t, startRelay(t, valid), StateNoDemand)
 	for expected, modify := range map[string]func(*Config){
 		"state directory is not set":  func(c *Config) { c.StateDirectory = "" },
