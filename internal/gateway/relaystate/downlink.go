@@ -30,8 +30,8 @@ type sentReply struct {
 // downlinkEstimator measures the queue in a relay's downlink, which heartbeats do not cross, with the replies
 // to them. A false echo can only lower the relay's own rate, or withhold this signal.
 type downlinkEstimator struct {
-	replies   [replyHistoryLength]sentReply
-	baseDelay congestion.BaseDelay
+	replies [replyHistoryLength]sentReply
+	route   congestion.RouteDelay
 	// delays holds the queueing delays of the last two replies, newest first, without the part that the relay's own bursts may cause.
 	delays     [2]time.Duration
 	lastSerial uint8
@@ -59,13 +59,14 @@ func (r *Relay) RecordReply(now machine.Time) uint8 {
 }
 
 // addEcho returns the round-trip time and the unpredicted queueing delay of the reply that heartbeat echoes. Without one, rtt is infinite.
-func (d *downlinkEstimator) addEcho(now machine.Time, heartbeat Heartbeat) (rtt, excess time.Duration) {
+func (r *Relay) addEcho(now machine.Time, heartbeat Heartbeat) (rtt, excess time.Duration) {
+	d := &r.downlink
 	reply := d.replies[heartbeat.EchoedSerial%replyHistoryLength]
 	if heartbeat.EchoedSerial == 0 || reply.serial != heartbeat.EchoedSerial {
 		return math.MaxInt64, 0
 	}
 	rtt = now.Sub(reply.sendTime) - heartbeat.EchoAge
-	delay := d.baseDelay.UpdateWithin(now, heartbeat.SendTime.Sub(reply.sendTime)-heartbeat.EchoAge, rtt)
+	delay := r.measureQueueDelay(reply.sendTime, &d.route, heartbeat.SendTime.Sub(reply.sendTime)-heartbeat.EchoAge, rtt)
 	d.delays = [2]time.Duration{delay - min(reply.backlog/2, maxStandingDelay-minOwnerDelay), d.delays[0]}
 	return rtt, delay - reply.backlog
 }

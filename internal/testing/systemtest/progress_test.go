@@ -87,3 +87,31 @@ func TestPageLoadBesideATransferIsNeverRefused(t *testing.T) {
 		}
 	})
 }
+
+// The queues hold the bytes in flight for twenty times as long after the drop, so only the session bounds the round trip.
+func TestRateDropBehindDeepQueuesBreaksNoFlow(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: 2 * seed})
+		for range 16 {
+			n.addRelay(link.Config{Delay: 5 * time.Millisecond}, 2*wire.Mbit, hostile.Config{})
+		}
+		n.world.RunFor(3 * time.Second)
+		config := link.Config{
+			UplinkRate: drawLogUniform(n, 2*wire.Mbit, 6*wire.Mbit), Delay: drawLogUniform(n, 10*time.Millisecond, 50*time.Millisecond),
+			QueueDuration: drawLogUniform(n, 100*time.Millisecond, time.Second),
+		}
+		config.DownlinkRate = config.UplinkRate * drawOne[wire.Rate](n, 1, 2)
+		flowCount := drawLogUniform(n, 1, 60)
+		n.logEvent("%d and %d kbit/s, delay %v, queue %v, %d flows each way", config.UplinkRate/wire.Kbit, config.DownlinkRate/wire.Kbit, config.Delay, config.QueueDuration, flowCount)
+		user := n.addUser(config)
+		n.world.RunFor(3 * time.Second)
+		for range flowCount {
+			user.openFlow(planDownload(math.MaxInt32))
+			user.openFlow(planUpload(math.MaxInt32))
+		}
+		n.world.RunFor(drawBetween(n, 4*time.Second, 10*time.Second))
+		n.logEvent("the rate drops")
+		user.host.SetRateFactor(user.process.Now(), 1.0/20)
+		n.world.RunFor(4 * maxStall)
+	})
+}

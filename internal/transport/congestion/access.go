@@ -47,12 +47,16 @@ const (
 	measureInterval = machine.Time(2 * time.Second)
 	// messageCapacityGain is the ratio of the capacity to the rate at which a full link delivers a short message.
 	messageCapacityGain = 2.5
+	// Beyond maxCompeteRTT a longer queue would break flows, so the session yields to any traffic.
+	maxCompeteRTT = 3600 * time.Millisecond
 	// sharedHoldTime covers the time for which a TCP flow leaves a shallow queue empty after a loss.
 	sharedHoldTime = 6 * time.Second
 
 	// An overflow multiplies the delivered rate by overflowGain, or in phaseCompete by competeOverflowGain.
 	overflowGain        = 0.85
 	competeOverflowGain = 0.9
+	severeLoss          = 0.4
+	slowLinkRate        = 200 * wire.Kbit
 	// minQueueLimit bounds the bursts into a shallow or full queue.
 	minQueueLimit = 30 * time.Millisecond
 )
@@ -115,13 +119,18 @@ func (a *AccessLink) GetTransmissionTime(byteCount int) time.Duration {
 	return max(a.capacity, a.peakBandwidth).GetDuration(byteCount)
 }
 
-// GetInFlightLimit returns the limit on the unconfirmed bytes of all paths together.
-func (a *AccessLink) GetInFlightLimit() int {
+// GetInFlightLimit returns the limit on the unconfirmed bytes of all paths together. latestRTT
+// shows a queue before the samples do, because their acknowledgments may wait in the other direction's queue.
+func (a *AccessLink) GetInFlightLimit(latestRTT time.Duration) int {
 	rtt := a.baseRTT + a.floor
 	if a.isCompeting() {
 		rtt = a.baseRTT + a.delay
 	}
-	return (max(a.GetRate(), a.bandwidth) + a.bandwidth.Scale(inFlightGain)).GetByteCount(rtt+probeQueueDelay) + minIntervalBytes
+	rate := max(a.GetRate(), a.bandwidth) + a.bandwidth.Scale(inFlightGain)
+	if latestRTT > 3*rtt {
+		rate /= 2
+	}
+	return rate.GetByteCount(rtt+probeQueueDelay) + minIntervalBytes
 }
 
 // GetQueueLimit returns the longest burst that the link's queue is known to have room for, up to maxLimit.
@@ -188,6 +197,13 @@ func (a *AccessLink) Update(now machine.Time, sample AccessSample) {
 	if sample.OverflowLoss > 0 {
 		a.handleOverflow(now, sample)
 	}
+	if sample.IsBusy && (sample.HasSlowed && sample.Rate < a.peakBandwidth/maxStretch || a.getQueue() > maxCompeteRTT/4 && a.baseRTT+a.delay > maxCompeteRTT) {
+		a.bandwidth = min(a.bandwidth, sample.Rate)
+		a.capacity, a.saturatedBandwidth, a.isShared = a.bandwidth, a.bandwidth, false
+		a.startPhase(now, phaseYield)
+		a.setGain(minYieldGain)
+		return
+	}
 	switch a.phase {
 	case phaseProbe:
 		a.updateProbe(now, sample)
@@ -239,6 +255,11 @@ func (a *AccessLink) handleOverflow(now machine.Time, sample AccessSample) {
 	if sample.IsBusy && !a.isShared && overflowInterval < minYieldDuration+2*(a.baseRTT+a.delay) {
 		// The paths' windows may have kept the session far below its pacing rate.
 		a.bandwidth = min(a.bandwidth, 2*sample.Rate)
+	}
+	if linkRate := max(sample.Rate, sample.BurstRate); sample.OverflowLoss > severeLoss && linkRate < slowLinkRate {
+		// The initial rate is so far above such a link's that reductions in proportion to the loss would outlast a stall.
+		a.bandwidth = min(a.bandwidth, max(linkRate, slowLinkRate/3))
+		a.capacity = a.bandwidth
 	}
 	deliveredRate := min(a.GetRate().Scale(1-sample.OverflowLoss), a.bandwidth)
 	if a.isCompeting() {
@@ -309,7 +330,7 @@ func (a *AccessLink) getRecentPeak(now machine.Time) wire.Rate {
 
 // getRecoveryRate returns the rate to probe if a link that had slowed appears to be fast again, and otherwise zero.
 func (a *AccessLink) getRecoveryRate(now machine.Time, sample AccessSample) wire.Rate {
-	if a.getRecentPeak(now) < 2*a.capacity || sample.BurstRate < a.saturatedBandwidth.Scale(minBurstSpeedup) {
+	if a.getRecentPeak(now) < 2*a.capacity || sample.Rate < a.bandwidth/4 && sample.IsBusy || sample.BurstRate < a.saturatedBandwidth.Scale(minBurstSpeedup) {
 		return 0
 	}
 	return min(sample.BurstRate.Scale(burstRateGain), a.peakBandwidth)

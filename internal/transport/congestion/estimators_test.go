@@ -116,7 +116,7 @@ func TestAccessLinkConvergesOnFIFOLinkAndFollowsRateDrop(t *testing.T) {
 		measureFrom := now.Add(10 * time.Second)
 		for ; now < measureFrom.Add(20*time.Second); now = now.Add(time.Millisecond) {
 			for link.GetBacklog(now) < 20*time.Millisecond && busyUntil.Sub(now) < time.Second &&
-				now >= link.GetPauseEnd() && len(inFlight)*congestion.PacketSize < link.GetInFlightLimit() {
+				now >= link.GetPauseEnd() && len(inFlight)*congestion.PacketSize < link.GetInFlightLimit(0) {
 				busyUntil = max(busyUntil, now).Add(rate.GetDuration(congestion.PacketSize))
 				inFlight = append(inFlight, packet{now, busyUntil.Add(pathRTT)})
 				link.Charge(now, congestion.PacketSize)

@@ -17,6 +17,8 @@ const (
 	minIntervalBytes  = 4 * PacketSize
 	// maxAckGap is the longest interval that gives a sample.
 	maxAckGap = time.Second
+	// maxStretch bounds the ratio of the packets' spacing on arrival to that on departure, unless the link has slowed. TCP's slow start causes 2.
+	maxStretch = 3
 )
 
 // Delivery is one path's part of an acknowledgment.
@@ -58,6 +60,8 @@ type AccessSample struct {
 	OverflowLoss float64
 	// IsLimited is set if most bytes had waited for the AccessLink, and IsBusy if no lack of data has lowered Rate.
 	IsLimited, IsBusy bool
+	// HasSlowed is set while the delay grows faster than other traffic can explain.
+	HasSlowed bool
 }
 
 // AccessSampler turns the acknowledgments of all paths into AccessSamples. The zero value is ready for use.
@@ -68,6 +72,8 @@ type AccessSampler struct {
 	meanRate wire.Rate
 	baseRTT  time.Duration
 	sendTime machine.Time
+	// excessStretch sums the time by which successive intervals have exceeded maxStretch.
+	excessStretch time.Duration
 }
 
 // accessInterval sums the acknowledgments since start, which is on the peer's clock.
@@ -75,6 +81,7 @@ type accessInterval struct {
 	confirmedBytes, limitedBytes int64
 	burstBytes, untrackedBytes   int64
 	burstDelay, minDelay         time.Duration
+	startSendTime                machine.Time
 	start                        wire.Ticks
 	isStarted, hasIdleTime       bool
 }
@@ -119,7 +126,7 @@ func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay De
 	if isValid && (duration < minAccessInterval || duration < maxAccessInterval && !isFull) {
 		return sample, false
 	}
-	s.interval = accessInterval{start: ackTime, isStarted: true, minDelay: delay.Upper}
+	s.interval = accessInterval{start: ackTime, startSendTime: s.sendTime, isStarted: true, minDelay: delay.Upper}
 	if interval.isStarted && duration > maxAccessInterval+2*minAccessInterval+delay.Lower+max(s.meanRate, minAccessRate).GetDuration(2*minIntervalBytes) {
 		// A full queue still delivers, so the loss around this gap results from an outage.
 		s.IgnoreLoss(now)
@@ -133,10 +140,12 @@ func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay De
 	if isBusy || s.meanRate != 0 && rate > s.meanRate {
 		s.updateMeanRate(rate)
 	}
+	// One long interval is a pause or a longer route.
+	s.excessStretch = max(s.excessStretch+min(duration, maxAccessInterval)-maxStretch*s.sendTime.Sub(interval.startSendTime), 0)
 	sample = AccessSample{
 		Rate: cmp.Or(s.meanRate, rate).Scale(1 + s.overflow.randomLoss), BurstRate: wire.ComputeRate(interval.burstBytes, interval.burstDelay+time.Millisecond),
 		Delay: delay.Lower, MinDelay: interval.minDelay, BaseRTT: s.baseRTT, SendTime: s.sendTime, Duration: duration,
-		IsLimited: 2*interval.limitedBytes > interval.confirmedBytes, IsBusy: isBusy,
+		IsLimited: 2*interval.limitedBytes > interval.confirmedBytes, IsBusy: isBusy, HasSlowed: s.excessStretch > maxAccessInterval+minAccessInterval,
 	}
 	sample.OverflowLoss = s.overflow.evaluate(now, s.sendTime, 2*(s.baseRTT+delay.Lower+minAccessInterval), delay.Lower-floor)
 	return sample, true
