@@ -79,7 +79,7 @@ func TestLossyGatewayLinkAddsLittleMoreThanItsDelay(t *testing.T) {
 func TestDownloadsDoNotOverflowTheGatewayLink(t *testing.T) {
 	runSeeds(t, 6, func(t *testing.T, seed uint64) {
 		const duration = 20 * time.Second
-		uplink := gatewayUplink{rate: 15 * wire.Mbit, queueDuration: []time.Duration{200, 60}[seed/3] * time.Millisecond}
+		uplink := gatewayUplink{rate: 15 * wire.Mbit, queueDuration: []time.Duration{200, 60}[seed/3%2] * time.Millisecond}
 		n := newCellBehindUplink(t, seed, []int{6, 12, 20}[seed%3], &uplink)
 		for _, user := range n.users {
 			user.openFlow(planDownload(math.MaxInt32))
@@ -88,7 +88,7 @@ func TestDownloadsDoNotOverflowTheGatewayLink(t *testing.T) {
 		uplink.sentCount, uplink.overflowCount = 0, 0
 		n.world.RunFor(duration)
 		loss := float64(uplink.overflowCount) / float64(uplink.sentCount)
-		t.Logf("queue of %v, %d users: loss = %.3f", uplink.queueDuration, len(n.users), loss)
+		t.Logf("queue of %v, %d users: loss = %.3f, %d datagrams sent", uplink.queueDuration, len(n.users), loss, uplink.sentCount)
 		n.require(loss <= 0.03, "loss = %.3f, expected at most 0.03", loss)
 		minCount := uplink.rate.GetByteCount(duration) / wire.MaxDatagramSize * 3 / 4
 		n.require(uplink.sentCount >= minCount, "the gateway sent %d datagrams, expected at least %d", uplink.sentCount, minCount)

@@ -16,8 +16,12 @@ const (
 	// trialLoss starts a trial, and excessLoss above the loss after that trial lowers the limit again.
 	trialLoss  = 0.045
 	excessLoss = 0.01
-	// limitStep is the increase of the limit per round, times the rounds since the last decrease.
-	limitStep = 0.003
+	// Per round the limit grows by limitStep, plus distanceGain times its distance from the rate of the last overflow.
+	// It thus returns to that rate quickly, and passes it so slowly that the next overflow is small.
+	limitStep    = 0.003
+	distanceGain = 0.25
+	// drainGain leaves part of the link to empty its queue.
+	drainGain = 0.95
 )
 
 type gatewayLinkPhase uint8
@@ -37,12 +41,15 @@ const (
 // session has so small a part of that link that the loss outlasts its own reductions, and looks random to it.
 type GatewayLink struct {
 	buckets [lossBucketCount]struct{ confirmedBytes, lostBytes int }
-	limit   wire.Rate
+	// saturatedRate is the rate that the link delivered in its last overflow.
+	limit, saturatedRate wire.Rate
 	// randomLoss is the loss that remained in the last trial.
 	randomLoss float64
 	// tickCount is negative until the acknowledgments reflect a lower limit.
-	tickCount, increaseCount int
-	phase                    gatewayLinkPhase
+	tickCount int
+	phase     gatewayLinkPhase
+	// hasIncreased is set once a round without excessLoss has followed the last decrease.
+	hasIncreased bool
 }
 
 // AddOutcomes records the packets of session that one acknowledgment has resolved.
@@ -87,21 +94,22 @@ func (g *GatewayLink) finishRound(loss float64, sentRate wire.Rate) {
 		g.phase, g.randomLoss, g.limit = linkLimited, loss, g.limit.Scale(1+rateError)
 	case g.phase == linkLimited && g.limit > 2*sentRate:
 		*g = GatewayLink{randomLoss: g.randomLoss}
-	case g.phase == linkLimited && loss > g.randomLoss+excessLoss && g.increaseCount > 0:
-		g.lowerLimit(sentRate.Scale(1 - (loss - g.randomLoss) - excessLoss))
+	case g.phase == linkLimited && loss > g.randomLoss+excessLoss && g.hasIncreased:
+		g.lowerLimit(sentRate.Scale(1-(loss-g.randomLoss)-excessLoss), drainGain)
 	case g.phase == linkLimited && loss <= g.randomLoss+excessLoss:
-		g.increaseCount, g.randomLoss = g.increaseCount+1, min(g.randomLoss, (g.randomLoss+loss)/2)
-		g.limit = g.limit.Scale(1 + limitStep*float64(g.increaseCount))
+		g.hasIncreased, g.randomLoss = true, min(g.randomLoss, (g.randomLoss+loss)/2)
+		g.limit += g.limit.Scale(limitStep) + max(g.limit-g.saturatedRate, g.saturatedRate-g.limit).Scale(distanceGain)
 	case g.phase != linkLimited && loss <= max(trialLoss, g.randomLoss*3/2):
 		g.phase, g.randomLoss = linkUnlimited, max(g.randomLoss-limitStep, min(g.randomLoss, loss))
 	case g.phase == linkUnlimited:
 		g.phase = linkLossy
 	default:
 		g.phase, g.randomLoss = linkTrial, loss
-		g.lowerLimit(sentRate.Scale((1 - min(loss, 0.5)) * overflowGain))
+		g.lowerLimit(sentRate.Scale(1-min(loss, 0.5)), overflowGain)
 	}
 }
 
-func (g *GatewayLink) lowerLimit(limit wire.Rate) {
-	g.limit, g.increaseCount, g.tickCount = max(limit, minLossBucketCount*MinRate), 0, -ticksPerLossRound/2
+func (g *GatewayLink) lowerLimit(deliveredRate wire.Rate, gain float64) {
+	g.saturatedRate = max(deliveredRate, minLossBucketCount*MinRate)
+	g.limit, g.hasIncreased, g.tickCount = g.saturatedRate.Scale(gain), false, -ticksPerLossRound/2
 }
