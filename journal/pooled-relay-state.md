@@ -83,6 +83,15 @@ the kept rule raises late segments from 0.1% to 2.3%.
 Taking the shared delay from raw samples looked equivalent on peak traffic. But when all 40 users of `own-bulk.toml` download at once, their own queues pass for shared delay:
 small requests took 0.32 s at p95 instead of 0.21 s. Subtracting the predicted queue gave 0.225 s, and ignoring peaks under 16 ms as well gave 0.208 s.
 
+That only weakened a feedback loop. A session that discounts 60 ms keeps a queue of 60 ms, which then confirms the estimate, and a trace of `own-bulk.toml` showed 35 to 77 ms of "jitter" in a simulation that has none.
+We had blamed the scheduler, but requests never waited in it. A sample now omits the delay that all of the session's packets had since the path's previous sample. A stall ends, and a standing queue does not.
+
+| Sample | `own-bulk` p95 beside a download, scale 0.3, seeds 1 to 6 | `peak` at scale 0.15 with stalls of 45 ms on the operator's links, three per second: median stream segment, seeds 1 and 2 |
+|---|---|---|
+| All unpredicted delay | 212 to 273 ms | 12.1 and 5.3 s |
+| No estimate | 162 to 177 ms | 4.6 and 1.5 s |
+| Without the standing delay (kept) | 164 to 177 ms | 2.0 and 1.2 s |
+
 ## Jitter of one relay
 
 `second-fleet.toml` failed 2% of its requests. Ablations had blamed the fair allowance and the initial user limit, but the cell was short of capacity, and its backlog

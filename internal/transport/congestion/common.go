@@ -44,6 +44,8 @@ type DelayParts struct {
 	Total time.Duration
 	// Common is the unpredicted delay that the other paths shared, and Specific the remaining unpredicted delay.
 	Common, Specific time.Duration
+	// Standing is the least Total of the session's packets since the path's previous sample.
+	Standing time.Duration
 }
 
 // DelayBounds encloses the common delay. Lower omits the queueing that the pacers predicted, which need not have occurred.
@@ -188,7 +190,7 @@ func (c *CommonDelay) AddSample(now machine.Time, path *PathDelay, sample DelayS
 	}
 	path.previousDelay, path.previousCrossing, path.previousExcess = delay, sample.CrossingTime, clampExcess(excess)
 	return DelayParts{
-		Total: convertToDuration(max(delay-path.getBase(), 0)), Common: convertToDuration(common),
+		Total: convertToDuration(max(delay-path.getBase(), 0)), Common: convertToDuration(common), Standing: convertToDuration(upperBound),
 		// The eighth covers the variation of a long common queue within the period.
 		Specific: convertToDuration(lowerExcess - common - common/8),
 	}
