@@ -16,12 +16,11 @@ const (
 	// trialLoss starts a trial, and excessLoss above the loss after that trial lowers the limit again.
 	trialLoss  = 0.045
 	excessLoss = 0.01
-	// Per round the limit grows by limitStep, plus distanceGain times its distance from the rate of the last overflow.
+	// Per round the limit grows by limitStep, plus returnGain times its distance below saturatedRate or departureGain times that above.
 	// It thus returns to that rate quickly, and passes it so slowly that the next overflow is small.
-	limitStep    = 0.003
-	distanceGain = 0.25
-	// drainGain leaves part of the link to empty its queue.
-	drainGain = 0.95
+	limitStep     = 0.003
+	returnGain    = 0.3
+	departureGain = 0.12
 )
 
 type gatewayLinkPhase uint8
@@ -95,21 +94,22 @@ func (g *GatewayLink) finishRound(loss float64, sentRate wire.Rate) {
 	case g.phase == linkLimited && g.limit > 2*sentRate:
 		*g = GatewayLink{randomLoss: g.randomLoss}
 	case g.phase == linkLimited && loss > g.randomLoss+excessLoss && g.hasIncreased:
-		g.lowerLimit(sentRate.Scale(1-(loss-g.randomLoss)-excessLoss), drainGain)
+		// Bursts concentrate the loss on a few sessions, so the median is about half of the mean.
+		g.lowerLimit(sentRate.Scale(1 - min(2*(loss-g.randomLoss), 0.5)))
 	case g.phase == linkLimited && loss <= g.randomLoss+excessLoss:
 		g.hasIncreased, g.randomLoss = true, min(g.randomLoss, (g.randomLoss+loss)/2)
-		g.limit += g.limit.Scale(limitStep) + max(g.limit-g.saturatedRate, g.saturatedRate-g.limit).Scale(distanceGain)
+		g.limit += g.limit.Scale(limitStep) + max((g.saturatedRate-g.limit).Scale(returnGain), (g.limit-g.saturatedRate).Scale(departureGain))
 	case g.phase != linkLimited && loss <= max(trialLoss, g.randomLoss*3/2):
 		g.phase, g.randomLoss = linkUnlimited, max(g.randomLoss-limitStep, min(g.randomLoss, loss))
 	case g.phase == linkUnlimited:
 		g.phase = linkLossy
 	default:
 		g.phase, g.randomLoss = linkTrial, loss
-		g.lowerLimit(sentRate.Scale(1-min(loss, 0.5)), overflowGain)
+		g.lowerLimit(sentRate.Scale(1 - min(loss, 0.5)))
 	}
 }
 
-func (g *GatewayLink) lowerLimit(deliveredRate wire.Rate, gain float64) {
+func (g *GatewayLink) lowerLimit(deliveredRate wire.Rate) {
 	g.saturatedRate = max(deliveredRate, minLossBucketCount*MinRate)
-	g.limit, g.hasIncreased, g.tickCount = g.saturatedRate.Scale(gain), false, -ticksPerLossRound/2
+	g.limit, g.hasIncreased, g.tickCount = g.saturatedRate.Scale(overflowGain), false, -ticksPerLossRound/2
 }
