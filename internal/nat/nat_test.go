@@ -69,3 +69,25 @@ func TestAttestationsAreLimitedPerHost(t *testing.T) {
 		t.Errorf("one host got %d attestations, expected 16 and no effect on another host", answerCount)
 	}
 }
+
+func TestDelayedAnswersShareTimers(t *testing.T) {
+	const requestCount = 1000
+	n, peer := startPeer(t)
+	for range requestCount {
+		exchangeDatagram(n, peer, wire.Signal{Type: wire.TypeDelayedAddressRequest}.Append(nil), time.Millisecond)
+	}
+	n.RunFor(nat.TestedIdleDuration - requestCount*time.Millisecond)
+	answerCount, batchCount := 0, 0
+	for elapsedMilliseconds := range requestCount + 200 {
+		if received := peer.TakeReceived(); len(received) > 0 {
+			answerCount, batchCount = answerCount+len(received), batchCount+1
+		}
+		if answerCount > elapsedMilliseconds {
+			t.Fatalf("%d answers have arrived %d ms after the first was due, expected at most one per ms", answerCount, elapsedMilliseconds)
+		}
+		n.RunFor(time.Millisecond)
+	}
+	if answerCount != requestCount || batchCount > 11 {
+		t.Errorf("%d answers in %d batches, expected %d in at most 11", answerCount, batchCount, requestCount)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"net/netip"
+	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
@@ -12,7 +13,9 @@ import (
 
 const (
 	// maxDelayedAnswerCount serves 13,000 tests per second. A refused test only costs its node keepalives.
-	maxDelayedAnswerCount  = 1 << 18
+	maxDelayedAnswerCount = 1 << 18
+	// delayedAnswerInterval is the least time between two timers of delayed answers, because waking an idle process costs more than sending one.
+	delayedAnswerInterval  = 100 * time.Millisecond
 	attestationBucketCount = 1 << 14
 )
 
@@ -36,7 +39,9 @@ type Responder struct {
 	key  ed25519.PrivateKey
 	mac  *relaywire.AddressMAC
 	// delayed is in order of sendTime.
-	delayed      []delayedAnswer
+	delayed []delayedAnswer
+	// batchTime is the send time of the last delayed answer.
+	batchTime    machine.Time
 	signatures   machine.TokenBucket
 	attestations [attestationBucketCount]machine.TokenBucket
 }
@@ -82,9 +87,10 @@ func (r *Responder) Advance(now machine.Time) machine.Time {
 	for ; len(r.delayed) > 0; r.delayed = r.delayed[1:] {
 		answer := r.delayed[0]
 		if now < answer.sendTime {
-			return answer.sendTime
+			return max(answer.sendTime, r.batchTime.Add(delayedAnswerInterval))
 		}
 		r.sendSignal(answer.destination, wire.Signal{Type: wire.TypeAddressResponse, Token: answer.token, ObservedAddress: answer.destination})
+		r.batchTime = now
 	}
 	return machine.Never
 }
