@@ -1,0 +1,12 @@
+package virtual
+
+import (
+	"testing"
+
+	"lirra.example/lirra/internal/testing/priority"
+)
+
+func TestMain(m *testing.M) {
+	priority.Lower()
+	m.Run()
+}

@@ -1,0 +1,6 @@
+// Package priority keeps the tests in virtual time from starving those in real time, which go test runs beside them.
+package priority
+
+// Lower gives this process about a tenth of the default CPU weight. It has no effect outside Linux.
+// A package whose tests use much CPU time and no real clock calls it in TestMain.
+func Lower() { setNiceValue(10) }
