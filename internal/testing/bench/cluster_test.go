@@ -39,25 +39,31 @@ func TestRealProcesses(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
-	t.Run("cases", func(t *testing.T) {
-		t.Parallel()
-		// The other cases wait for long timeouts, which the simulation covers in virtual time.
-		patterns := strings.Fields("kill-all-download blackhole-upload idle-push kill-gateway reset-* half-close-* kill-directory overload")
-		// cost-scaling would saturate every core while other packages' tests run.
-		patterns = append(patterns, strings.Fields("cost-gateway cost-idle cost-relay cost-flow cost-sender directory-reused directory-new-uncached")...)
-		if nettest.SupportsIPv6() {
-			patterns = append(patterns, "tcp-fallback-download")
+	// The other cases wait for long timeouts, which the simulation covers in virtual time.
+	patterns := strings.Fields("kill-all-download blackhole-upload idle-push kill-gateway reset-* half-close-* kill-directory")
+	// cost-scaling would saturate every core while other packages' tests run.
+	patterns = append(patterns, strings.Fields("cost-gateway cost-idle cost-relay cost-flow cost-sender directory-reused directory-new-uncached")...)
+	if nettest.SupportsIPv6() {
+		patterns = append(patterns, "tcp-fallback-download")
+	}
+	// The exclusive cases would wait two minutes for the end of overload.
+	for name, patterns := range map[string][]string{"cases": patterns, "overload": {"overload"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			expectCasesToPass(t, newTestConfig(t, executable), patterns)
+		})
+	}
+}
+
+func expectCasesToPass(t *testing.T, config Config, patterns []string) {
+	for _, result := range RunCases(t.Context(), config, clienttest.RequireValue(SelectCases(ListLocalCases(), patterns))) {
+		if result.Error != "" || len(result.Measurements) == 0 {
+			t.Errorf("%s has %d measurements and the error %q", result.Case, len(result.Measurements), result.Error)
 		}
-		config := newTestConfig(t, executable)
-		for _, result := range RunCases(t.Context(), config, clienttest.RequireValue(SelectCases(ListLocalCases(), patterns))) {
-			if result.Error != "" || len(result.Measurements) == 0 {
-				t.Errorf("%s has %d measurements and the error %q", result.Case, len(result.Measurements), result.Error)
-			}
-			for _, m := range result.Measurements {
-				if math.IsNaN(m.Value) || math.IsInf(m.Value, 0) || m.Unit == "Gbit/s" && m.Value <= 0 || m.Name == "refused lookups" && m.Value > 0 {
-					t.Errorf("%s has the unexpected measurement %+v", result.Case, m)
-				}
+		for _, m := range result.Measurements {
+			if math.IsNaN(m.Value) || math.IsInf(m.Value, 0) || m.Unit == "Gbit/s" && m.Value <= 0 || m.Name == "refused lookups" && m.Value > 0 {
+				t.Errorf("%s has the unexpected measurement %+v", result.Case, m)
 			}
 		}
-	})
+	}
 }
