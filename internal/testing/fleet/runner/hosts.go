@@ -45,7 +45,7 @@ func LoadHosts(ctx context.Context, path string) ([]Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read hosts file: %w", err)
 	}
-	hosts, err := parseHosts(string(text))
+	hosts, err := parseHosts(strings.TrimPrefix(string(text), "\ufeff"))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
