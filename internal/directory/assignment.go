@@ -74,12 +74,34 @@ func (c *CellCache) appendBatch(buffer []byte, gateway wire.GatewayID, appendCan
 
 // listUserCells returns the user's cells, best first. An avoided cell follows the other live ones.
 func listUserCells(cells []placement.Cell, user wire.UserID, request discovery.AssignmentRequest) []placement.Cell {
+	if isFailover(cells, request) {
+		cells = ignoreHeadroom(cells)
+	}
 	selected := placement.SelectCells(cells, uint64(user), request.Preference, userCellCount)
 	slices.SortStableFunc(selected, func(a, b placement.Cell) int {
 		return cmp.Or(cmp.Compare(max(a.State, placement.StateEmpty), max(b.State, placement.StateEmpty)),
 			cmp.Compare(slices.Index(request.Avoided, a.Gateway), slices.Index(request.Avoided, b.Gateway)))
 	})
 	return selected
+}
+
+// isFailover reports whether the user leaves a gateway that is silent for the directory too.
+func isFailover(cells []placement.Cell, request discovery.AssignmentRequest) bool {
+	return len(request.Avoided) > 0 && slices.ContainsFunc(cells, func(cell placement.Cell) bool {
+		return cell.State == placement.StateSilent && slices.Contains(request.Avoided, cell.Gateway)
+	})
+}
+
+// ignoreHeadroom returns a copy of cells in which all that can serve are open. The relays of a dead gateway
+// spread evenly over the nearest live cells. Its users must do the same, or they overload the few with headroom.
+func ignoreHeadroom(cells []placement.Cell) []placement.Cell {
+	cells = slices.Clone(cells)
+	for index := range cells {
+		if cells[index].State <= placement.StateOverloaded {
+			cells[index].State = placement.StateOpen
+		}
+	}
+	return cells
 }
 
 func containsGateway(cells []placement.Cell, gateway wire.GatewayID) bool {

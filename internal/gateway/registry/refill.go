@@ -21,8 +21,6 @@ const (
 	refillTolerance = 0.03
 	// maxRefillRatio times its share of relays go to a cell whose relays are slower than the others'.
 	maxRefillRatio = 1.15
-	// maxHeadroomLead pauses a donor whose headroom is lower by that much, because open flows stay in its cell.
-	maxHeadroomLead = 0.5
 )
 
 // updateRefill starts a refill. In a fleet without users only an empty cell needs one.
@@ -54,13 +52,20 @@ func (c *cellView) computeFairCount(pool *cellPool) float64 {
 	return float64(pool.relayCount) * demand / (pool.shares.demand + demand - c.shares.demand)
 }
 
+// needsRelaysMoreThan reports whether c is short of headroom and more utilized than target, which has some.
+// The open flows of returning users stay in c, so the numbers of users do not show that.
+func (c *cellView) needsRelaysMoreThan(target *cellView) bool {
+	own, other := &c.summary, &target.summary
+	return own.Headroom < placement.ReturnHeadroom && other.Headroom > 0 && float64(own.Load)*float64(other.Capacity) >= float64(other.Load)*float64(own.Capacity)
+}
+
 // computeRefillCount returns this gateway's part of the relays that c lacks. Each donor gives the same fraction of its own.
 func (f *fleetView) computeRefillCount(now machine.Time, c *cellView) float64 {
 	pool, own := f.getDonorPool(c), f.own
 	switch {
 	case now >= c.refillUntil || c == own || pool != &f.pool && pool != own.regionPool || own.summary.SupplyCount < 2:
 		return 0
-	case c.summary.Impaired && !f.pool.isImpairmentShared(), c.summary.Headroom > max(own.summary.Headroom, 0)+maxHeadroomLead:
+	case c.summary.Impaired && !f.pool.isImpairmentShared(), own.needsRelaysMoreThan(c):
 		return 0
 	}
 	fairCount, count := c.computeFairCount(pool), float64(c.summary.SupplyCount)
