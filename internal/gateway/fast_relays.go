@@ -31,13 +31,14 @@ func (g *Gateway) listFastRelays(table discovery.CellTable) *fastRelays {
 		}
 	}
 	relays := &fastRelays{sampler: discovery.NewSampler(discovery.CellTable{Entries: entries})}
-	relays.offerQuota.Store(int64(maxOffersPerRelay * len(entries)))
+	relays.offerQuota.Store(int64(min(maxOffersPerRelay*len(entries), computeSessionQuota(table))))
 	return relays
 }
 
-// needsFastRelay requires an open since the last offer, so that idleness causes none.
+// needsFastRelay requires an open since the last offer and since capacity was last scarce.
+// Idleness then causes no offer, and neither does a burst in which all users open flows.
 func (s *session) needsFastRelay(now machine.Time) bool {
-	return s.openedAt > s.fastOfferAt && !s.Resources.IsCapacityScarce && now >= s.fastOffers.GetAvailableTime(fastOfferLimit, 1) &&
+	return s.openedAt > max(s.fastOfferAt, s.shard.scarceAt) && !s.Resources.IsCapacityScarce && now >= s.fastOffers.GetAvailableTime(fastOfferLimit, 1) &&
 		!slices.ContainsFunc(s.GetPaths(), (*transport.Path).HasFastRelay)
 }
 
