@@ -63,6 +63,7 @@ func (c *gatewayConnection) markUsed(now machine.Time) {
 		c.window.SetSuspended(now, false)
 	}
 	c.usedAt = now
+	c.window.RecordOpen(now)
 }
 
 func (c *gatewayConnection) advance(now machine.Time) machine.Time {
