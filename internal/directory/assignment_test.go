@@ -179,3 +179,20 @@ func BenchmarkAssignment(b *testing.B) {
 		buffer = identitytest.RequireValue(f.cache.AppendLookupResponse(buffer[:0], f.manifest, user, discovery.LookupRequest{}, f.random))
 	}
 }
+
+func TestFailoverIgnoresHeadroom(t *testing.T) {
+	f := newFleetFixture(40, 1)
+	first := f.getAssignment()
+	f.tables[first.Standby.Gateway-1].Summary.Headroom = -1
+	f.pushTables()
+	if f.getAssignment(first.Gateway).Gateway == first.Standby.Gateway {
+		t.Error("a user who left a live gateway was assigned to an overloaded cell")
+	}
+	f.tables[first.Gateway-1].Summary.Gateway = 99
+	for range assignmentLifetime / discovery.PushInterval {
+		f.pushTables()
+	}
+	if actual := f.getAssignment(first.Gateway).Gateway; actual != first.Standby.Gateway {
+		t.Errorf("the user of a dead gateway was assigned to gateway %d, expected the next in rendezvous order, %d", actual, first.Standby.Gateway)
+	}
+}

@@ -169,6 +169,21 @@ func TestIdlenessCausesNoLookupOrEviction(t *testing.T) {
 	})
 }
 
+func TestIdleWindowShrinksAndRefillsAtTheNextOpen(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		user.openIdleFlow()
+		n.world.RunFor(40 * time.Second)
+		for _, r := range user.listWindowRelays()[:4] {
+			r.process.Kill()
+		}
+		n.world.RunFor(40 * time.Second)
+		n.require(len(user.listWindowRelays()) == 8, "the idle window has %d relays, expected 8", len(user.listWindowRelays()))
+		user.openFlow(planDownload(1000)).expectSuccess(time.Second)
+		n.world.RunFor(100 * time.Millisecond)
+		n.require(len(user.listWindowRelays()) == 10, "the window has %d relays after an open, expected 10", len(user.listWindowRelays()))
+	})
+}
+
 func (u *userNode) measureLinkRate(duration time.Duration) wire.Rate {
 	countBytes := func() int64 {
 		counters := u.host.GetCounters(u.process.Now())
