@@ -124,9 +124,9 @@ func (c *bodyCopier) copyLine() string {
 
 func (c *bodyCopier) copyChunks() {
 	for c.err == nil {
-		// Like curl, this ignores any text after the size, with or without a semicolon.
-		line := strings.TrimSpace(c.copyLine()) + ";"
-		size, err := strconv.ParseUint(line[:strings.IndexAny(line, "; \t")], 16, 63)
+		// Like curl, this ignores any text after the size. An x stays, and is an error: clients disagree on the size 0x4.
+		line := strings.TrimSpace(c.copyLine())
+		size, err := strconv.ParseUint(strings.TrimSuffix(line, strings.TrimLeft(line, "0123456789abcdefABCDEFxX")), 16, 63)
 		if err != nil {
 			c.err = cmp.Or(c.err, errChunkSyntax)
 		} else if size == 0 {

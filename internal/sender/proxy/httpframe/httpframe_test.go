@@ -3,6 +3,7 @@ package httpframe
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"io"
 	"strings"
 	"testing"
@@ -15,6 +16,7 @@ var sampleResponses = []string{
 	"HTTP/1.1 200 OK\r\nContent-Length: 1\r\nTransfer-Encoding: chunked\r\n\r\n2;x\r\nab\r\n0\r\nA: 1\r\n\r\n",
 	"HTTP/1.1 200 OK\r\nTransfer-Encoding: identity\r\nContent-Length: 1\r\n\r\nb",
 	"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2 bytes\r\nab\r\n0\t\r\n\r\n",
+	"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n2,0\r\nab\r\n0.\r\n\r\n",
 	"HTTP/1.1 204 No Content\r\nContent-Length: 4\r\n\r\n",
 }
 
@@ -38,6 +40,13 @@ func TestResponseBoundaries(t *testing.T) {
 				t.Errorf("the truncated response %q counts as complete", expected[:size])
 			}
 		}
+	}
+}
+
+func TestChunkSizeWithTwoInterpretationsIsAnError(t *testing.T) {
+	input := "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n0x2\r\n\r\n\r\n0\r\n\r\n"
+	if _, _, err := splitResponse(strings.NewReader(input)); !errors.Is(err, errChunkSyntax) {
+		t.Errorf("error = %v, expected %v", err, errChunkSyntax)
 	}
 }
 
