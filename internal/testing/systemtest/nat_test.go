@@ -232,3 +232,17 @@ func TestBackloggedSymmetricUserTraversesBelowTheRateThreshold(t *testing.T) {
 		n.addUser(buildNATLink(wire.ReachabilitySymmetric, 30*time.Second)).openFlow(planDownload(5_000_000)).expectSuccess(time.Minute)
 	})
 }
+
+func TestSymmetricUserFillsItsWindowWherePublicRelaysAreScarce(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.addHonestRelays(3, buildNATLink(wire.ReachabilityPublic, 0), 300*wire.Kbit)
+		n.addHonestRelays(60, buildNATLink(wire.ReachabilityCone, 30*time.Second), 300*wire.Kbit)
+		n.world.RunFor(10 * time.Second)
+		user := n.addUser(buildNATLink(wire.ReachabilitySymmetric, 30*time.Second))
+		user.openIdleFlow()
+		n.world.RunFor(90 * time.Second)
+		relayCount, pairCount := len(user.listWindowRelays()), user.getStatus().Counters.Window.TraversedPairs
+		n.require(relayCount == 6 && pairCount == 3, "%d relays after %d traversals, expected 6 after 3", relayCount, pairCount)
+	})
+}
