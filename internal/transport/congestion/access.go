@@ -55,8 +55,6 @@ const (
 	// An overflow multiplies the delivered rate by overflowGain, or in phaseCompete by competeOverflowGain.
 	overflowGain        = 0.85
 	competeOverflowGain = 0.9
-	severeLoss          = 0.4
-	slowLinkRate        = 200 * wire.Kbit
 	// minQueueLimit bounds the bursts into a shallow or full queue.
 	minQueueLimit = 30 * time.Millisecond
 )
@@ -256,10 +254,11 @@ func (a *AccessLink) handleOverflow(now machine.Time, sample AccessSample) {
 		// The paths' windows may have kept the session far below its pacing rate.
 		a.bandwidth = min(a.bandwidth, 2*sample.Rate)
 	}
-	if linkRate := max(sample.Rate, sample.BurstRate); sample.OverflowLoss > severeLoss && linkRate < slowLinkRate {
-		// The initial rate is so far above such a link's that reductions in proportion to the loss would outlast a stall.
-		a.bandwidth = min(a.bandwidth, max(linkRate, slowLinkRate/3))
-		a.capacity = a.bandwidth
+	// The pacing rate may be so far above the link's that reductions in proportion to the loss would outlast a stall.
+	// Other traffic lowers the measured rate, so the margin above it is small only at a loss that such traffic does not cause.
+	margin := max(math.Pow(1/sample.OverflowLoss-1, 2), 1)
+	if limit := max(sample.Rate, sample.RoundBurstRate, 2*minAccessRate).Scale(min(margin, 100)); limit < a.bandwidth {
+		a.bandwidth, a.capacity = limit, limit
 	}
 	deliveredRate := min(a.GetRate().Scale(1-sample.OverflowLoss), a.bandwidth)
 	if a.isCompeting() {

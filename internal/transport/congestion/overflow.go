@@ -26,6 +26,7 @@ const (
 type overflowDetector struct {
 	// The counts cover one round: the packets sent after roundStart.
 	confirmedBytes, lostBytes int64
+	bursts                    burstMeter
 	roundStart                machine.Time
 	randomLoss                float64
 	// sampledPaths and lossyPaths have one bit per path.
@@ -40,6 +41,7 @@ func (d *overflowDetector) restart(roundStart machine.Time) {
 func (d *overflowDetector) addDelivery(delivery Delivery) {
 	if delivery.SendTime > d.roundStart {
 		d.confirmedBytes += int64(delivery.ConfirmedBytes)
+		d.bursts.add(delivery)
 		d.sampledPaths |= 1 << (delivery.Path % 32)
 	}
 	if delivery.LostBytes > 0 && delivery.LostSendTime > d.roundStart {

@@ -49,7 +49,8 @@ type AccessSample struct {
 	// Rate is the smoothed delivery rate, with random loss counted as delivered.
 	Rate wire.Rate
 	// BurstRate is a lower bound of the rate at which the link transmitted the session's bursts.
-	BurstRate wire.Rate
+	// RoundBurstRate is the same for all packets that OverflowLoss covers.
+	BurstRate, RoundBurstRate wire.Rate
 	// Delay is the lower bound of the common delay at the end of the interval, and MinDelay the least upper bound within it.
 	Delay, MinDelay time.Duration
 	// BaseRTT is the mean time until a byte is confirmed, without the common delay.
@@ -79,11 +80,29 @@ type AccessSampler struct {
 // accessInterval sums the acknowledgments since start, which is on the peer's clock.
 type accessInterval struct {
 	confirmedBytes, limitedBytes int64
-	burstBytes, untrackedBytes   int64
-	burstDelay, minDelay         time.Duration
+	untrackedBytes               int64
+	bursts                       burstMeter
+	minDelay                     time.Duration
 	startSendTime                machine.Time
 	start                        wire.Ticks
 	isStarted, hasIdleTime       bool
+}
+
+// burstMeter compares the pacer's backlog ahead of packets with their queueing delay.
+type burstMeter struct {
+	byteCount int64
+	delay     time.Duration
+}
+
+func (m *burstMeter) add(delivery Delivery) {
+	// The base delay includes the transmission of a probe, so a small packet alone would show any rate.
+	if delivery.BurstBytes > PacketSize/2 {
+		m.byteCount, m.delay = m.byteCount+int64(delivery.BurstBytes), m.delay+delivery.QueueDelay
+	}
+}
+
+func (m *burstMeter) getRate() wire.Rate {
+	return wire.ComputeRate(m.byteCount, m.delay+time.Millisecond)
 }
 
 // Restart discards the interval that an idle period has interrupted.
@@ -99,8 +118,7 @@ func (s *AccessSampler) HasHeavyRandomLoss() bool { return s.overflow.randomLoss
 func (s *AccessSampler) AddDelivery(delivery Delivery) {
 	s.interval.confirmedBytes += int64(delivery.ConfirmedBytes)
 	s.interval.limitedBytes += int64(delivery.LimitedBytes)
-	s.interval.burstBytes += int64(delivery.BurstBytes)
-	s.interval.burstDelay += delivery.QueueDelay
+	s.interval.bursts.add(delivery)
 	s.interval.hasIdleTime = s.interval.hasIdleTime || delivery.FollowsIdleTime
 	s.overflow.addDelivery(delivery)
 	s.sendTime = max(s.sendTime, delivery.SendTime)
@@ -143,10 +161,11 @@ func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay De
 	// One long interval is a pause or a longer route.
 	s.excessStretch = max(s.excessStretch+min(duration, maxAccessInterval)-maxStretch*s.sendTime.Sub(interval.startSendTime), 0)
 	sample = AccessSample{
-		Rate: cmp.Or(s.meanRate, rate).Scale(1 + s.overflow.randomLoss), BurstRate: wire.ComputeRate(interval.burstBytes, interval.burstDelay+time.Millisecond),
+		Rate: cmp.Or(s.meanRate, rate).Scale(1 + s.overflow.randomLoss), BurstRate: interval.bursts.getRate(),
 		Delay: delay.Lower, MinDelay: interval.minDelay, BaseRTT: s.baseRTT, SendTime: s.sendTime, Duration: duration,
 		IsLimited: 2*interval.limitedBytes > interval.confirmedBytes, IsBusy: isBusy, HasSlowed: s.excessStretch > maxAccessInterval+minAccessInterval,
 	}
+	sample.RoundBurstRate = s.overflow.bursts.getRate()
 	sample.OverflowLoss = s.overflow.evaluate(now, s.sendTime, 2*(s.baseRTT+delay.Lower+minAccessInterval), delay.Lower-floor)
 	return sample, true
 }
