@@ -257,7 +257,7 @@ func (a *AccessLink) handleOverflow(now machine.Time, sample AccessSample) {
 	// The pacing rate may be so far above the link's that reductions in proportion to the loss would outlast a stall.
 	// Other traffic lowers the measured rate, so the margin above it is small only at a loss that such traffic does not cause.
 	margin := max(math.Pow(1/sample.OverflowLoss-1, 2), 1)
-	if limit := max(sample.Rate, sample.RoundBurstRate, 2*minAccessRate).Scale(min(margin, 100)); limit < a.bandwidth {
+	if limit := max(sample.Rate, sample.RoundBurstRate, 2*minAccessRate).Scale(min(margin, 100)); limit < a.bandwidth && sample.RoundBurstRate > 0 {
 		a.bandwidth, a.capacity = limit, limit
 	}
 	deliveredRate := min(a.GetRate().Scale(1-sample.OverflowLoss), a.bandwidth)
