@@ -34,6 +34,11 @@ func (b *TokenBucket) Take(now Time, limit RateLimit, tokens float64) bool {
 	return true
 }
 
+// Add adds tokens, up to limit.Burst.
+func (b *TokenBucket) Add(limit RateLimit, tokens float64) {
+	b.fullAt = max(b.fullAt.Add(-limit.getRefillDuration(tokens)), 0)
+}
+
 // ClampDeficit leaves the bucket at most empty under limit. Call it if limit.PerSecond may have risen:
 // the deficit is stored as a duration, which a higher rate turns into more than limit.Burst tokens.
 func (b *TokenBucket) ClampDeficit(now Time, limit RateLimit) {

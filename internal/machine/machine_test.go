@@ -53,6 +53,17 @@ func TestTokenBucketGrantsBurstPlusRate(t *testing.T) {
 	}
 }
 
+func TestTokenBucketAddsUpToItsBurst(t *testing.T) {
+	var bucket TokenBucket
+	now, limit := Time(time.Hour), RateLimit{PerSecond: 1, Burst: 8}
+	bucket.Take(now, limit, 8)
+	for _, test := range []struct{ addedTokens, expectedTokens float64 }{{3, 3}, {100, 8}} {
+		if bucket.Add(limit, test.addedTokens); !bucket.Take(now, limit, test.expectedTokens) || bucket.Take(now, limit, 1) {
+			t.Errorf("after adding %v tokens the bucket does not hold exactly %v", test.addedTokens, test.expectedTokens)
+		}
+	}
+}
+
 func TestClampedTokenBucketRefillsAtTheNewRate(t *testing.T) {
 	var bucket TokenBucket
 	now, raisedLimit := Time(time.Hour), RateLimit{PerSecond: 8, Burst: 16}

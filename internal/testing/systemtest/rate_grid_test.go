@@ -32,6 +32,9 @@ var gridCases = map[string]func(g gridLink) string{
 	"relay-rtt":     func(g gridLink) string { return g.measureLongerRoute(g.listRelayNodes()...) },
 	"reordering":    gridLink.measureReordering,
 	"fading-relays": gridLink.measureFadingRelays,
+	"fading-link":   gridLink.measureFadingLink,
+	"burst-loss":    gridLink.measureBurstLoss,
+	"jitter":        gridLink.measureJitter,
 	"cpu-steal":     gridLink.measureCPUSteal,
 }
 
@@ -198,6 +201,43 @@ func (g gridLink) measureFadingRelays() string {
 		})
 	}
 	return g.formatGoodput(g.startTransfers())
+}
+
+// measureDrops drops the user's datagrams for which isDropped holds. The reference link has no loss.
+func (g gridLink) measureDrops(isDropped func() bool) string {
+	g.network.world.Filter = func(source, destination netip.AddrPort, _ []byte) bool {
+		return getRole(source) != roleUser && getRole(destination) != roleUser || !isDropped()
+	}
+	return g.formatGoodput(g.startTransfers())
+}
+
+func (g gridLink) measureFadingLink() string {
+	n, fadeEnd := g.network, machine.Time(0)
+	fadeDuration := drawBetween(n, 50*time.Millisecond, 400*time.Millisecond)
+	n.repeatAction(func() time.Duration {
+		fadeEnd = n.world.Now().Add(fadeDuration)
+		return drawBetween(n, 2*time.Second, 6*time.Second)
+	})
+	return fmt.Sprintf("%d ms: %s", fadeDuration.Milliseconds(), g.measureDrops(func() bool { return n.world.Now() < fadeEnd }))
+}
+
+func (g gridLink) measureBurstLoss() string {
+	n, isLosing := g.network, false
+	fraction, burstLength := drawOne(n, 0.01, 0.03, 0.06), drawOne(n, 1.0, 3, 5, 10)
+	return fmt.Sprintf("%v in bursts of %v: %s", fraction, burstLength, g.measureDrops(func() bool {
+		isLosing = isLosing && !n.drawChance(1/burstLength) || n.drawChance(fraction/burstLength)
+		return isLosing
+	}))
+}
+
+func (g gridLink) measureJitter() string {
+	n := g.network
+	maxDelay, interval := drawBetween(n, 5*time.Millisecond, 30*time.Millisecond), drawLogUniform(n, 20*time.Millisecond, 500*time.Millisecond)
+	n.repeatAction(func() time.Duration {
+		g.host.SetExtraDelay(g.process.Now(), drawBetween(n, 0, maxDelay))
+		return interval
+	})
+	return fmt.Sprintf("%d ms every %d ms: %s", maxDelay.Milliseconds(), interval.Milliseconds(), g.formatGoodput(g.startTransfers()))
 }
 
 func (g gridLink) measureCPUSteal() string {

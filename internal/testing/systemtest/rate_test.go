@@ -2,6 +2,7 @@ package systemtest
 
 import (
 	"math"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -94,6 +95,19 @@ func TestTransferSharesTheLinkWithTCPAndThenEmptiesTheQueue(t *testing.T) {
 		n.world.RunFor(15 * time.Second)
 		b.expectShare(f.measureGoodput(5*time.Second), 0.88, 1)
 		b.expectShortQueue(b.link.Delay)
+	})
+}
+
+// Each fade makes every path suspect, so the probes must not run out.
+func TestTransferResumesAfterEachFadeOfTheLink(t *testing.T) {
+	runBottleneckTest(t, time.Second, func(n *network, b bottleneck) {
+		const fadeDuration, fadeInterval = 300 * time.Millisecond, 3 * time.Second
+		f := b.startTransfer()
+		n.world.Filter = func(source, destination netip.AddrPort, _ []byte) bool {
+			return getRole(source) != roleUser && getRole(destination) != roleUser || n.world.Now().Sub(simulation.StartTime)%fadeInterval > fadeDuration
+		}
+		n.world.RunFor(20 * time.Second)
+		b.expectShare(f.measureGoodput(20*time.Second), 0.65, 0.9)
 	})
 }
 

@@ -139,9 +139,9 @@ func (a *AccessLink) GetQueueLimit(now machine.Time, maxLimit time.Duration) tim
 	return min(max(a.queueDepth-a.delay, minQueueLimit), maxLimit)
 }
 
-// GetBulkQueueLimit is GetQueueLimit for bulk data, whose bursts would disturb a shareMeasurement.
+// GetBulkQueueLimit is GetQueueLimit for bulk data, whose bursts would disturb a shareMeasurement, and displace other traffic from a shallow queue.
 func (a *AccessLink) GetBulkQueueLimit(now machine.Time, maxLimit time.Duration) time.Duration {
-	if a.isCompeting() {
+	if a.isCompeting() || a.isShared || now < a.slowGrowthEnd {
 		return minQueueLimit / 2
 	}
 	return a.GetQueueLimit(now, maxLimit)
@@ -254,10 +254,7 @@ func (a *AccessLink) handleOverflow(now machine.Time, sample AccessSample) {
 		// The paths' windows may have kept the session far below its pacing rate.
 		a.bandwidth = min(a.bandwidth, 2*sample.Rate)
 	}
-	// The pacing rate may be so far above the link's that reductions in proportion to the loss would outlast a stall.
-	// Other traffic lowers the measured rate, so the margin above it is small only at a loss that such traffic does not cause.
-	margin := max(math.Pow(1/sample.OverflowLoss-1, 2), 1)
-	if limit := max(sample.Rate, sample.RoundBurstRate, 2*minAccessRate).Scale(min(margin, 100)); limit < a.bandwidth && sample.RoundBurstRate > 0 {
+	if limit := a.getMeasuredLimit(now, sample); limit < a.bandwidth {
 		a.bandwidth, a.capacity = limit, limit
 	}
 	deliveredRate := min(a.GetRate().Scale(1-sample.OverflowLoss), a.bandwidth)
@@ -273,6 +270,21 @@ func (a *AccessLink) handleOverflow(now machine.Time, sample AccessSample) {
 		}
 	}
 	a.setGain(1)
+}
+
+// getMeasuredLimit bounds the bandwidth after an overflow. The pacing rate may be so
+// far above the link's that reductions in proportion to the loss would outlast a stall.
+func (a *AccessLink) getMeasuredLimit(now machine.Time, sample AccessSample) wire.Rate {
+	if sample.RoundBurstRate == 0 {
+		return maxAccessRate
+	}
+	// The queue of other traffic lowers the measured rate, so the margin falls to 1 only at a loss of a half.
+	margin := math.Pow(max(1/sample.OverflowLoss-1, 1), 2)
+	limit := max(sample.Rate, sample.RoundBurstRate, 2*minAccessRate).Scale(margin)
+	if a.isShared {
+		return max(limit, a.getRecentPeak(now).Scale(fairShare))
+	}
+	return limit
 }
 
 // getLossEpoch returns the time in which CUBIC would return to the bandwidth after a loss: K of RFC 9438.
@@ -338,7 +350,8 @@ func (a *AccessLink) getRecoveryRate(now machine.Time, sample AccessSample) wire
 func (a *AccessLink) updateYield(now machine.Time, sample AccessSample) {
 	queue, fairRate := a.getQueue(), a.capacity.Scale(fairShare)
 	if a.isQueueEmpty() {
-		if a.bandwidth < fairRate {
+		// A shorter queue does not show that the link has slowed.
+		if a.bandwidth < fairRate && a.peakQueue >= minQueueLimit {
 			a.capacity = a.bandwidth
 		}
 		a.startPhase(now, phaseProbe)
@@ -414,6 +427,9 @@ func (a *AccessLink) updateMeasure(now machine.Time, sample AccessSample) {
 		a.restartProbing(now)
 		// Beside much faster traffic the result is the same, so the next measurement needs a higher rate.
 		a.capacity = a.capacity.Scale(1.5)
+	case isSole && share <= soleShare && !a.isShared:
+		// The queue was too short to tell, so the capacity stays.
+		a.startPhase(now, phaseProbe)
 	case isSole && !a.isShared:
 		a.capacity, a.slowGrowthEnd = a.bandwidth, 0
 		a.startPhase(now, phaseYield)

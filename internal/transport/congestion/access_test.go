@@ -164,6 +164,54 @@ func TestOverflowLowersTheRate(t *testing.T) {
 	link.expectRate(rate.Scale(0.9 * competeOverflowGain))
 }
 
+func TestHeavyLossLowersTheRateToThatOfTheBursts(t *testing.T) {
+	const slowRate = linkRate / 100
+	for _, test := range []struct {
+		loss                    float64
+		burstRate, expectedRate wire.Rate
+	}{
+		{0.6, slowRate, slowRate.Scale(overflowGain)},
+		{0.05, slowRate, linkRate.Scale(0.95 * overflowGain)},
+		{0.6, 0, linkRate.Scale(0.4 * overflowGain)},
+	} {
+		link := &scriptedLink{t: t, now: machine.Time(time.Hour)}
+		link.Init(linkRate)
+		link.addSample(AccessSample{OverflowLoss: test.loss, RoundBurstRate: test.burstRate})
+		link.expectRate(test.expectedRate)
+	}
+}
+
+func TestPauseThatEmptiesAShortQueueKeepsTheCapacity(t *testing.T) {
+	const shortQueue = minPauseDuration / 2
+	link := newSaturatedLink(t)
+	link.expectTransition(phaseCompete, AccessSample{Rate: linkRate.Scale(0.45), Delay: shortQueue})
+	link.expectTransition(phaseMeasure, AccessSample{Rate: link.GetRate(), Delay: shortQueue})
+	link.now = link.GetPauseEnd().Add(linkRTT)
+	link.expectTransition(phaseProbe, AccessSample{Rate: link.GetRate()})
+	link.expectTransition(phaseCompete, AccessSample{Rate: linkRate.Scale(0.45), Delay: shortQueue})
+	link.expectRate(linkRate.Scale(fairShare))
+}
+
+func TestLossWithoutAFullQueueIsAnOverflowOnlyInTwoSuccessiveRounds(t *testing.T) {
+	const packetCount = 100
+	var detector overflowDetector
+	now := machine.Time(time.Hour)
+	for index, round := range []struct {
+		lostCount  int
+		queue      time.Duration
+		isOverflow bool
+	}{
+		{20, 0, false}, {0, 0, false}, {20, 0, false}, {20, 0, true},
+		{0, longQueue, false}, {40, longQueue / 4, false}, {0, 0, false}, {40, longQueue, true},
+	} {
+		now = now.Add(time.Second)
+		detector.addDelivery(Delivery{ConfirmedBytes: (packetCount - round.lostCount) * PacketSize, LostBytes: round.lostCount * PacketSize, SendTime: now, LostSendTime: now})
+		if loss := detector.evaluate(now, now, linkRTT, round.queue); loss > 0 != round.isOverflow {
+			t.Errorf("round %d: overflow loss = %v, expected an overflow: %t", index, loss, round.isOverflow)
+		}
+	}
+}
+
 func TestOverflowDetectorLearnsRandomLoss(t *testing.T) {
 	for _, randomLoss := range []float64{0, 0.02, 0.06, 0.15} {
 		var detector overflowDetector

@@ -28,14 +28,18 @@ type overflowDetector struct {
 	confirmedBytes, lostBytes int64
 	bursts                    burstMeter
 	roundStart                machine.Time
-	randomLoss                float64
+	// maxQueue is the longest queue since the last overflow.
+	maxQueue   time.Duration
+	randomLoss float64
 	// sampledPaths and lossyPaths have one bit per path.
 	sampledPaths, lossyPaths uint32
 	reducedRoundCount        int8
+	// followsLossBurst is set if the previous round had excessive loss without a full queue.
+	followsLossBurst bool
 }
 
 func (d *overflowDetector) restart(roundStart machine.Time) {
-	*d = overflowDetector{roundStart: roundStart, randomLoss: d.randomLoss, reducedRoundCount: d.reducedRoundCount}
+	*d = overflowDetector{roundStart: roundStart, maxQueue: d.maxQueue, randomLoss: d.randomLoss, reducedRoundCount: d.reducedRoundCount}
 }
 
 func (d *overflowDetector) addDelivery(delivery Delivery) {
@@ -62,6 +66,12 @@ func (d *overflowDetector) evaluate(now, sendTime machine.Time, roundDuration, q
 	}
 	isExcessive := lossyCount >= min(2, sampledCount) && 4*lossyCount > sampledCount &&
 		float64(d.lostBytes-lossBurstBytes) > (threshold+2*d.randomLoss)*totalBytes
+	if d.maxQueue = max(d.maxQueue, queue); isExcessive && queue <= max(d.maxQueue/2, emptyQueueDelay) && !d.followsLossBurst {
+		// A queue that is too short to show a delay overflows again in the next round. Random loss rarely does.
+		d.restart(sendTime)
+		d.followsLossBurst = true
+		return 0
+	}
 	if !isExcessive && (sendTime.Sub(d.roundStart) < roundDuration || totalBytes < minRoundBytes) {
 		return 0
 	}
@@ -69,7 +79,7 @@ func (d *overflowDetector) evaluate(now, sendTime machine.Time, roundDuration, q
 		d.randomLoss += min(totalBytes/(totalBytes+randomLossBytes), 0.5) * (min(lossFraction, maxRandomLoss) - d.randomLoss)
 	}
 	if isExcessive {
-		d.reducedRoundCount = reducedRoundCount
+		d.reducedRoundCount, d.maxQueue = reducedRoundCount, queue
 		d.restart(now.Add(minAccessInterval))
 		return lossFraction
 	}
