@@ -15,6 +15,7 @@ var regressionSeeds = map[string][]uint64{
 	"TestDegradedGatewayWithLocalOutages":        {1081, 2952, 5303, 102658, 5009453},
 	"TestDegradedGatewayWithLowSizeThresholds":   {179, 180, 1542, 2087, 10057, 105352, 311480, 5011892, 5012083, 5015606, 5015616},
 	"TestHostileUserDoesNotDelayOthers":          {7000050},
+	"TestTransferSurvivesALongerRoute":           {7, 84},
 	"TestPauseOfBusiestRelay":                    {3009891},
 	"TestRandomFaults":                           {900, 1001, 9843, 12453},
 	"TestSlowLinkStartsItsFailoverWithTheOutage": {7100594},

@@ -13,7 +13,7 @@ const (
 	maxPauseDuration = 200 * time.Millisecond
 	// A share above soleShare means that there is no other traffic. One below minShare is within the noise.
 	soleShare = 0.85
-	minShare  = 0.1
+	minShare  = 0.2
 	// maxMeasurementWeight damps the errors that other traffic causes by changing its rate during a pause.
 	maxMeasurementWeight = 0.7
 )
@@ -56,7 +56,8 @@ func (m *shareMeasurement) getShare() float64 {
 
 // isPropagationDelay reports whether the delay neither responded to the pause nor varied by much more than noise.
 func (m *shareMeasurement) isPropagationDelay(noise time.Duration) bool {
-	return m.getShare() < minShare && m.maxDelay-m.minDelay <= noise+probeQueueDelay
+	// The eighth covers the error of the base delays of the paths that started behind the delay.
+	return m.getShare() < minShare && m.maxDelay-m.minDelay <= noise+probeQueueDelay+m.minDelay/8
 }
 
 // getWeight returns how far an estimate should move toward the result. The error of the delays matters more in a short pause.
