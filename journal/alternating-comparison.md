@@ -57,4 +57,4 @@ Its CPUs also waited 220 to 640 s per run for the host's. A repetition needs a s
 | 7302 | The same | Invalid: 1,322 Mbit/s; 12% failed; probe p50 3.39 s, p99 infinite |
 | 7303 | Invalid: 2,070 Mbit/s; 1.5% failed; probe p50 1.65 s, p99 3.25 s | Invalid: 1,351 Mbit/s; 7.4% failed; probe p50 3.25 s, p99 8.33 s |
 
-The five promises held in the four completed runs. The workers' logs were not kept. The one complete pair suggests that `81d8040` degrades more under CPU starvation.
+The five promises held in the four completed runs. The workers' logs were not kept; a repetition showed [a panic of that commit](instruments.md#workers-that-exited-with-status-2). The one complete pair suggests that `81d8040` degrades more under CPU starvation.

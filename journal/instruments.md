@@ -16,7 +16,8 @@ A review ran builds with deliberate faults through the fleet. Several passed.
 | The audit compared a blackhole's total with the allowance of the whole fault | It also runs a token bucket in nftables |
 | A stall beyond the origin proxy is not charged | `stall_s` is the longer of the waits at the origin and at the proxy; [see below](#the-origin-proxys-hop) |
 
-A count that advances when the gateway confirms, instead of the origin, is not in the mutation check. The fleet's origins read at once, so that count is true there. The system tests have origins that do not.
+A count that advances when the gateway confirms, instead of the origin, is not in the mutation check. The fleet's origins read at once, so that count is true there. The system tests have origins that do not:
+with that mutation, 19 of the first 20 seeds of `TestRandomFaults` fail. A fleet key for slow origins was not built, because the check itself drains the origin every 50 ms.
 
 ## The origin proxy's hop
 
@@ -36,6 +37,19 @@ A count that advances when the gateway confirms, instead of the origin, is not i
 | Code inserted at the start of a named method, through `go build -overlay` | Chosen. One build has all eleven, and five of them only wrap `machine.Socket` |
 
 Wrong guesses: `no_eviction` passed three times, and we first blamed the product's other defenses. The scenario's two blackholes had simply exited. Suppressing only the stall error did not break promise 3 either, because the session's timeout also resets flows in time.
+
+The unmutated `endings` run had a goodput of 0.952 of the offered bytes, against a limit of 0.95, and we once reverted two product changes because it fell below.
+The whole gap was cancelled uploads, whose buffered bytes are offered but never delivered: that class had 0.79, and the others 1.00. The limit therefore measured the size of a buffer.
+The three other classes now need 0.999, and no request may fail.
+
+## Colluders
+
+A report closes its path, and the colluder's policy made it by evicting the relay, which also quarantined it. Behind a symmetric NAT a colluder ran out of relays, and broke its own flows.
+
+| Option | Assessment |
+|---|---|
+| Spare the last relays | Not built: the colluder would report less as its candidates run out |
+| Send the report, and return the relay to the candidates | Chosen. `gateway-paused` at scale 0.3 has 0 broken flows instead of 8. Two colluders in `ci.toml` send 56 reports, as before |
 
 ## Fair baselines
 
@@ -70,3 +84,18 @@ The tests with real time ran 112 times in two groups on a loaded machine: plain,
 |---|---|---|---|
 | `TestPublishNeedsADurableMajorityAndRefusesForks` | `EADDRINUSE`, 1 of 56 | A replica restarts on its ephemeral port, which another socket can take meanwhile | A port below the ephemeral range |
 | `TestShutdownReportsUndeliveredBytes` | A reset before the write, 1 of 110 | Inferred from the code: the origin's listener closes while the gateway still runs, and resets a connection that it has not accepted | The origin outlives the network |
+| `TestStartNamesTheCauseOfAnError` | Once, on a saturated machine; its output was lost | Inferred: it copies a state directory while the manifest is written in the background. 1,000 runs did not reproduce it, nor did a delay of 2 s in each write | The relay is closed once before the copy |
+| The real-socket tests of `lirra-fleet` | Goodput below a quarter of the offered bytes, at load averages of 185 to 300 on 32 cores | The simulations' threads starved the workers: link lags of 0.4 to 2.5 s | Those packages run at nice 10, and CI runs the fleet's tests alone. Skipping the assertions of an invalid run was rejected as weaker |
+
+Two runs of the short system tests gave the same datagram digest in every test, and the property tests pass 10,000 cases each instead of 100.
+
+## Workers that exited with status 2
+
+We had suspected the harness. Repeating `field.toml` at `e4036e6`, scale 0.9, on four cores showed a nil dereference in the product's scheduler after 20 s: a resend moved a flow to the other queue
+during its turn, and the turn then popped an empty queue. `1a31a21` fixed it four minutes after that commit, and since `7ae80db` only the scheduler's loop removes a flow from a queue.
+A failed worker's crash report is now part of the run's error.
+
+## Generated scenarios
+
+A throwaway generator, written from the format's description alone, drew 400 files with random keys, distributions, events and criteria, for 100 relays and 40 users.
+`simulate` accepted all, and all kept the five promises (longest stall 9.2 s, slowest eviction 5.5 s). One file with every key gave 4.62 Mbit/s in `simulate` and 4.61 in `run`, with 20 and 19 broken flows.
