@@ -20,6 +20,9 @@ func (h publicHost) startPCPServer() (countMappings func() int) {
 		nft insert rule ip home forward ct status dnat accept`)
 	var mappings sync.Map
 	h.serveUDP(":5351", func(request []byte, source netip.AddrPort) []byte {
+		if request[0] != 2 {
+			return nil // A relay tries NAT-PMP, which is version 0, if nft delays the PCP response.
+		}
 		mappings.Store(string(request[24:42]), true) // The nonce, the protocol and the internal port.
 		_, _ = h.tryScript(fmt.Sprintf("nft add rule ip home prerouting iifname wan meta l4proto %d th dport %d dnat to %s:%d",
 			request[36], mappedPort, source.Addr().Unmap(), binary.BigEndian.Uint16(request[40:])))
