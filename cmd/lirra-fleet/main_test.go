@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"lirra.example/lirra/internal/testing/priority"
 )
 
 const (
@@ -31,6 +33,7 @@ func TestMain(m *testing.M) {
 	if os.Getenv(commandVariable) != "" {
 		main()
 	}
+	priority.Raise()
 	os.Exit(m.Run())
 }
 

@@ -11,7 +11,7 @@ func setNiceValue(value int) {
 	threads, _ := os.ReadDir("/proc/self/task")
 	for _, thread := range threads {
 		if threadID, err := strconv.Atoi(thread.Name()); err == nil {
-			_ = syscall.Setpriority(syscall.PRIO_PROCESS, threadID, value) // The thread may have exited.
+			_ = syscall.Setpriority(syscall.PRIO_PROCESS, threadID, value) // The thread may have exited, or the process may lack the privilege.
 		}
 	}
 }
