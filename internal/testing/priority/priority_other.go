@@ -2,4 +2,4 @@
 
 package priority
 
-func setNiceValue(int) {}
+func addNiceValue(int) {}
