@@ -79,6 +79,10 @@ func (p *PathDelay) GetBase() (base time.Duration, isMeasured bool) {
 	return convertToDuration(p.getBase()), p.hasSample
 }
 
+// ResetBase makes the next sample the base delay. It starts no calibration, because all paths restart
+// together, and the first one's own queue would pass for a common one.
+func (p *PathDelay) ResetBase() { *p = PathDelay{comparisonCount: calibrationCount} }
+
 func (p *PathDelay) updateBase(now wire.Ticks, delay int32) {
 	if convertToDuration(int32(now-p.epochStart)).Abs() >= baseDelayEpoch {
 		p.previousMinimum, p.currentMinimum, p.epochStart = p.currentMinimum, delay, now
@@ -158,7 +162,7 @@ func (c *CommonDelay) AddSample(now machine.Time, path *PathDelay, sample DelayS
 	if !path.hasSample {
 		*path = PathDelay{
 			currentMinimum: delay, previousMinimum: delay, previousDelay: delay, epochStart: nowTicks,
-			previousCrossing: sample.CrossingTime, hasSample: true,
+			previousCrossing: sample.CrossingTime, comparisonCount: path.comparisonCount, hasSample: true,
 		}
 	}
 	if c.newest == 0 || convertToDuration(int32(sample.CrossingTime-c.newest)).Abs() > maxReferenceAge {
