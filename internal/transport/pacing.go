@@ -31,11 +31,9 @@ const (
 // demand is what a flow asks of the paths in one turn.
 type demand struct {
 	packetCount int
-	// queuedAt is the time since which a short message has waited for this turn, and zero for other data.
-	queuedAt machine.Time
 	// isOpenEnded is set if more data follows, so that every path is worth using.
 	isOpenEnded bool
-	// isInitial is set for a response of a flow's initial exchanges, and for their requests up to maxHandshakeBytes.
+	// isInitial is Flow.isInitialExchange for a complete message.
 	isInitial     bool
 	maxQueueDelay time.Duration
 }
@@ -56,11 +54,8 @@ func (f *Flow) getDemand(now machine.Time) demand {
 	}
 	result.maxQueueDelay = bulkQueueDelay
 	if !result.isOpenEnded {
-		if send.getMessageSize() <= shortMessageSize {
-			result.queuedAt = send.queuedAt
-		}
 		maxQueueDelay := shortQueueDelay
-		result.isInitial = send.isInitialExchange() && (f.session.traits.sendsResponses || send.buffer.GetEnd() <= maxHandshakeBytes)
+		result.isInitial = f.isInitialExchange()
 		if result.isInitial && f.session.traits.sendsResponses {
 			maxQueueDelay = firstResponseQueueDelay
 		}

@@ -38,7 +38,7 @@ func TestOnlyShortResponsesKeepRepairSymbolsWhenCapacityIsScarce(t *testing.T) {
 func TestPlannedRepairSymbolsFitTheBudget(t *testing.T) {
 	pair := newTestPair(t)
 	flow := &Flow{session: pair.gateway.session}
-	flow.session.takeRedundancy(pair.now, maxRedundancyBytes-repairReserveBytes-4*stream.SymbolSize)
+	flow.session.takeRedundancy(pair.now, maxRedundancyBytes-4*stream.SymbolSize)
 	if count := flow.countRepairSymbols(pair.now, 44); count != 4 {
 		t.Errorf("%d repair symbols are planned, but the budget pays for 4", count)
 	}
@@ -55,11 +55,11 @@ func TestFirstResponseAfterATLSHandshakeIsAnInitialExchange(t *testing.T) {
 		{"after a response", []wire.Offset{0, 4500, 30_000}, false},
 		{"after many small messages", []wire.Offset{0, 10, 20, 30, 40}, false},
 	} {
-		flow := &Flow{receive: receiveSide{lastDataAt: 1}}
+		flow := &Flow{session: &Session{traits: &gatewayTraits}, receive: receiveSide{lastDataAt: 1}}
 		for _, start := range test.messageStarts {
 			flow.startMessage(start)
 		}
-		if flow.send.isInitialExchange() != test.expected {
+		if flow.isInitialExchange() != test.expected {
 			t.Errorf("%s: isInitialExchange = %t, expected %t", test.name, !test.expected, test.expected)
 		}
 	}

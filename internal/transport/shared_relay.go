@@ -17,7 +17,6 @@ type SharedRelay interface {
 	Charge(now machine.Time, byteCount int) time.Duration
 	PrefetchForCharge(now machine.Time)
 	GetQueueLimit() time.Duration
-	GetLossFraction() float32
 	GetProvenPacketCount() int
 	GetRateHint(now machine.Time) wire.Rate
 
