@@ -13,7 +13,7 @@ func TestIntroductionsAndDeclinesAreResentOnce(t *testing.T) {
 		session, sentCount := pair.gateway.session, 0
 		session.SendMessage(pair.now, wire.Message{Kind: kind})
 		for range timeoutCount {
-			if _, list := session.appendControls(nil, wire.MaxPayloadSize); list != nil {
+			if _, list := session.appendControls(pair.now, nil, wire.MaxPayloadSize); list != nil {
 				var packet sentPacket
 				packet.attachControls(list)
 				session.resendContent(pair.now, &packet)
@@ -33,7 +33,7 @@ func TestRefusalIsCopiedOnlyWithSpareCapacity(t *testing.T) {
 		gateway.Resources.IsCapacityScarce, gateway.flows[0].confirmedVersion = isCapacityScarce, 0
 		gateway.flows[0].Fail(pair.now, wire.ReasonOverloaded)
 		gateway.serviceFlows(pair.now)
-		if _, list := gateway.appendControls(nil, wire.MaxPayloadSize); list.isUrgent == isCapacityScarce {
+		if _, list := gateway.appendControls(pair.now, nil, wire.MaxPayloadSize); list.isUrgent == isCapacityScarce {
 			t.Errorf("isUrgent = %t with IsCapacityScarce = %t", list.isUrgent, isCapacityScarce)
 		}
 	}

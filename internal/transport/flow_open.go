@@ -70,7 +70,7 @@ func (f *Flow) startSending() {
 // markAccepted records, at the sender, evidence that the origin has accepted.
 func (f *Flow) markAccepted() {
 	if !f.isAccepted && !f.session.traits.acceptsFlows {
-		f.isAccepted, f.session.wasLastOpenRefused = true, false
+		f.isAccepted = true
 		f.confirmState(1)
 		f.requestProcessing()
 	}

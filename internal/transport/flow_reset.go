@@ -38,7 +38,7 @@ func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
 	}
 	f.isResetByPeer = true
 	if reason == wire.ReasonOverloaded && !f.session.traits.acceptsFlows {
-		f.session.wasLastOpenRefused = true
+		f.session.refusedAt = now
 	}
 	if reason != wire.ReasonConnectionReset || !f.isAccepted || f.datagrams != nil || f.pendingReset != wire.ReasonNone {
 		f.Fail(now, reason)

@@ -27,9 +27,9 @@ type flowTable struct {
 
 	credits           openCredits
 	isFastOpenEnabled bool
-	// wasLastOpenRefused is set at a sender from a refusal for overload until the next accepted open.
-	wasLastOpenRefused bool
-	nextFlowID         wire.FlowID
+	// refusedAt is the last time that a sender's open was refused for overload, or zero.
+	refusedAt  machine.Time
+	nextFlowID wire.FlowID
 
 	memory *MemoryAccount
 	// extraWindowBytes is the growth of all receive windows beyond their initial size.

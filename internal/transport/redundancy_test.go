@@ -3,6 +3,7 @@ package transport
 import (
 	"testing"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport/stream"
 	"lirra.example/lirra/internal/wire"
 )
@@ -63,4 +64,21 @@ func TestFirstResponseAfterATLSHandshakeIsAnInitialExchange(t *testing.T) {
 			t.Errorf("%s: isInitialExchange = %t, expected %t", test.name, !test.expected, test.expected)
 		}
 	}
+}
+
+func TestSenderSendsFewerCopiesAfterARefusal(t *testing.T) {
+	pair := newTestPair(t)
+	session := pair.sender.session
+	initial, later := &Flow{session: session}, &Flow{session: session}
+	initial.startMessage(0)
+	expectCopyCounts := func(now machine.Time, expectedInitial, expectedLater int) {
+		t.Helper()
+		if initialCount, laterCount := initial.getCopyCount(now), later.getCopyCount(now); initialCount != expectedInitial || laterCount != expectedLater {
+			t.Errorf("%d and %d copies, expected %d and %d", initialCount, laterCount, expectedInitial, expectedLater)
+		}
+	}
+	expectCopyCounts(pair.now, 2, 1)
+	(&Flow{session: session}).handlePeerReset(pair.now, wire.ReasonOverloaded)
+	expectCopyCounts(pair.now, 1, 0)
+	expectCopyCounts(pair.now.Add(stallTimeout), 2, 1)
 }
