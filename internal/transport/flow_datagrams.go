@@ -75,7 +75,10 @@ func (f *Flow) readDatagrams(now machine.Time) {
 	if send.nextOffset == send.creditOffset {
 		f.releaseDatagrams(now)
 	}
-	f.progressAt = now
+	if !send.isFinished {
+		// Datagrams expire instead of stalling, but an unconfirmed end does stall.
+		f.progressAt = now
+	}
 }
 
 func (f *Flow) expireDatagrams(now machine.Time) {
