@@ -102,6 +102,7 @@ func TestTUNCarriesUnconfiguredPrograms(t *testing.T) {
 		"dig +short +tcp origin.test AAAA":       originIPv6,
 		"dig +noedns origin.test TXT":            "Truncated, retrying",
 		"dig +short origin.test TXT":             `"text" "text"`,
+		"dig origin.test":                        "EDNS: version: 0",
 		"dig unknown.test":                       "NXDOMAIN",
 		"dig +short @origin.test -4 origin.test": d.origin.ip.String(),
 		sshCommand + " -4 origin.test address":   gatewayIP,

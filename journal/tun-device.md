@@ -33,3 +33,6 @@ a partial checksum covers only the addresses. Through Lirra, two runs on a loade
 - The audit found 2 of 3,282 uploads stalled for 7 and 10 s, both after a slow open. The application's TCP had taken the withheld SYN as a round-trip sample: a retransmission
   timeout of 21 s after a 7 s open. With the SYN's timestamp cleared, a retransmitted SYN gives no sample. An open below 1 s still gives one, so the timeout starts at up to 3 s.
 - After SIGKILL of the sender, 1,500 of 1,500 idle connections read a reset within 50 ms.
+- With systemd-resolved 252 in private namespaces, names resolve in the tunnel, time out after SIGKILL, and resolve again after a restart or a stop, with no query on the user's link.
+  It fell back from EDNS, because our answers had no OPT record. They now have one. We also expected names under another interface's search domain to fail, and wrote code that copied
+  those domains to the device. The unchanged build resolved them too, so that code was dropped.

@@ -50,6 +50,16 @@ func parseQuery(encoded []byte) (query dnsmessage.Message, isValid bool) {
 	return query, err == nil && !query.Response && len(query.Questions) == 1
 }
 
+// getEDNSSize returns the response size that query advertises, or zero without EDNS.
+func getEDNSSize(query dnsmessage.Message) int {
+	for _, record := range query.Additionals {
+		if record.Header.Type == dnsmessage.TypeOPT {
+			return max(int(record.Header.Class), defaultUDPResponseSize)
+		}
+	}
+	return 0
+}
+
 // interceptDatagram reports whether it has taken p.
 func (r *resolver) interceptDatagram(p packet.Packet) bool {
 	if p.Destination.Port() != dnsPort {
@@ -59,12 +69,7 @@ func (r *resolver) interceptDatagram(p packet.Packet) bool {
 	if !isValid || !r.isIntercepted(p.Destination) && r.config.Opener.FindRegion(query.Questions[0].Name.String()) == "" {
 		return false
 	}
-	maxSize := defaultUDPResponseSize
-	for _, record := range query.Additionals {
-		if record.Header.Type == dnsmessage.TypeOPT {
-			maxSize = max(maxSize, int(record.Header.Class))
-		}
-	}
+	maxSize := max(getEDNSSize(query), defaultUDPResponseSize)
 	if r.querySlots.TryAcquire(1) {
 		go func() {
 			defer r.querySlots.Release(1)
@@ -105,10 +110,15 @@ func (r *resolver) answerQuery(query dnsmessage.Message, maxSize int) []byte {
 	response.Header = dnsmessage.Header{
 		ID: query.ID, Response: true, OpCode: query.OpCode, RecursionDesired: query.RecursionDesired, RecursionAvailable: true, RCode: response.RCode,
 	}
-	response.Questions = query.Questions
+	response.Questions, response.Additionals = query.Questions, nil
+	if size := getEDNSSize(query); size > 0 {
+		// Without this record a resolver stops using EDNS, and repeats large queries over TCP.
+		header := dnsmessage.ResourceHeader{Name: dnsmessage.MustNewName("."), Class: dnsmessage.Class(size)}
+		response.Additionals = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.OPTResource{}}}
+	}
 	encoded, err := response.Pack()
 	if err != nil || len(encoded) > maxSize {
-		response.Truncated, response.Answers, response.Authorities, response.Additionals = true, nil, nil, nil
+		response.Truncated, response.Answers, response.Authorities = true, nil, nil
 		encoded, _ = response.Pack() // The question was decoded, so it can be encoded.
 	}
 	return encoded
