@@ -61,6 +61,14 @@ With 6 to 20 downloads through a gateway link of 15 Mbit/s and a queue of 60 or 
 Each session's share is too small for its own reduction to end the loss, so it learns the loss as random and the full queue as propagation delay. The pacing penalty needs 64 relays and slows them at most threefold.
 `GatewayLink` makes the same trial for all sessions together. Loss is then 1.6 to 2.1%. With 20 ms of jitter and 2% random loss on that link, the p95 of a request is 0.97 times that of a clean link plus twice the jitter.
 
+Shorter heartbeats then failed a seed of that test, but 6 of 120 seeds failed without them too. Traces of the rounds showed three causes. Each row adds to the one before, with the shorter heartbeats.
+
+| Cause | Change | Failing seeds |
+|---|---|---|
+| | | 11 of 120 |
+| A failed trial's loss counted as random for 30 s, although later rounds had none | Every measured round lowers the random loss | 7 of 120 |
+| Six sessions hashed to fewer than five of 32 counters, so no round was measured. A trial started from a rate that included a burst of resends, and stayed above the link's | 128 counters; the lower rate of the two lossy rounds | 0 of 240, with at most 2.1% loss and 1% fewer datagrams sent |
+
 Common delay, common loss, the pacing penalty and the congestion period are now one type, and the per-relay delay flags are gone. Input lag, common jitter and the impairment detector remain separate.
 
 ## Mechanisms that were candidates for deletion

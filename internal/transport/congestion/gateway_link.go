@@ -8,7 +8,7 @@ import (
 
 const (
 	// Sessions share lossBucketCount counters. A round needs minLossBucketCount of them with minBucketBytes each.
-	lossBucketCount    = 32
+	lossBucketCount    = 128
 	minLossBucketCount = 5
 	minBucketBytes     = 20 * PacketSize
 	// ticksPerLossRound ticks of the event loop cover a round trip of most sessions.
@@ -42,6 +42,8 @@ type GatewayLink struct {
 	buckets [lossBucketCount]struct{ confirmedBytes, lostBytes int }
 	// saturatedRate is the rate that the link delivered in its last overflow.
 	limit, saturatedRate wire.Rate
+	// lossyRate is the sent rate at the start of linkLossy. The rate of the next round includes its resends.
+	lossyRate wire.Rate
 	// randomLoss is the loss that remained in the last trial.
 	randomLoss float64
 	// tickCount is negative until the acknowledgments reflect a lower limit.
@@ -62,7 +64,7 @@ func (g *GatewayLink) AddOutcomes(session wire.SessionID, confirmedBytes, lostBy
 func (g *GatewayLink) UpdateLimit(sentRate wire.Rate) wire.Rate {
 	if g.tickCount++; g.tickCount == ticksPerLossRound {
 		g.tickCount = 0
-		g.finishRound(g.computeMedianLoss(), sentRate)
+		g.finishRound(sentRate)
 	}
 	if g.tickCount <= 0 {
 		clear(g.buckets[:])
@@ -71,7 +73,7 @@ func (g *GatewayLink) UpdateLimit(sentRate wire.Rate) wire.Rate {
 }
 
 // computeMedianLoss returns zero for too few sessions. The median keeps a few users from limiting the others.
-func (g *GatewayLink) computeMedianLoss() float64 {
+func (g *GatewayLink) computeMedianLoss() (loss float64, isMeasured bool) {
 	losses := make([]float64, 0, lossBucketCount)
 	for _, bucket := range g.buckets {
 		if totalBytes := bucket.confirmedBytes + bucket.lostBytes; totalBytes >= minBucketBytes {
@@ -79,13 +81,18 @@ func (g *GatewayLink) computeMedianLoss() float64 {
 		}
 	}
 	if len(losses) < minLossBucketCount {
-		return 0
+		return 0, false
 	}
 	slices.Sort(losses)
-	return losses[(len(losses)-1)/2]
+	return losses[(len(losses)-1)/2], true
 }
 
-func (g *GatewayLink) finishRound(loss float64, sentRate wire.Rate) {
+func (g *GatewayLink) finishRound(sentRate wire.Rate) {
+	loss, isMeasured := g.computeMedianLoss()
+	if isMeasured && g.phase != linkTrial {
+		// A trial above the link's rate takes its overflow for random loss, which a round with less loss refutes.
+		g.randomLoss = min(g.randomLoss, (g.randomLoss+loss)/2)
+	}
 	switch {
 	case g.phase == linkTrial && loss > g.randomLoss*2/3:
 		*g = GatewayLink{randomLoss: loss}
@@ -97,13 +104,16 @@ func (g *GatewayLink) finishRound(loss float64, sentRate wire.Rate) {
 		// Bursts concentrate the loss on a few sessions, so the median is about half of the mean.
 		g.lowerLimit(sentRate.Scale(1 - min(2*(loss-g.randomLoss), 0.5)))
 	case g.phase == linkLimited && loss <= g.randomLoss+excessLoss:
-		g.hasIncreased, g.randomLoss = true, min(g.randomLoss, (g.randomLoss+loss)/2)
+		g.hasIncreased = true
 		g.limit += g.limit.Scale(limitStep) + max((g.saturatedRate-g.limit).Scale(returnGain), (g.limit-g.saturatedRate).Scale(departureGain))
 	case g.phase != linkLimited && loss <= max(trialLoss, g.randomLoss*3/2):
-		g.phase, g.randomLoss = linkUnlimited, max(g.randomLoss-limitStep, min(g.randomLoss, loss))
+		g.phase = linkUnlimited
 	case g.phase == linkUnlimited:
-		g.phase = linkLossy
+		g.phase, g.lossyRate = linkLossy, sentRate
 	default:
+		if g.phase == linkLossy {
+			sentRate = min(sentRate, g.lossyRate)
+		}
 		g.phase, g.randomLoss = linkTrial, loss
 		g.lowerLimit(sentRate.Scale(1 - min(loss, 0.5)))
 	}
