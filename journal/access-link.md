@@ -69,6 +69,8 @@ Shorter heartbeats then failed a seed of that test, but 6 of 120 seeds failed wi
 | A failed trial's loss counted as random for 30 s, although later rounds had none | Every measured round lowers the random loss | 7 of 120 |
 | Six sessions hashed to fewer than five of 32 counters, so no round was measured. A trial started from a rate that included a burst of resends, and stayed above the link's | 128 counters; the lower rate of the two lossy rounds | 0 of 240, with at most 2.1% loss and 1% fewer datagrams sent |
 
+Without the shorter heartbeats, the result is 0 of 120, with at most 2.6% loss.
+
 Common delay, common loss, the pacing penalty and the congestion period are now one type, and the per-relay delay flags are gone. Input lag, common jitter and the impairment detector remain separate.
 
 ## Mechanisms that were candidates for deletion

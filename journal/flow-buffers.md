@@ -112,3 +112,14 @@ With `81d8040`, the mutation check's unmutated `endings` run had a goodput of 0.
 Virtual time has no kernel sockets, so the only cause could be the removed limit on a flow's first read. It lost no data: without cancelled uploads, both builds reach exactly 1.
 A cancelling application aborts once the sender has *read* its bytes, and those that are still unsent count as offered. A larger read makes the abort earlier.
 The limit stays, and the ratio is 0.9528 again. Cancelled uploads use up 94% of that criterion's margin.
+
+Three alternating runs of `cost-flow` at a raised priority, in Gbit/s. The load average fell from 132 to 45.
+
+| SOCKS5 | `327d0ea` | With the clamp |
+|---|---|---|
+| Download on a new session | 2.33, 3.06, 2.82 | 1.84, 2.80, 2.49 |
+| Upload | 2.58, 3.35, 3.32 | 1.75, 2.98, 2.99 |
+| Download, warm | 3.27, 4.13, 4.02 | 2.99, 3.73, 4.18 |
+| Upload, warm | 3.36, 3.97, 3.90 | 2.45, 3.10, 3.93 |
+
+A new session needs about a second to reach its rate. On a busy machine a warm upload has 0.6 to 0.8 times the old rate, with the sender's core 73% busy and no more resends; the profiles show no single cause.

@@ -30,3 +30,8 @@ open and writes the reply itself, and connections beyond the descriptor budget w
 ## Normal endings
 
 Eight Chromium page loads over HTTPS: 128 flows, 52 reset by an endpoint, none counted as broken. Before, every reset was.
+
+## Odd messages, directly and through the proxy
+
+28 odd responses went to curl, GNU wget, BusyBox wget and Python's urllib both ways. A chunk size followed by text without a space (`4z`) worked only directly, and is now accepted.
+The size `0x4` is still an error: curl rejects it, and clients that disagree on a body's end could take its rest for another origin's response. Requests with an empty or invalid `Content-Length` get 400 for the same reason.

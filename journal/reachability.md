@@ -53,8 +53,28 @@ Relays' clocks are unreliable, and the gateway must not see the address. The rel
 
 ## Routers that accept unsolicited input
 
-Through nftables, a user with only cone relays connects in a few seconds. Where the relay's router has an accepting input chain, the whole test took 17 to 48 s, and timed out in one of seven runs.
-It is not part of the test suite.
+While the sender's ports opened first, the test through nftables took 17 to 48 s where the relay's router has an accepting input chain, and timed out in one of seven runs.
+The relay now sends its first 512 probes before any port opens. The case then takes 13 to 14 s with its setup, like the other two, in four of four runs.
+
+## Full public relays
+
+With 5% public relays, these reach their attachment limits. A symmetric user kept two of them, repeated its lookups, and traversed only after 4 s of backlog. Scale 0.3, load ratio 0.5, seed 1:
+
+| Trigger | Failed requests | p99 / ideal | Lookups per user and second | Traversals |
+|---|---|---|---|---|
+| Fewer than two relays | 0.33% | 3.39 | 0.041 | 1,345 |
+| And from 0.25 Mbit/s | 0.27% | 2.92 | 0.038 | 1,376 |
+| And backlogged for 20%, with 8 pairs | 0.20% | 1.80 | 0.029 | 2,281 |
+| And backlogged for 10% | 0.002% | 1.73 | 0.041 | 1,737 |
+| Fewer than four relays | 0.13% | 1.57 | 0.029 | 1,725 |
+| Fewer than six, if busy in the last 30 s | 0.026% | 1.75 | 0.024 | 1,854 |
+| Fewer than six (chosen, where public relays are reserved) | 0 | 1.26 | 0.013 | 2,432 |
+
+Seed 2 passes either way, with 1.30 before and 1.45 after. Ten relays need over twice the traversals of six, and gave no lower p99 at a load ratio of 0.6.
+At that load and scale, two of four seeds still fail, with 0.19 and 0.32%; seed 11 had 0.48% before. Without the condition on reserved relays, an idle user of a small cell would traverse too.
+
+In a failing run, 22% of the traversals failed, nearly all because the relay had used up its probe budget. The sender cannot learn that, and waits 10 s.
+Taking candidates from the end of the weighted order changed nothing. A refusal through the gateway was not built.
 
 ## Port mapping
 

@@ -40,6 +40,13 @@ One relay with one idle sender, over 60 s on loopback, three runs each:
 | Heartbeats per second | 5 | 2 |
 | Voluntary context switches per second | 23.1 to 25.6 | 9.9 to 10.4 |
 
+That misses the half. In [`short-heartbeats`](prototypes/short-heartbeats.diff), a counter of 2 bytes, a send time that counts from the first heartbeat, and fixed fields instead of options give 193 B/s (16.7 MB per day) against 392, and 9.0 to 10.8 switches per second against 23.5 to 24.7.
+With the user's keepalives, the total is 336 B/s against 529, and 354 without that change.
+
+It is not merged. It shifts every relay's timing by microseconds, and in three attempts each time failed another seed of a test that has no margin:
+`TestHostileUserDoesNotDelayOthers` ([cause](relay-queue.md#a-flood-of-uploads)), `TestDownloadsDoNotOverflowTheGatewayLink` ([fixed](access-link.md#the-gateways-link)), and seed 4 of
+`TestRateDropBehindDeepQueuesBreaksNoFlow`. That last test fails 3 of its first 100 seeds with the change (4, 87, 91) and without it (72, 91, 97).
+
 The longer interval alone gave 20.4 switches per second. Most of the rest came from polling the status once a second, which wakes four threads.
 
 The gateway stops scheduling on a quiet relay 560 ms after its last heartbeat instead of 480 ms. Counted from the relay's exit, that is 310 ms on average instead of 380, and 80 ms later at worst (computed).

@@ -53,3 +53,17 @@ That version took the whole delay beyond 44 ms as excess, which lowered goodput 
 
 Four uploaders used only 45 to 53% of such links. One packet takes 20 ms there, which exceeded the threshold of 16 ms, so a queue in the relay's shaper counted as congestion of its link.
 With a threshold of at least one packet they use 58 to 61%. Their rate hints still oscillate. Three seeds of `load-75` at scale 0.32 did not change.
+
+## A flood of uploads
+
+Seed 7000050 of `TestHostileUserDoesNotDelayOthers` was at its limit of 10%: 231 ms against 207 to 211. One user shared most of its relays with the flooder for 6.5 s.
+We blamed the shaper's quantum of one packet, but four packets gave 234 ms, and raised a p95 of `own-bulk` from 0.17 to 0.21 s.
+The cause is the gateway's model. The flood's charges keep the pacer of those relays backlogged, so responses avoid them, although the fair queue would give them half.
+
+| Uploads and heartbeats raise the backlog to at most | p99 beside the flood (ms) | `upload-heavy` p99 / ideal | `upload-overload` goodput |
+|---|---|---|---|
+| 1 s (kept) | 231 | 1.13 | 68% |
+| 40 ms | 220 | 1.22 | 62% |
+| 15 ms | 206 | 1.45 | 51% |
+
+The scenarios are at scale 0.3 with seed 5. Honest uploads need the backlog, so nothing changed. The seed passes since unrelated changes of the window, and the weakness remains.

@@ -33,3 +33,9 @@ The library has no help texts, so `admin.Samples` writes the `lirra_*` metrics, 
 - `lirra service` copies the program, so that a privileged service never runs a file that a user can replace. Settings go into a private file, because units are world-readable.
 - A phone's relay starts paused, and runs only while charging on an unmetered network. An application that forgets `SetConditions` then costs its user nothing.
 - gobind exits with 0 when it skips a declaration. CI searches its output, and a function with an `[]int` parameter made that check fail.
+
+## Memory, measured again
+
+With four downloads at 20 Mbit/s for 30 s and a request for `/metrics` and `/status` each second, the peak is 10.6 to 11.5 MiB on 386 and 12.8 to 13.4 on amd64 (three runs each).
+Nearly the whole program file is resident: 7.0 MiB on 386. The mipsle file is 1 MiB larger, so a router may exceed 12 MiB. The live heap is about 2 MB, half of it the send and receive batches.
+The mipsle program has 8,913,089 bytes and grows in steps of 64 KiB, so the second further step fails the size test.
