@@ -4,6 +4,7 @@ package prefetch
 
 import (
 	"reflect"
+	"runtime"
 	"unsafe"
 )
 
@@ -14,12 +15,8 @@ func LoadValue[T any](value *T) {
 	}
 }
 
-// LoadField prefetches the cache line at offset within *value unless value is nil.
-func LoadField[T any](value *T, offset uintptr) {
-	if value != nil {
-		loadRange(unsafe.Add(unsafe.Pointer(value), offset), 1)
-	}
-}
+// LoadLine prefetches the cache line at which *value starts. value must not be nil.
+func LoadLine[T any](value *T) { loadByte(unsafe.Pointer(value)) }
 
 // LoadPointee is LoadValue for a pointer whose type is not exported. It ignores other values.
 func LoadPointee(pointer any) {
@@ -28,10 +25,11 @@ func LoadPointee(pointer any) {
 	}
 }
 
-// LoadPointeeStart prefetches the first cache line behind pointer, which is a pointer or nil.
-func LoadPointeeStart(pointer any) {
-	if pointer != nil {
-		loadRange(reflect.ValueOf(pointer).UnsafePointer(), 1)
+// LoadInterfaceLine is LoadLine for the pointer in the interface *value, and ignores a nil interface.
+// Package reflect or a method would need a call, which costs a gateway 2% of its CPU time.
+func LoadInterfaceLine[Interface any](value *Interface) {
+	if pointer := (*[2]unsafe.Pointer)(unsafe.Pointer(value))[1]; pointer != nil {
+		loadByte(pointer)
 	}
 }
 
@@ -47,15 +45,15 @@ func GetBytes[T any](value *T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
 
-// loadRange uses ordinary loads, which the processor overlaps. The result only keeps the compiler
-// from removing them, so a concurrent write to the range is harmless.
-//
-//go:noinline
-//go:norace
-func loadRange(address unsafe.Pointer, byteCount uintptr) (sum byte) {
+func loadRange(address unsafe.Pointer, byteCount uintptr) {
 	const cacheLineSize = 64
 	for offset := uintptr(0); offset < byteCount; offset += cacheLineSize {
-		sum += *(*byte)(unsafe.Add(address, offset))
+		loadByte(unsafe.Add(address, offset))
 	}
-	return sum
 }
+
+// loadByte is an ordinary load, which the processor overlaps with others if it is inlined. KeepAlive
+// only keeps the compiler from removing it, so a concurrent write to address is harmless.
+//
+//go:norace
+func loadByte(address unsafe.Pointer) { runtime.KeepAlive(*(*byte)(address)) }

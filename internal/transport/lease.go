@@ -121,8 +121,8 @@ type closingPath struct {
 
 func (t *pathTable) prefetchLeases() {
 	for _, path := range t.paths {
-		prefetch.LoadField(&path.trackedSince, 0)
-		prefetch.LoadField(&path.lease.loss.since, 0)
+		prefetch.LoadLine(&path.trackedSince)
+		prefetch.LoadLine(&path.lease.loss.since)
 	}
 }
 

@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"unsafe"
-
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/prefetch"
 	"lirra.example/lirra/internal/wire"
@@ -11,9 +9,6 @@ import (
 // A gateway's sessions are rarely in the CPU cache, and a miss that waits for another costs about
 // ten times as much as one of many independent misses. This file loads state ahead of its use, one
 // level of pointers at a time (journal/gateway-cpu.md).
-
-// maxPrefetchedFlowCount limits the cost for a session with many flows to its newest ones.
-const maxPrefetchedFlowCount = 8
 
 // Arrival is a packet that Session has not handled yet.
 type Arrival struct {
@@ -29,7 +24,6 @@ func PrefetchForPackets(now machine.Time, arrivals []Arrival) {
 	}
 	for index := range arrivals {
 		arrival, s := &arrivals[index], arrivals[index].Session
-		prefetch.LoadElements(s.getNewestFlows())
 		prefetch.LoadElements(s.receiveCiphers)
 		prefetch.LoadValue(s.rate)
 		if len(arrival.Datagram) >= wire.PacketHeaderSize {
@@ -39,19 +33,12 @@ func PrefetchForPackets(now machine.Time, arrivals []Arrival) {
 	for _, arrival := range arrivals {
 		prefetch.LoadValue(arrival.path)
 		arrival.Session.receiveCiphers.prefetchNewest()
-		for _, flow := range arrival.Session.getNewestFlows() {
-			prefetch.LoadField(flow, unsafe.Offsetof(flow.id))
-		}
 	}
 	for _, arrival := range arrivals {
 		if arrival.path != nil && arrival.path.isPooled() {
 			arrival.path.shared.PrefetchForCharge(now)
 		}
 	}
-}
-
-func (s *Session) getNewestFlows() []*Flow {
-	return s.flows[max(len(s.flows)-maxPrefetchedFlowCount, 0):]
 }
 
 func (c cipherCache) prefetchNewest() {
@@ -63,15 +50,15 @@ func (c cipherCache) prefetchNewest() {
 // prefetchPaths loads the scheduling fields of every path.
 func (s *Session) prefetchPaths() {
 	for _, path := range s.paths {
-		prefetch.LoadField(path, 0)
-		prefetch.LoadField(path, unsafe.Offsetof(path.inFlightBytes))
+		prefetch.LoadLine(path)
+		prefetch.LoadLine(&path.inFlightBytes)
 	}
 }
 
 // prefetchRelays follows prefetchPaths, and loads the pooled state of every path's relay.
 func (s *Session) prefetchRelays() {
 	for _, path := range s.paths {
-		prefetch.LoadField(path.pacer, 0)
-		prefetch.LoadPointeeStart(path.shared)
+		prefetch.LoadLine(path.pacer)
+		prefetch.LoadInterfaceLine(&path.shared)
 	}
 }
