@@ -9,7 +9,7 @@ RFC 9001 (read in the working group's repository), for packets of up to 2^11 byt
 |---|---|---|---|
 | Packets per key | 2^28 (section 6.6 gives 2^23 for packets of any size) | 322 GB: 7.2 hours at 100 Mbit/s, 15 days at 2 Mbit/s | **Exceeded by a default session** |
 | Forgery attempts | 2^57 | 450 years at 10 million per second | No counter needed |
-| Packet numbers of a path | 2^40 | 1.3 PB through one relay | Already guarded; now tested |
+| Packet numbers of a path | 2^32 − 2^24 | 5 TB through one relay | Already guarded; now tested. It was 2^40 until 32-bit numbers [saved memory](gateway-cpu.md#idle-memory) |
 | Path IDs | 2^32 | 136 years at one per second | Unguarded: a wrap would repeat nonces. Now ends the session |
 | Relay control channel (ChaCha20-Poly1305), forgery attempts | 2^36 | 19 hours at a million per second against one registration | Reachable by someone who sees the channel ID and can forge the source address, because a registration has no maximum age. At first left alone; now counted, and the channel then times out. A renewal without the timeout was not built: it would save 6 to 8 s per 19 hours of flooding |
 

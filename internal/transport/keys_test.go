@@ -154,6 +154,17 @@ func TestExhaustedPacketNumbersAreNotReused(t *testing.T) {
 	}
 }
 
+func TestPacketNumbersDoNotWrapAround(t *testing.T) {
+	pair := newTestPair(t)
+	session, path := pair.sender.session, &Path{leaseStart: machine.Never, ID: 1, nextNumber: maxPacketNumber + 1, unpooled: &unpooledState{}}
+	for range 3 {
+		session.sealPacket(pair.now, path, session.beginPacket(path))
+	}
+	if path.nextNumber != maxPacketNumber+1 {
+		t.Errorf("nextNumber of an exhausted path is %d, expected it to remain %d", path.nextNumber, uint32(maxPacketNumber+1))
+	}
+}
+
 func TestExhaustedPathIDsEndTheSession(t *testing.T) {
 	pair := newTestPair(t)
 	pair.runSteps(100, nil)

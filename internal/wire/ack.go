@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 )
 
@@ -56,6 +57,14 @@ func (b *AckBlock) Append(buffer []byte) []byte {
 	return buffer
 }
 
+func (r *Reader) readPacketNumber() PacketNumber {
+	value := r.ReadVarint()
+	if value > math.MaxUint32 {
+		r.Fail()
+	}
+	return PacketNumber(value)
+}
+
 // ReadAckBlock decodes one block into b.
 func (r *Reader) ReadAckBlock(b *AckBlock) {
 	b.Path = ShortPathID(r.ReadUint(2))
@@ -66,7 +75,7 @@ func (r *Reader) ReadAckBlock(b *AckBlock) {
 		r.Fail()
 	}
 	for index := range b.RangeCount {
-		last, length := PacketNumber(r.ReadVarint()), PacketNumber(r.ReadVarint())
+		last, length := r.readPacketNumber(), r.readPacketNumber()
 		if index > 0 {
 			gap, previous := last, b.Ranges[index-1].First
 			if gap == 0 || gap > previous {

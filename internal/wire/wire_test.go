@@ -2,6 +2,7 @@ package wire
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"net/netip"
 	"reflect"
 	"strings"
@@ -68,6 +69,17 @@ func FuzzAckBlock(f *testing.F) {
 			t.Fatalf("decoded %+v, expected %+v", decoded, block)
 		}
 	})
+}
+
+func TestAckBlockRejectsPacketNumbersAbove32Bits(t *testing.T) {
+	const headerSize = 3
+	header := (&AckBlock{RangeCount: 1}).Append(nil)[:headerSize]
+	for number, isValid := range map[uint64]bool{1<<32 - 1: true, 1 << 32: false} {
+		reader := NewReader(append(binary.AppendUvarint(header, number), 0))
+		if reader.ReadAckBlock(&AckBlock{}); (reader.Err() == nil) != isValid {
+			t.Errorf("packet number %d: error is %v, expected validity %t", number, reader.Err(), isValid)
+		}
+	}
 }
 
 func FuzzSignalRoundTrip(f *testing.F) {
