@@ -56,13 +56,17 @@ func (c *Cell) AddRelay(now machine.Time, configuredRate wire.Rate) *Relay {
 }
 
 // RemoveRelay marks a relay as gone. Sessions stop using it at once.
-func (c *Cell) RemoveRelay(relay *Relay) { relay.removed.Store(true) }
+func (c *Cell) RemoveRelay(relay *Relay) {
+	relay.mutex.Lock()
+	defer relay.mutex.Unlock()
+	relay.flags.Or(uint32(flagRemoved))
+}
 
 // Update ages every relay's measurements and returns the cell's totals.
 func (c *Cell) Update(now machine.Time) Totals {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.relays = slices.DeleteFunc(c.relays, func(relay *Relay) bool { return relay.removed.Load() })
+	c.relays = slices.DeleteFunc(c.relays, func(relay *Relay) bool { return relay.hasFlag(flagRemoved) })
 	var totals Totals
 	var attachmentCount, excludedCount int
 	var rttSum time.Duration

@@ -71,7 +71,7 @@ func TestLimitsLearnedInCellCongestionEndWithIt(t *testing.T) {
 			relay.moveActiveUser(c.now, 0)
 		}
 		relay.Pacer.SetRate(relay.ceiling / 4)
-		relay.queueLimit.Store(int64(minQueueLimit))
+		relay.queueLimit.Store(int32(minQueueLimit))
 		c.runFor(3*time.Second, delayedCount)
 		relay.Pacer.SetRate(relay.ceiling)
 		c.runFor(reconnectDuration, 0)

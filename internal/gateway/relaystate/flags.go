@@ -10,13 +10,15 @@ const (
 	flagHasReserve
 	flagFast
 	flagShortQueue
+	// flagRemoved is set for good once the relay has left the cell.
+	flagRemoved
 )
 
 func (r *Relay) hasFlag(flag relayFlags) bool { return relayFlags(r.flags.Load())&flag != 0 }
 
 // publishFlags follows every change of isFast and of the active users.
 func (r *Relay) publishFlags() {
-	var flags relayFlags
+	flags := relayFlags(r.flags.Load()) & flagRemoved
 	userCount := r.users.getCount()
 	if userCount >= r.users.limit {
 		flags |= flagCrowded
