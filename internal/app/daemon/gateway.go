@@ -28,6 +28,8 @@ const (
 	// MaxLoopCount is the largest GatewayConfig.LoopCount.
 	MaxLoopCount        = 256
 	maxDefaultLoopCount = 4
+	// gatewayGCPercent keeps the heap close to its live size. Packets allocate nothing, so collections stay rare.
+	gatewayGCPercent = 10
 	// pushTimeout is how long a gateway stays ready while no directory accepts its table.
 	pushTimeout = 5 * time.Second
 )
@@ -127,7 +129,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		s.loops = append(s.loops, loop)
 	}
 	netio.ReserveProcessors(len(s.loops))
-	debug.SetGCPercent(lifecycle.DataPathGCPercent)
+	debug.SetGCPercent(gatewayGCPercent)
 	endpoints, err := netio.ListenShardedUDP(s.loops, address, netio.ListenConfig{IsServer: true})
 	if err != nil {
 		return address, fmt.Errorf("--listen: %w", err)
