@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"net/netip"
 	"time"
 
@@ -29,9 +31,14 @@ type returnPath struct {
 	route wire.Route
 }
 
+// requestDigest identifies the copies of a handshake request.
+type requestDigest [sha256.Size]byte
+
 // pendingHandshake merges the copies of one request, which arrive through several relays.
 type pendingHandshake struct {
-	request     string
+	digest requestDigest
+	// request and returnPaths are released once there is a response.
+	request     []byte
 	returnPaths []returnPath
 	response    []byte
 	expiresAt   machine.Time
@@ -39,7 +46,7 @@ type pendingHandshake struct {
 
 // handshakeQueue keeps public-key operations off the event loop.
 type handshakeQueue struct {
-	byRequest         map[string]*pendingHandshake
+	byRequest         map[requestDigest]*pendingHandshake
 	waiting, answered []*pendingHandshake
 	waitingByRelay    map[netip.AddrPort]int
 	limits            map[returnPath]machine.TokenBucket
@@ -48,7 +55,7 @@ type handshakeQueue struct {
 
 func newHandshakeQueue() handshakeQueue {
 	return handshakeQueue{
-		byRequest: map[string]*pendingHandshake{}, waitingByRelay: map[netip.AddrPort]int{}, limits: map[returnPath]machine.TokenBucket{},
+		byRequest: map[requestDigest]*pendingHandshake{}, waitingByRelay: map[netip.AddrPort]int{}, limits: map[returnPath]machine.TokenBucket{},
 	}
 }
 
@@ -68,18 +75,18 @@ func (q *handshakeQueue) admit(now machine.Time, relay netip.AddrPort, route wir
 
 func (q *handshakeQueue) expire(now machine.Time) {
 	for len(q.answered) > 0 && now >= q.answered[0].expiresAt {
-		delete(q.byRequest, q.answered[0].request)
+		delete(q.byRequest, q.answered[0].digest)
 		q.answered[0] = nil
 		q.answered = q.answered[1:]
 	}
 }
 
 func (s *shard) handleHandshake(now machine.Time, relay netip.AddrPort, route wire.Route, request []byte) {
-	queue, path := &s.handshakes, returnPath{relay, route}
-	switch pending := queue.byRequest[string(request)]; {
+	queue, path, digest := &s.handshakes, returnPath{relay, route}, requestDigest(sha256.Sum256(request))
+	switch pending := queue.byRequest[digest]; {
 	case pending == nil && len(queue.waiting) < maxWaitingHandshakes && queue.waitingByRelay[relay] < maxWaitingPerRelay:
-		pending = &pendingHandshake{request: string(request), returnPaths: []returnPath{path}}
-		queue.byRequest[pending.request] = pending
+		pending = &pendingHandshake{digest: digest, request: bytes.Clone(request), returnPaths: []returnPath{path}}
+		queue.byRequest[digest] = pending
 		queue.waiting = append(queue.waiting, pending)
 		queue.waitingByRelay[relay]++
 		s.startHandshakes(now)
@@ -117,7 +124,7 @@ func (s *shard) runHandshake(now machine.Time, pending *pendingHandshake) {
 	var acceptance handshake.Acceptance
 	var err error
 	s.host.Offload(func() {
-		acceptance, err = handshake.Respond(gateway.getWallTime(now), gateway.config.Key.Exchange, gateway.manifest.Load(), []byte(pending.request), id, refusal, seed)
+		acceptance, err = handshake.Respond(gateway.getWallTime(now), gateway.config.Key.Exchange, gateway.manifest.Load(), pending.request, id, refusal, seed)
 		clear(seed[:])
 	}, func(now machine.Time) {
 		queue := &s.handshakes
@@ -126,7 +133,7 @@ func (s *shard) runHandshake(now machine.Time, pending *pendingHandshake) {
 		defer acceptance.Keys.Erase()
 		if err != nil || s.sessionsByID[id] != nil {
 			s.totals.Transport.RejectedPackets++
-			delete(queue.byRequest, pending.request)
+			delete(queue.byRequest, pending.digest)
 			return
 		}
 		s.totals.HandshakeCount++
@@ -138,6 +145,7 @@ func (s *shard) runHandshake(now machine.Time, pending *pendingHandshake) {
 		for _, path := range pending.returnPaths {
 			s.sendHandshakeResponse(path, pending.response)
 		}
+		pending.request, pending.returnPaths = nil, nil
 	})
 }
 
