@@ -26,14 +26,14 @@ type tcpSocket struct {
 	descriptor
 	loop    *Loop
 	handler machine.SocketHandler
-	// pendingEvents occurred while there was no handler.
-	pendingEvents machine.SocketEvents
 	// err is the first fatal error. The kernel reports a reset only once, and read
 	// returns EOF afterward, which err then replaces.
 	err     error
 	buffers kernelBuffers
 	// finishDial is not nil until connect has completed.
 	finishDial func(err error)
+	// pendingEvents occurred while there was no handler.
+	pendingEvents machine.SocketEvents
 	// hasUrgentData means that a read can stop at an urgent mark with data remaining.
 	hasUrgentData bool
 	writeClosed   bool
