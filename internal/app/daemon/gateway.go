@@ -29,7 +29,7 @@ const (
 	MaxLoopCount        = 256
 	maxDefaultLoopCount = 4
 	// gatewayGCPercent keeps the heap close to its live size. Packets allocate nothing, so collections stay rare.
-	gatewayGCPercent = 10
+	gatewayGCPercent = 8
 	// pushTimeout is how long a gateway stays ready while no directory accepts its table.
 	pushTimeout = 5 * time.Second
 )
