@@ -60,7 +60,7 @@ func (s *Session) applyPathEvent(now machine.Time, path *Path, event pathEvent) 
 		s.abandonOutstanding(now, path)
 	}
 	if path.state == pathActive {
-		path.streak.recordRecovery()
+		path.history.streak.recordRecovery()
 		path.probes = probeSchedule{lastAt: path.probes.lastAt}
 		s.resumeTransmission(now)
 	}

@@ -80,7 +80,7 @@ func TestBothEndsStayWithinTheAllowanceWithoutAnEviction(t *testing.T) {
 			for start := pair.now; pair.now.Sub(start) < time.Minute; pair.now = pair.now.Add(100 * time.Millisecond) {
 				for index, end := range ends {
 					path := end.session.paths[0]
-					path.streak, path.window = lossStreak{}, congestion.NewWindow()
+					path.history.streak, path.window = lossStreak{}, congestion.NewWindow()
 					end.session.RestartProbes(pair.now, path)
 					end.session.Advance(pair.now)
 					pair.deliver(end, ends[1-index], func(datagram []byte) {
@@ -122,10 +122,14 @@ func TestProbeRateIsBoundedWhileAllPathsFail(t *testing.T) {
 }
 
 func TestCommonLossNeedsMoreLostProbes(t *testing.T) {
-	for lossFraction, expectedCount := range map[float32]int32{0: maxProbeCount, 0.15: maxProbeCount, 0.5: 10} {
-		monitor := pathMonitor{loss: commonLoss{100 * lossFraction, 100}}
-		if monitor.hasFailed(&probeSchedule{count: expectedCount - 1}) || !monitor.hasFailed(&probeSchedule{count: expectedCount}) {
-			t.Errorf("at a loss of %v a path does not fail after exactly %d probes", lossFraction, expectedCount)
+	// Each value of lostBits is the history of the other path: no loss, 3%, 16% and 50%.
+	for lostBits, expectedCount := range map[uint32]int32{0: maxProbeCount, 0b10: 5, 0b1010101010: 10, 0xaaaaaaaa: 41} {
+		var session Session
+		path := &Path{probes: probeSchedule{count: expectedCount - 1}}
+		session.paths = []*Path{path, {history: lossHistory{lostBits: lostBits, count: lossHistorySize}}}
+		hasFailedEarly := session.hasLostProbes(path)
+		if path.probes.count++; hasFailedEarly || !session.hasLostProbes(path) {
+			t.Errorf("with lostBits = %b a path does not fail after exactly %d probes", lostBits, expectedCount)
 		}
 	}
 }

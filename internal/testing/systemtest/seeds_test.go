@@ -9,18 +9,19 @@ import (
 
 // regressionSeeds lists, by top-level test, the seeds that once failed. runSeeds adds them to the default ones.
 var regressionSeeds = map[string][]uint64{
-	"TestAllPathsRecoverAfterBufferedOutage":     {7000027},
-	"TestDegradedGatewayKeepsThePromises":        {1142, 1369},
-	"TestDegradedGatewayWithBlackholes":          {2910, 2989, 109210, 311942, 5018227},
-	"TestDegradedGatewayWithLocalOutages":        {1081, 2952, 5303, 102658, 5009453},
-	"TestDegradedGatewayWithLowSizeThresholds":   {179, 180, 1542, 2087, 10057, 105352, 311480, 5011892, 5012083, 5015606, 5015616},
-	"TestDownloadsDoNotOverflowTheGatewayLink":   {13, 51, 115},
-	"TestHostileUserDoesNotDelayOthers":          {7000050},
-	"TestTransferSurvivesALongerRoute":           {7, 84},
-	"TestPauseOfBusiestRelay":                    {3009891},
-	"TestRandomFaults":                           {900, 1001, 9843, 12453},
-	"TestSlowLinkStartsItsFailoverWithTheOutage": {7100594},
-	"TestSparseLossOnSlowLinkEvictsNoRelay":      {7000181},
+	"TestAllPathsRecoverAfterBufferedOutage":        {7000027},
+	"TestDegradedGatewayKeepsThePromises":           {1142, 1369},
+	"TestDegradedGatewayWithBlackholes":             {2910, 2989, 109210, 311942, 5018227, 9015720},
+	"TestDegradedGatewayWithLocalOutages":           {1081, 2952, 5303, 102658, 5009453},
+	"TestDegradedGatewayWithLowSizeThresholds":      {179, 180, 1542, 2087, 10057, 105352, 311480, 5011892, 5012083, 5015606, 5015616},
+	"TestDownloadsDoNotOverflowTheGatewayLink":      {13, 51, 115},
+	"TestHostileUserDoesNotDelayOthers":             {7000050},
+	"TestLongRoundTripBreaksNoFlowAndEvictsNoRelay": {310267},
+	"TestPauseOfBusiestRelay":                       {3009891},
+	"TestRandomFaults":                              {900, 1001, 9843, 12453, 9016877},
+	"TestSlowLinkStartsItsFailoverWithTheOutage":    {7100594},
+	"TestSparseLossOnSlowLinkEvictsNoRelay":         {7000181},
+	"TestTransferSurvivesALongerRoute":              {7, 84},
 }
 
 // runSeeds runs test as one parallel subtest per seed. In short mode it uses a tenth of defaultCount.
