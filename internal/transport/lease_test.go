@@ -209,3 +209,44 @@ func TestBunchedProbesGetOneEcho(t *testing.T) {
 		}
 	}
 }
+
+// The relay may begin to drop with a response that the gateway sends late, and no acknowledgment covers it.
+func TestUnansweredHandshakeHoldsTheLeaseForTheReorderDelay(t *testing.T) {
+	for responseCount, expectedHold := range map[int]bool{1: true, 2: false} {
+		pair := newIdlePair(t)
+		sender, _ := pair.getSenderPath()
+		var budget RelayBudget
+		budget.TakeHandshake(pair.now, 200)
+		budget.TakeHandshake(pair.now, 200)
+		for range responseCount {
+			budget.RecordHandshakeResponse()
+		}
+		path := sender.AddPath(pair.now, 1, relayAddress, 0, &budget)
+		pair.runSteps(int((maxReorderDelay - time.Second).Milliseconds()), nil)
+		age := pair.now.Sub(path.getUnvalidatedSince(pair.now))
+		if !path.IsHealthy() || age > time.Second != expectedHold {
+			t.Errorf("%d responses: IsHealthy = %t, and the oldest unvalidated packet is %v old", responseCount, path.IsHealthy(), age)
+		}
+		if pair.runSteps(int(maxReorderDelay.Milliseconds()), nil); !path.IsHealthy() || budget.inherited.size != 0 {
+			t.Errorf("%d responses: IsHealthy = %t and inherited = %+v, expected true and none", responseCount, path.IsHealthy(), budget.inherited)
+		}
+	}
+}
+
+// A gateway that has not heard of a path's end sends on it until its lease expires.
+func TestPathThatEndedInAnOutageHoldsTheNextLease(t *testing.T) {
+	pair := newIdlePair(t)
+	sender, path := pair.getSenderPath()
+	sender.startOutage(pair.now)
+	sender.RemovePath(pair.now, path)
+	path = sender.AddPath(pair.now, 1, relayAddress, 0, &pair.budget)
+	for _, step := range []struct {
+		duration     time.Duration
+		expectedSize int32
+	}{{leaseDuration, congestion.PacketSize}, {3 * maxReorderDelay, 0}} {
+		if pair.runSteps(int(step.duration.Milliseconds()), nil); !path.IsHealthy() || pair.budget.inherited.size != step.expectedSize {
+			t.Fatalf("after %v more, IsHealthy = %t and inherited = %+v, expected true and a size of %d",
+				step.duration, path.IsHealthy(), pair.budget.inherited, step.expectedSize)
+		}
+	}
+}

@@ -263,3 +263,25 @@ func TestRepairSymbolIsNoTailWhileTheSocketHasMore(t *testing.T) {
 		t.Errorf("tailOffset = %d after the symbol, expected 0", receive.tailOffset)
 	}
 }
+
+// The confirmation restarts the sender's stall timer, so it may precede the write only if the origin has just had bytes.
+func TestGatewayPostponesAWriteOnlyAfterRecentProgress(t *testing.T) {
+	for _, gap := range []time.Duration{maxUnwrittenAge / 2, maxUnwrittenAge} {
+		pair := newIdlePair(t)
+		socket, offset := &pair.gateway.socket, wire.Offset(0)
+		sendSegment := func() {
+			segment := wire.Segment{Offset: offset, Data: make([]byte, 1000)}
+			pair.gateway.session.handleSegment(pair.now, pair.gateway.session.paths[0], segment, false)
+			pair.gateway.session.Advance(pair.now)
+			offset += 1000
+		}
+		for offset < minWriteSize {
+			sendSegment()
+		}
+		pair.now = pair.now.Add(gap)
+		sendSegment()
+		if isWritten := socket.writtenBytes == int(offset); isWritten != (gap == maxUnwrittenAge) {
+			t.Errorf("after a gap of %v, %d of %d bytes are written", gap, socket.writtenBytes, offset)
+		}
+	}
+}

@@ -141,3 +141,14 @@ func TestLongRoundTripBreaksNoFlowAndEvictsNoRelay(t *testing.T) {
 		user.expectNoEviction()
 	})
 }
+
+// A resend would follow only after two round trips, but an unconfirmed FIN is announced every second.
+func TestLostFINOnSlowLinkIsRepeatedEverySecond(t *testing.T) {
+	cluster{}.runSlowLinkTest(t, 2*time.Second, func(n *network, idle *flow, _ func()) {
+		const lossDuration = 1500 * time.Millisecond
+		idle.user.outboundDownUntil = n.world.Now().Add(lossDuration)
+		idle.client.staysOpen = false
+		idle.client.transferBytes()
+		idle.waitUntil(lossDuration+time.Second+2*time.Second, "the origin's EOF", func() bool { return idle.origin.hasEOF })
+	})
+}
