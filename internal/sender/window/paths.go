@@ -25,15 +25,15 @@ func (w *Window) SetSession(now machine.Time, session *transport.SenderSession) 
 }
 
 // startRestoringPaths adds a session's first paths and keeps the NAT mappings of the members that must wait.
-// It retires those that the reconnect attached, because an attachment that the gateway has never used expires early.
+// An attachment that the gateway has never used expires early, so those of the reconnect are renewed or retired.
 func (w *Window) startRestoringPaths(now machine.Time) {
 	w.restorePaths(now)
 	for _, member := range slices.Backward(w.members) {
-		switch {
-		case !member.isAttached || member.path != nil:
-		case member.joinedAt >= w.reconnect.since:
+		switch isUnused := member.joinedAt >= w.reconnect.since; {
+		case !member.isAttached:
+		case member.path == nil && isUnused:
 			w.returnToCache(now, member)
-		default:
+		case member.path == nil, isUnused && now.Sub(member.receiptAt) >= receiptValidity:
 			w.sendSignal(member, wire.Signal{Type: wire.TypeReceiptRequest})
 		}
 	}
