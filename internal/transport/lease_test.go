@@ -250,3 +250,22 @@ func TestPathThatEndedInAnOutageHoldsTheNextLease(t *testing.T) {
 		}
 	}
 }
+
+func TestUnansweredProbesLateInTheLeaseUseHalfOfTheAllowance(t *testing.T) {
+	pair := newIdlePair(t)
+	sender, path := pair.getSenderPath()
+	pair.dropLargePacket()
+	// The large packet is forgotten without an answer, as after probeRetention.
+	sender.discardOlderThan(pair.now, path, machine.Never)
+	sender.applyPathEvent(pair.now, path, eventOverdue)
+	pair.now = pair.now.Add(baseDataAge)
+	for end := pair.now.Add(leaseDuration - baseDataAge); pair.now < end; pair.now = pair.now.Add(10 * time.Millisecond) {
+		if pair.now >= path.probes.nextAt {
+			sender.probePath(pair.now, path)
+		}
+	}
+	sentBytes, limit := len(pair.sender.sent), smallPacketSize+(allowanceRate/2).GetByteCount(leaseDuration-baseDataAge)
+	if sentBytes == 0 || sentBytes > limit {
+		t.Errorf("the probes have %d bytes, expected 1 to %d", sentBytes, limit)
+	}
+}
