@@ -91,14 +91,19 @@ func (t *RelayTable) addEviction(now machine.Time, gateway wire.GatewayID, relay
 }
 
 // isQuarantined excepts a relay that only detached or was silent while the window has no others,
-// and one that detached to join this cell. Such a relay still gets no data before its revalidation.
+// one that detached to join this cell, and any if needsLastResort holds. Such a relay still gets no data before its revalidation.
 func (w *Window) isQuarantined(now machine.Time, relay wire.RelayID) bool {
 	switch record := w.Relays.findRecord(relay); {
 	case record == nil, record.reason == wire.PathDetached && (record.gateway != w.gateway || w.GetReconnectDuration(now) >= reconnectLookupDelay):
 		return false
-	case record.wasAbsent && w.lacksCandidates(now):
+	case record.wasAbsent && w.lacksCandidates(now), w.needsLastResort(now):
 		return record.isQuarantined(now, shortQuarantine)
 	default:
 		return record.isQuarantined(now, initialQuarantine)
 	}
+}
+
+// needsLastResort reports whether all members have exited, and the rest of a small cell has not replaced them in time.
+func (w *Window) needsLastResort(now machine.Time) bool {
+	return !w.cache.isSample && w.GetReconnectDuration(now) >= reconnectLookupDelay && w.hasLostAllMembers() && !w.isReconnectUnanswered(now)
 }

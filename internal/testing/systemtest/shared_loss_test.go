@@ -77,3 +77,21 @@ func TestSharedLossEvictsAtMostOneRelay(t *testing.T) {
 		})
 	}
 }
+
+// A verdict can be wrong, and a revalidation keeps the eviction bound if it was right.
+func TestQuarantinedRelaysReplaceADeadWindow(t *testing.T) {
+	const evictedCount = 4
+	cluster{behavior: dropEverything, relayCount: 10, relayRate: 500 * wire.Kbit}.runTransferTest(t, 10_000_000, func(n *network, f *flow) {
+		evicted := n.relays[:evictedCount]
+		for _, r := range evicted {
+			r.isHostile = true
+		}
+		for _, r := range evicted {
+			n.waitUntil(maxEviction, "the eviction as blackhole", func() bool { return f.user.findEvictionReason(r) == "blackhole" })
+			r.isHostile = false
+		}
+		n.world.RunFor(drawBetween(n, maxEviction, maxEviction+5*time.Second))
+		f.user.killWindowRelays()
+		f.expectSuccess(2 * time.Minute).expectGapAtMost(5 * time.Second)
+	})
+}
