@@ -269,3 +269,19 @@ func TestUnansweredProbesLateInTheLeaseUseHalfOfTheAllowance(t *testing.T) {
 		t.Errorf("the probes have %d bytes, expected 1 to %d", sentBytes, limit)
 	}
 }
+
+func TestKeepaliveInFlightDoesNotPostponeARecheck(t *testing.T) {
+	pair := newIdlePair(t)
+	sender, path := pair.getSenderPath()
+	path.lease.loss.add(pair.now, pair.now, congestion.PacketSize)
+	pair.runSteps(int((maxReorderDelay - time.Second).Milliseconds()), nil)
+	pair.now = pair.now.Add(time.Second)
+	sender.sendKeepalive(pair.now)
+	pair.sender.dropSentPackets()
+	for range 2 {
+		sender.recheckPaths(pair.now)
+	}
+	if sizes := pair.sender.sentSizes; len(sizes) != 1 || sizes[0] != wire.MaxDatagramSize {
+		t.Errorf("the rechecks sent packets of %v bytes, expected one of %d", sizes, wire.MaxDatagramSize)
+	}
+}
