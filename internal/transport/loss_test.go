@@ -29,11 +29,11 @@ func TestBlackholeDoesNotRaiseTheSharedLoss(t *testing.T) {
 	monitor.recordOutcome(&path, large, false)
 	path.lease.loss.recordLost(large)
 	monitor.recordOutcome(&path, small, true)
-	afterSmall := table.getSharedLoss(nil)
-	if monitor.recordOutcome(&path, large, true); afterSmall != 0 || table.getSharedLoss(nil) != 0.75 {
-		t.Errorf("the loss is %v after a small confirmation and %v after a large one, expected 0 and 0.75", afterSmall, table.getSharedLoss(nil))
+	afterSmall := table.getSharedLoss(nil, 0)
+	if monitor.recordOutcome(&path, large, true); afterSmall != 0 || table.getSharedLoss(nil, 0) != 0.75 {
+		t.Errorf("the loss is %v after a small confirmation and %v after a large one, expected 0 and 0.75", afterSmall, table.getSharedLoss(nil, 0))
 	}
-	if own := table.getSharedLoss(&path); own != 0 {
+	if own := table.getSharedLoss(&path, 0); own != 0 {
 		t.Errorf("the loss without the only path is %v, expected 0", own)
 	}
 }
@@ -49,6 +49,17 @@ func TestUnlikelyLossDependsOnTheSharedLoss(t *testing.T) {
 	} {
 		if result := isUnlikelyLoss(test.lostCount, test.count, test.sharedLoss); result != test.expected {
 			t.Errorf("%+v: the result is %t", test, result)
+		}
+	}
+}
+
+func TestPersistentLossNeedsOtherPathsThatDeliver(t *testing.T) {
+	for otherCount, expected := range map[uint8]bool{0: false, lossHistorySize / 2: false, lossHistorySize: true} {
+		var session Session
+		path := &Path{state: pathSuspect, history: lossHistory{0xaaaaaaaa, lossHistorySize, lossStreak{recoveryCount: maxStreakRecoveries}}}
+		session.paths = []*Path{path, {history: lossHistory{count: otherCount}}}
+		if result := session.hasPersistentLoss(path); result != expected {
+			t.Errorf("the result is %t beside %d confirmed packets of another path", result, otherCount)
 		}
 	}
 }
