@@ -38,8 +38,13 @@ type pathLease struct {
 	// inherited points to that of the relay's RelayBudget. It is nil at a gateway.
 	inherited *unresolvedLoss
 	loss      unresolvedLoss
-	// lastLargeAt is the send time of the last packet above smallPacketSize.
+	// lastLargeAt is the send time of the last packet above smallPacketSize, plus its possible delay beyond maxDelayVariation.
 	lastLargeAt machine.Time
+}
+
+// recordLargePacket counts a packet that leaves at a round trip of rtt. If that delay ends, the next one arrives up to rtt sooner.
+func (l *pathLease) recordLargePacket(now machine.Time, rtt time.Duration) {
+	l.lastLargeAt = max(l.lastLargeAt, now.Add(min(max(rtt-maxDelayVariation, 0), maxDelayVariation)))
 }
 
 func (l *pathLease) getInherited() unresolvedLoss {

@@ -285,3 +285,15 @@ func TestKeepaliveInFlightDoesNotPostponeARecheck(t *testing.T) {
 		t.Errorf("the rechecks sent packets of %v bytes, expected one of %d", sizes, wire.MaxDatagramSize)
 	}
 }
+
+func TestLargeProbeWaitsLongerAfterAPacketWithExcessiveDelay(t *testing.T) {
+	const lastLossTime, excessDelay = 5 * time.Second, 2 * time.Second
+	pair := newIdlePair(t)
+	pair.dropLargePacket()
+	pair.now = pair.now.Add(lastLossTime)
+	pair.sender.session.rate.commonRTT.latest = maxDelayVariation + excessDelay
+	pair.dropLargePacket()
+	pair.now = pair.now.Add(leaseDuration - lastLossTime)
+	pair.expectLargePackets(t, lastLossTime+excessDelay+revalidationRate.GetDuration(congestion.PacketSize)-leaseDuration, 0)
+	pair.expectLargePackets(t, time.Second, 1)
+}
