@@ -123,3 +123,4 @@ Three alternating runs of `cost-flow` at a raised priority, in Gbit/s. The load 
 | Upload, warm | 3.36, 3.97, 3.90 | 2.45, 3.10, 3.93 |
 
 A new session needs about a second to reach its rate. On a busy machine a warm upload has 0.6 to 0.8 times the old rate, with the sender's core 73% busy and no more resends; the profiles show no single cause.
+At `d434864` and the default priority, with a load average of 60 to 140, a new session gave 1.90 to 2.01 down and 1.58 to 1.95 up, against 2.09 to 2.41 and 2.23 to 2.39. Warm, it gave 2.36 to 3.27 and 1.99 to 2.28, against 3.02 to 3.16 and 2.92 to 3.21.
