@@ -114,3 +114,22 @@ earlier range. The p99 missed its 10 ms in that one run (11 and 12 ms, against m
 The code grew. The sender's `routing.go` had 195 lines, and the four files that replace it have 490, plus 165 for regions. Ranking, rotation and the hold-down are gone, but the
 standby, moved opens and lookups without a gateway are new. We tried to delete two more rules. Without polling a small cell for a dead gateway's relays, the window stayed short after a failover.
 Without waiting for a sign of the local link, a sender with a round trip of 2.5 s made needless lookups.
+
+## A lost region, again
+
+Virtual time does not reproduce the failures of the run at scale 10: `region-lost-ipv4.toml` passes at scale 0.5 with six gateways. Traces of the cells show two imbalances that may explain them.
+The runs below shorten that scenario, with one seed each. Their drain of 10 s fails long polls, which we first mistook for a reproduction, so only the pressures count. Refusals start at 1.
+
+**After the loss,** relays spread evenly, but users went to the cells with headroom. With 12 gateways at scale 1, the five nearest cells had 254 to 670 users.
+A failover's lookup now ignores headroom (`0ffd9f1`), which gives 438 to 566. The highest pressure among them was 0.75 in both runs, because two were overloaded before.
+
+**After the return,** the donors give back all relays and keep the streams.
+
+| Donor's rule | 12 gateways, scale 1: donors' mean; returned cells' mean, about 50 s later | 3 gateways, scale 0.7: main donor; returned cell, 30 to 60 s later |
+|---|---|---|
+| Pause while the target's headroom leads by 0.5 | 0.60; 0.33 | 0.33 to 0.50; 0.11 to 0.19 |
+| Pause without headroom, while the target has some and is less utilized (`0ffd9f1`) | 0.71; 0.15 | Not run |
+| The same from half of the target's share on, whatever its headroom, and refilled cells give nothing ([refill-by-load.diff](prototypes/refill-by-load.diff)) | 0.35; 0.49 | 0.06 to 0.26; 0.13 to 0.26 |
+
+The merged rule gains nothing: returning users overshoot, the target loses its headroom, and the donors resume. With the prototype, timeouts fell from 17 to 3 in the large cells, but were 166 against 148 in the small ones.
+It passes the registry's tests and `gateway-killed.toml` (balance 0.87). It has not run the whole test suite or `half-gateways-killed.toml`.

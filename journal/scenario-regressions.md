@@ -1,6 +1,6 @@
 # Scenarios that regressed after `327d0ea`
 
-Figures are single runs of `lirra-fleet simulate --scale 0.3 --seed 1` unless noted. No change below was adopted.
+Figures are single runs of `lirra-fleet simulate --scale 0.3 --seed 1` unless noted. Only the last section has changes that were adopted.
 
 ## The sweep
 
@@ -62,3 +62,35 @@ Two new combinations of field conditions kept every promise. `second-fleet` with
 | `idle-or-dead` | 161 B/s; peak lookups 0.059 |
 | `own-bulk` | 0.26 s |
 | `peak` | Passes, with a p99 of 1.05 times the ideal |
+
+## Later changes
+
+Each row includes those above it. They ran while other changes to the transport were merged, so small differences cannot be attributed.
+
+| Change | `flash-crowd`: p99 (s); mean and peak lookups | `idle-or-dead`: bytes/s; peak lookups |
+|---|---|---|
+| None (`6f7d163`) | 7.10; 0.0111, 0.076 | 158; 0.058 |
+| Fast relays are offered to 2% of the users per second, and only for an open since the last scarcity (`47a9b29`) | 6.89; **0.00332**, 0.025 | 163; 0.022 |
+| An idle window shrinks to 8 (`b88799e`) | At scale 1: **8.25**; **0.00344**, 0.022 | 142; 0.023 |
+| Not merged: the open must precede the previous status ([refill-by-load.diff](prototypes/refill-by-load.diff)) | 6.96; 0.00299, 0.023 | Not run |
+
+- Offering only to repeated opens was rejected without a run: a user of `flash-crowd` opens about as often as one of `peak`. Only the cell's scarcity tells them apart.
+- A trace of idle users showed 13% more attaches than at `327d0ea`, more introductions and larger acknowledgments. The smaller idle window compensates for these and does not remove them. The p99 of `peak` was 1.05 times the ideal before and 1.06 after.
+- Over 450 s of `peak`, busy senders' refreshes cause about 0.0022 lookups per user and second, and offers 0.0011. We had blamed only the offers.
+- `hostile/start-time` swallows 0.29% at `327d0ea`, 0.56% at `6f7d163` and 0.49% without offers of fast relays. The cause of the rest is unknown.
+- With the prototype, `gateway-partitioned`, `gateway-killed` and `second-fleet` (0.07% failed) passed their derived criteria, and `herding` reached 87.9%. No change addressed the first or the third.
+
+### Ablations of the sender
+
+| Removed | Result |
+|---|---|
+| A busy sender's refresh | Bulk downloads on `peak` fall from 4.2 to 2.7 Mbit/s, and the page p99 rises from 2.0 to 3.3 s |
+| Four redraws after a refresh | Bulk downloads fall from 4.3 to 4.0 Mbit/s |
+| `isSampleFresh`; waiting for a sign of the link | Each fails `TestSenderConnectsAtRoundTripTimeOfSeconds` |
+| `repeatLostIntroductions`; `HandleAddressChange` | Each fails tests of address changes |
+| The shorter timeout after a lost session | `TestFailoverAtLongRoundTrips` fails |
+| Suspending lookups during a gateway's fault | `TestFailoverCostsOneSpreadDirectoryRequestPerUser` fails |
+| `isReconnectUnanswered`, with retrying dead relays from a small cell's cache | 3 failures in about 5,100 runs of outage tests, against 2. All are `TestIdleFlowSurvivesSystemSuspend`. Starvation on real sockets, for which the first exists, was not run |
+| `shortLookupInterval`, `LookupBackoff`, `estimateRTTWithoutUDP`, `MessageSaturated` | No system test fails. Their own cases were not measured |
+
+Nothing was deleted. The last two rows are the candidates.
