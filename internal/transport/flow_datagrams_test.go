@@ -35,3 +35,21 @@ func TestGatewayExpiresDatagramsWithoutFurtherInput(t *testing.T) {
 		t.Errorf("the gateway holds %d bytes of expired datagrams", flow.send.heldBytes)
 	}
 }
+
+func TestUnconfirmedEndOfDatagramsStallsDespiteSocketEvents(t *testing.T) {
+	s := newScriptedSession(t, nil)
+	flow := s.openFlow(wire.NetworkUDP)
+	s.runFor(time.Second, 0)
+	flow.acceptOpen(s.now)
+	s.runFor(time.Second, 0)
+	flow.sockets[0].hasEOF, flow.sockets[1].hasEOF = true, true
+	flow.sockets[1].sendEvents(s.now)
+	s.runFor(time.Second, 0)
+	for range 10 {
+		flow.sockets[0].sendEvents(s.now)
+		s.runFor(time.Second, 3)
+	}
+	if reason := flow.ends[0].reason; reason != wire.ReasonStalled {
+		t.Errorf("reason = %v after 10 s without a confirmation, expected %v", reason, wire.ReasonStalled)
+	}
+}

@@ -238,6 +238,8 @@ func (s *scriptedSession) finishFlows() {
 				flow.sockets[index].sendEvents(s.now)
 			}
 		}
+		// Nothing replaces failed paths here. Like a sender's link test, this ends a session that has lost them all.
+		s.sender.session.role.(*SenderSession).RecordLocalLink(s.now)
 		s.runFor(time.Second, 0)
 	}
 	if reason := s.sender.session.closeReason; reason == wire.ReasonProtocolViolation || s.gateway.session.closeReason == wire.ReasonProtocolViolation {
