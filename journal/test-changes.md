@@ -263,8 +263,8 @@ or the edited unit tests between `327d0ea` and `02791e0`, which the previous rev
 |---|---|
 | Both `TestFieldConditions` tests run 20 seeds, although later seeds are known to fail | **Rejected, and still open.** The failing seeds belong in CI |
 | The traversal case "accepting input chain" was removed because it failed | Rejected. `6496082` restores it unchanged, with a fix |
-| `TestPrivateNames` and `TestQueryOmitsDeniedAddresses` became one test (`62cd5e9`) | **Weaker, and still open.** It lacks A records, IPv6 reverse names, `.local` and the public reverse names that must pass |
-| `gateway-failover.toml` lost an advisory limit on lookups (`0835842`) | **Weaker**, without a replacement. The metric counted attempts that reached no directory |
+| `TestPrivateNames` and `TestQueryOmitsDeniedAddresses` became one test (`62cd5e9`) | **Weaker.** It lacked A records, IPv6 reverse names, `.local` and the public reverse names that must pass. `a1e1c13` restores every case |
+| `gateway-failover.toml` lost an advisory limit on lookups (`0835842`) | **Weaker.** The format counts attempts that reach no directory, so `50493cf` restores the limit |
 | `TestSaturatedCellAdmitsLightUser` needs 10 requests under saturation instead of all after 35 s | Accepted: every request from 5 s on must succeed, and 100 opens must be refused |
 | A flow with early data may count as refused after its open; fast open may report before the origin connects | Accepted: both apply only to those modes |
 | `TestDuplicateEndsResendsOfReceivedBytes` and `streak_test.go` are deleted | `progress_report_test.go` has a test of the first one's property, and the second moved |
@@ -274,3 +274,28 @@ or the edited unit tests between `327d0ea` and `02791e0`, which the previous rev
 | `stall_s` includes the origin proxy's hop (`0fc4b60`) | Stricter. Each old expected value remains, for the proxy's own figure |
 
 The audit's own change to `stall` is in [the independent check](independent-check.md#a-withheld-eof-is-not-a-stall), and has no second reviewer.
+
+## Changes from `6f7d163` to `16787c8`
+
+A model that wrote none of these changes read every hunk that removes a line from a test or a scenario, without mutations. No test or regression seed was removed, and no system test's limit changed.
+
+| Change | Verdict |
+|---|---|
+| `TestCommonLossNeedsMoreLostProbes` (`f211b70`) | It follows the new verdict and still requires an exact count. The **product** now waits longer: 10 probes instead of the minimum at 16% shared loss, and 41 instead of 10 at 50%. The system tests' eviction bound is unchanged |
+| `TestBlackholeDoesNotRaiseTheSharedLoss` | As strict: 0 after a small confirmation, and an exact value after a large one. It adds a case |
+| `TestReadWindowFollowsTheRate` expects `fastReadWindow` at 1 MB/s (`6bbaa9b`) | An exact value instead of a range, but it is the product's constant, so a change of that constant passes |
+| The relay's traversal test waits for the new probe schedule (`f46403d`) | Its assertions are unchanged. The end-to-end case "accepting input chain" is back |
+| `TestPlannedRepairSymbolsFitTheBudget` (`ee44cae`) | As strict: the reserve left the product, and the budget still pays for exactly 4 symbols |
+| `TestStartNamesTheCauseOfAnError` restarts its relay once | As strict |
+| `TestDownloadsDoNotOverflowTheGatewayLink` takes seeds above 5; a path's size class is 448 bytes; new regression seeds | Stricter |
+| New signatures and field names in the flow log, lease, control, window and relay state tests | No input or assertion changed |
+
+The new grid of rate cases is skipped unless `-grid-max-mbit` is set, so CI does not run it.
+
+The reviewer's own changes need a second reviewer:
+
+| Change | Reason |
+|---|---|
+| `endings.toml` requires a goodput of 0.999 in three classes and no failed request, instead of 0.95 in total and 1% | [The total measured cancelled uploads](instruments.md#mutation-check) |
+| `FuzzSessionOperations` reports a working link while the flows end | In a session without paths, a flow now needs no timer of its own to pass. A directed test covers the one defect found that way |
+| The PCP mock, the origin of `TestShutdownReportsUndeliveredBytes`, the benchmark's parallel overload case, and CPU priorities | [Nondeterministic failures](instruments.md#nondeterministic-tests) and run time. No assertion changed |
