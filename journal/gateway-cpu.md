@@ -236,3 +236,81 @@ Running both loops on one thread was not built: together they already need a who
 **Idle memory** was 17.5 against 15.75 KiB per user in one run each. A heap profile shows about 13 KiB live: paths 5.1, flows 2.4, ciphers 1.5, the session 1.3, its rate control 0.9 and relay attachments 0.7.
 The users' arrival allocates more than twice the live size, much of it for key derivation, and the runtime returns those pages slowly.
 We did not force a collection after the arrival, because that would improve the benchmark and not a busy gateway.
+
+## A third search, by counting
+
+**The regression remains, and 1.5 times `327d0ea` is out of reach of these changes.** Two or three fleets of `peak.toml` ran side by side on an idle machine with one seed, seconds 15 to 35.
+Identical builds then differ by at most 1.2%. The search began at 0.81 to 0.86 times `327d0ea` (four runs).
+
+| Count | `327d0ea` | `6f7d163` |
+|---|---|---|
+| Sent datagrams; sent messages; received datagrams (thousands per run) | 2,848; 990; 1,235 | 2,890; 1,042; 1,271 |
+| Sleeps; polls, per second | 706; 1,945 | 679; 1,995 |
+| TCP reads; writes, per second | 2,123; 2,594 | 2,381; 2,262 |
+| `setsockopt` per second | 2,164 | 11,287 |
+| Profile samples in 16 s: gateway; directories | 12,851; 23 | 14,667; 538 |
+
+Message counts thus explain little. The largest single cause was outside the gateway, where no earlier search had looked: a directory woke for each delayed answer of the NAT lifetime test.
+Much of that is a transient, because all senders start together. Origin reads (980 against 525 samples) and the code of turns and acknowledgments make up most of the rest, in pieces below 1%.
+The machine has no hardware counters, so cache misses were not counted.
+
+A simulation gave these rates per second, converted to scale 1: 52,000 calls of `Advance`, 20,000 plans of 12 paths, 7,700 scans of path timers and 50,000 acknowledgment blocks.
+Of 27,000 sends of sessions, 14,000 are bursts of long messages, with 4.4 packets on average, and 8,600 are acknowledgments, echoes, probes and control packets.
+
+| Change | Goodput per core, by itself | Decision |
+|---|---|---|
+| Send a directory's delayed answers every 100 ms | The directories fell from 5.3 to 2.0% of a core | Adopted |
+| Inline the prefetch loads | +1.8% (standard error 0.2) | Adopted |
+| No prefetch of flow IDs | +0.4% (the same) | Adopted |
+| A relay's scheduling fields in one cache line, measured with 32-bit packet numbers and collections at 10% | -0.8%, +1.1% | Adopted; no gain was resolved |
+| Prefetch woken sessions, their paths, acknowledged paths, timer scans, housekeeping, heartbeats or the send cipher | Each within 0.4% of zero | Rejected |
+| Keep a loop parked between sparse events | None, also in the directories | Rejected |
+| Pin the loops to cores | -0.7%, -1.1% | Rejected |
+| Profile-guided optimization | +1.0% | Rejected: within the noise |
+| Collections at 100% growth | +0.7%, and 29 MiB | Rejected |
+| Wait until a path's window has room for 6 packets | -0.8% | Rejected |
+| `runtime.goyield` instead of preemption | +1.8%, +1.9% | Rejected: it needs `linkname` |
+| No `SO_BUF_LOCK` around reads | About +0.6%, from doubling the calls | Rejected: the kernel would enlarge a slow flow's buffer |
+| Polling every 4 ms; 8 ms | +4.5%; +7.2% | Rejected: the probes' p50 rose by 8 and 14 ms |
+| One loop | +10% | Rejected: the p50 rose by 19 ms, at about 90% of a core |
+| Acknowledgments after 50 ms | +2.9% | Not adopted: it lengthens every loss timer, and its p99 was not simulated |
+| Longer bursts of long transfers | +4.3% | [Not merged](#longer-bursts) |
+
+The prefetches were switched at random every 40 ms in 12 runs. The other rows are one or two pairs of runs.
+We guessed that thread migrations and serial cache misses were the cost. Pinning and deeper prefetching refute both.
+Together, `goyield`, 4 ms polling, 50 ms acknowledgments and longer bursts gave +15.5%, which only about restores the rate of `327d0ea`.
+
+### Longer bursts
+
+A gateway's burst may take up to half of a relay's queue. The p99 is the mean change over paired seeds of `simulate --scale 0.3`, with its standard error.
+
+| Burst | Goodput per core | p99 of `peak.toml`, 8 seeds | Of `field.toml`, 4 seeds; 10 others |
+|---|---|---|---|
+| 8 packets or 50 ms, while more data follows | +4.1% | -1.4±0.5% | +3.0±1.3%; +0.4±1.1% |
+| The same for all long messages | +4.6% | -0.7±0.6% | +3.0±1.3% |
+| 12 packets or 80 ms, for all long messages | +6.4%, with the rule on 6 packets | -0.1±0.9%, the same | +3.2±2.2% |
+| 8 packets, for all long messages | +2.5% | | Not run; -1.0±0.7% |
+| 16 packets, while more data follows | +4.3% | Not run | Not run |
+
+The first three raise the p50 of `load-80.toml` by 1.0 to 1.4% (scale 0.25, 8 seeds), and its failed requests from 1.1 to 1.8%. Only four of those seeds passed, with or without them.
+[prototypes/long-bulk-bursts.diff](prototypes/long-bulk-bursts.diff) is the last row, bounded by the relay's free queue. It has had no simulation, test run or mutation check.
+
+### Roofline
+
+Of 14,667 samples, UDP sends take 21%, TCP reads and writes 11%, UDP receives 5%, connects and closes 5%, waits 3% and AES-GCM 6%. Free protocol logic would thus give twice the rate of `6f7d163`,
+or 1.7 times that of `327d0ea`. The target allows about 8,600 samples, which leaves 1,100 for logic that takes 7,200. It needs fewer requests for confirmation, keepalives and heartbeats, and larger datagrams, all at once.
+
+### Idle memory
+
+**No run met the target of 16 KiB.** All rows but the last are from an idle machine.
+
+| State | KiB per idle user |
+|---|---|
+| Before | 17.5, 18.0 |
+| 32-bit packet numbers, which move `Path` from the class of 512 bytes to 448, and collections at 10% growth | 16.5, 16.6, 16.6 |
+| The same at 7% | 16.2, 16.3 |
+| At 10% without huge pages | 16.7 |
+| At 8%, with a digest instead of each answered handshake request, and 16 bytes less per TCP socket | 16.5, 16.7 and a run without a result, on a saturated machine. Not measured on an idle one |
+
+About 13 KiB are live: paths 4.4, flows 2.2, ciphers 1.5, the session 1.4, sockets 1.2, rate control 0.9 and relay attachments 0.7. The rest is the heap's peak during the users' arrival.
+Another 16 bytes less in `Path` would save 0.5 KiB by calculation.
