@@ -161,6 +161,27 @@ A cell of 24 users could never reach the threshold of 16 sessions plus 0.75 per 
 
 At the flow limit, an open waits while the recent rate of flow ends predicts room within 5 s. A burst on an idle gateway has no such rate yet, so its opens get 400 ms first.
 
+### Redundancy and slow relays
+
+A dump of the relay table in `upload-overload.toml` (scale 0.15) showed two losses. Relays behind a symmetric NAT carry half of their rate, because only 4% of the users reach them; that is about 5% of the capacity.
+And 40 to 55 senders overdrove each slow phone to 15 to 25% loss, until about ten honest ones were excluded. A path's lag now includes the transmission time of its first packet, so an uploader leaves a relay whose share is a packet or two per second.
+
+Factorial runs of 50 s, three seeds; changes in percent:
+
+| Change | Goodput | Wire bytes | Kept |
+|---|---|---|---|
+| The lag includes the first packet | +1.0 ± 0.1 | -0.4 | Yes |
+| At most two copies while capacity is scarce, which a sender infers from a refusal in the last 8.5 s | +0.8 ± 0.2 | -0.6 | Yes |
+| Hints divide the rate among all active users | -0.5 ± 0.1 | -0.1 | No |
+| Hints fall when the load exceeds the rate | +0.2 ± 0.3 | 0 | No |
+| No exclusion of a slow, busy relay | -0.1 ± 0.4 | +0.2 | No. We had expected two points |
+| No early resends while capacity is scarce | +0.1 ± 0.1 | +0.1 | No |
+| Twice the acknowledgment delay | +0.2 ± 0.1 | -0.3 | No |
+| No early acknowledgment of a gap | +0.2 ± 0.3 | -0.2 | No |
+| A bulk lag of 1.2 s | -0.1 ± 0.2 | 0 | No |
+
+With the [deleted rules](data-path-ablation.md), at scale 0.3 and seed 1, `overload` rose from 74.1 to 74.9% of the capacity, and `upload-overload` from 71.3 to 73.1%, with 1.6% starved users instead of 2.2%. Both stayed below 75%.
+
 ### A flash crowd
 
 The cell of `flash-crowd.toml` runs at only two thirds of its capacity, because the last users wait on slow windows while other relays are idle.
