@@ -1,6 +1,6 @@
 # Rate drops and longer routes
 
-The changes below are a prototype, and are not in the product. They were finished after the release checks had started, and the final version has not run the whole test suite.
+The prototype below was merged as `85ad561`. [A later change](loss-and-fades.md) replaced its third rule.
 
 ## Causes
 
@@ -59,9 +59,15 @@ The six links on which TCP keeps least have a queue of under a third of the roun
 
 - Extrapolating the queue's growth up to a measurement's pause raised TCP's median in the grid from 0.74 to 0.85, together with change 2. Beside the kernel's CUBIC the share fell to 0.49 in 2 of 5 runs, and rate drops did not need it. The grid's CUBIC is weaker than the kernel's.
 - Change 1 without a comparison with the peak rate slowed requests beside TCP on slow links: the worst took 2.3 instead of 1.4 times the reference, and 1.5 with the comparison.
-- Hiding a longer route from the cell's common delay failed `TestCellCongestionExcusesOnlyForwardingRelays`. The prototype passes the whole delay on; that test was not repeated.
+- Hiding a longer route from the cell's common delay failed `TestCellCongestionExcusesOnlyForwardingRelays`. The prototype passes the whole delay on, and passes that test.
 
 ## The gateway's link
 
 `TestDownloadsDoNotOverflowTheGatewayLink` has no margin. With the prototype, 18 seeds lose 1.0 to 3.0% against the limit of 3%, and an earlier version of it failed seed 2 at just over 3.0%.
-`GatewayLink` starts a trial only at a median loss of 4.5%, which is above that limit and is the likely cause.
+We suspected the trial's threshold of 4.5%, wrongly. The limit grew fastest just above the link's rate and was 15% too high before the queue overflowed, and the median loss was about half of the mean, so the decrease was too small.
+
+| Change | Loss |
+|---|---|
+| Growth in proportion to the distance from the last overflow's rate | 0.0 to 2.5% (18 seeds) |
+| Slower growth above that rate | 0.6 to 3.1% (18 seeds) |
+| In addition, a decrease by twice the median loss and 15% | 0.1 to 2.0% (24 seeds) |
