@@ -92,10 +92,12 @@ Scale 0.3, seed 1, directly before and after the deletions and the overload chan
 | Build | Seed 1 | Seed 2 |
 |---|---|---|
 | `6f7d163` | 0.06% | |
-| With the [jitter change](pooled-relay-state.md#delay-that-all-relays-share) and the first changes to rate control | 2.2% | |
+| That with only the [jitter change](pooled-relay-state.md#delay-that-all-relays-share) | 0.06% | |
+| Also the first changes to rate control, traversal and flow buffers | 2.2% | |
 | That with a first form of the deletions | 0.23% | |
 | A later tree, directly before the deletions | **60%** | 0.01% |
 | Directly after them and the overload changes | 0.01% | 0.02% |
 | `7f2e08b` | **9.2%** | |
+| `f972a45` | 0.07% | **19%**; seed 3: **1.7%** |
 
-The collapse occurs with and without the deletions. No flow broke in any of these runs. The earlier builds in [the sweep](scenario-regressions.md) stayed below 1%, so the jitter change and the changes to rate control are both suspects.
+The collapse occurs with and without the deletions. No flow broke in any of these runs. The earlier builds in [the sweep](scenario-regressions.md) stayed below 1%, so this is probably a regression. The jitter change leaves seed 1 unchanged. The changes to the relays' rate estimates are the next to test.
