@@ -90,6 +90,7 @@ The tests with real time ran 112 times in two groups on a loaded machine: plain,
 | `TestPortMappingMakesASymmetricRelayPublic` | A panic in the PCP mock, three times in 20 minutes | The mock ran `nft` for every retransmission. On a slow machine the relay timed out and tried NAT-PMP | One `nft` call per mapping, and other protocols are ignored |
 | `FuzzSessionOperations` | 1 of up to 90,000 inputs; the other 51 targets passed as many | In the product: each socket event restarted the stall timer of a datagram flow's unconfirmed end | The timer runs from the end |
 | The same | 1 of 61,000 inputs | In the fixture: a suspended upload outlived the 40 s of the test after the sender had lost all paths. Without a link test the session ends only after 63 s | The fixture reports a working link, like a sender. 175,000 further inputs passed |
+| `TestFlowSurvivesChangeOfNetwork` | Once, on a saturated machine: the flow stalled | Inferred from the log: creating the new router took most of the stall timeout, and the user had no link meanwhile | None yet; 12 later runs passed. The test should create the router before it deletes the link |
 | `TestFirewallThatAllowsOnlyTCPPort443` | Once, on a branch that changed the loss verdict: the only relay stopped delivering | Not found. Probably that branch evicted the relay for loss, which it no longer does | None. 84 later runs passed |
 
 Two runs of the short system tests gave the same datagram digest in every test, and the property tests pass 10,000 cases each instead of 100.
