@@ -55,12 +55,14 @@ func TestFlowSurvivesChangeOfNetwork(t *testing.T) {
 	d := newDeployment(newTopology(t), "eu")
 	d.startRelays(d.addPrivateHost(coneNAT), d.addPrivateHost(coneNAT))
 	user := d.addPrivateHost(coneNAT)
+	// The router exists in advance, because its setup time would count toward the flow's stall.
+	nextRouter := d.addHomeRouter(coneNAT)
 	d.startSender(user, "")
 	response, err := user.openURL(defaultProxyAddress, d.buildURL("6MB"))
 	requireSuccess(t, err)
 
 	user.runScript("ip link delete wan")
-	d.linkToHomeRouter(user, coneNAT)
+	d.linkToLAN(nextRouter, user)
 	start := time.Now()
 	requireSuccess(t, d.downloadPayload(user, "1kB"))
 	t.Logf("a new flow finished %v after the change", time.Since(start))

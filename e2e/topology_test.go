@@ -106,6 +106,16 @@ func (n *topology) addPrivateHost(rule natRule) *host {
 }
 
 func (n *topology) linkToHomeRouter(child *host, rule natRule) publicHost {
+	router := n.addHomeRouter(rule)
+	n.linkToLAN(router, child)
+	return router
+}
+
+func (n *topology) linkToLAN(router publicHost, child *host) {
+	n.linkHost(router.host, child, netip.MustParsePrefix(fmt.Sprintf("192.168.%d.0/24", n.linkCount)))
+}
+
+func (n *topology) addHomeRouter(rule natRule) publicHost {
 	router := n.addPublicHost()
 	// Without the input rule, a peer's early datagram would occupy the port that the mapping needs.
 	router.writeFile("rules.nft", fmt.Sprintf(`table ip home {
@@ -115,7 +125,6 @@ func (n *topology) linkToHomeRouter(child *host, rule natRule) publicHost {
 	}
 	`, rule))
 	router.runScript("nft -f rules.nft")
-	n.linkHost(router.host, child, netip.MustParsePrefix(fmt.Sprintf("192.168.%d.0/24", n.linkCount)))
 	return router
 }
 
