@@ -1,21 +1,14 @@
 package transport
 
-import (
-	"testing"
-	"time"
-)
+import "testing"
 
-func TestBulkDataAvoidsPathsWhoseFirstPacketArrivesLate(t *testing.T) {
-	options := []pathOption{
-		{start: 20 * time.Millisecond, packetInterval: 10 * time.Millisecond},
-		{start: 200 * time.Millisecond, packetInterval: 100 * time.Millisecond},
-		{start: 500 * time.Millisecond, packetInterval: time.Millisecond},
-		{start: 0, packetInterval: 500 * time.Millisecond},
-	}
-	assignBulkQuotas(options)
-	for index, expectedQuota := range []int{maxBurstPackets, maxBurstPackets, 0, 0} {
-		if options[index].quota != expectedQuota {
-			t.Errorf("option %d has a quota of %d, expected %d", index, options[index].quota, expectedQuota)
+func TestBulkDataUsesSlowPathsOnlyWhileFastPathsAreFull(t *testing.T) {
+	for fastRoom, expectedQuota := range []int{maxBurstPackets, 0} {
+		options := []pathOption{{room: fastRoom}, {start: 2 * maxBulkLag, room: 1}, {start: 2 * maxOverflowLag, room: 1}}
+		assignBulkQuotas(options, maxOverflowLag)
+		if options[1].quota != expectedQuota || options[2].quota != 0 {
+			t.Errorf("with room for %d packets on the fast path, the slow paths have quotas of %d and %d, expected %d and 0",
+				fastRoom, options[1].quota, options[2].quota, expectedQuota)
 		}
 	}
 }
