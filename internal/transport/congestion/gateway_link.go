@@ -94,7 +94,8 @@ func (g *GatewayLink) finishRound(sentRate wire.Rate) {
 		g.randomLoss = min(g.randomLoss, (g.randomLoss+loss)/2)
 	}
 	switch {
-	case g.phase == linkTrial && loss > g.randomLoss*2/3:
+	case g.phase == linkTrial && loss > g.randomLoss/2:
+		// A lower rate also reduces the relays' loss somewhat, but it ends an overflow of the gateway's link.
 		*g = GatewayLink{randomLoss: loss}
 	case g.phase == linkTrial:
 		g.phase, g.randomLoss, g.limit = linkLimited, loss, g.limit.Scale(1+rateError)
