@@ -101,3 +101,13 @@ Scale 0.3, seed 1, directly before and after the deletions and the overload chan
 | `f972a45` | 0.07% | **19%**; seed 3: **1.7%** |
 
 The collapse occurs with and without the deletions. No flow broke in any of these runs. The earlier builds in [the sweep](scenario-regressions.md) stayed below 1%, so this is probably a regression. The jitter change leaves seed 1 unchanged. The changes to the relays' rate estimates are the next to test.
+
+The cause was [a false limit of the gateway's link](gateway-link-trial.md).
+
+## One deletion was wrong
+
+No ablated scenario has only slow relays. Without `getOverflowLag`, linkstress's `poor-relays` fell from about 0.9 to 0.17 to 0.25 times CUBIC, so the rule is restored: 0.84, 0.87 and 0.92.
+
+That also removed the rule that counted a path's transmission time against `maxBulkLag`, and its unit test. With both rules `poor-relays` reached 0.83 to 0.94,
+but seed 1 of `TestBackloggedSymmetricUserTraversesBelowTheRateThreshold` timed out, and seed 12 of `TestRateDropBehindDeepQueuesBreaksNoFlow` broke a flow.
+The second test fails about 3 of 100 seeds in other builds too, so its passing seeds are no proof of a margin.

@@ -147,3 +147,36 @@ a steady p99 of 5.1 times the ideal, 1.2 to 6.7% failed requests during the faul
 
 `region-lost-ipv4.toml` with seed 61905 kept the promises and failed its derived criteria ([figures](../docs/scale.md)). 24,093 opens were refused as overloaded.
 Whether the remaining relays or the gateways' tunnels were the limit was not determined.
+
+## The fifth run: steady at launch size, then overload
+
+`3d5ba90` ran with seed 71903 for 330 s ([figures](../docs/scale.md#launch-size)). The first 150 s were as good as or better than those of `327d0ea`.
+From the gateways' restart on, the failed share rose in every period and never recovered: 487,185 opens were refused as overloaded, and 73,563 requests timed out.
+The worst tunnels belonged to cells whose gateway had not been killed, so the three machines per killed cell did not prevent the saturation.
+
+The likely sequence is that moved users and relays load the tunnels, loss makes gateways refuse, and refusals move more users. We have not shown it.
+The [false limit of the gateway's link](gateway-link-trial.md) was in this build and would add refusals. The remaining 60 core-hours did not allow another run.
+
+The third run (`327d0ea`, 250 machines, 900 s, 14.9 million flows) had a longest stall of 9.3 s and a longest eviction of 9.8 s. Its probe p99 was 1.38 times the ideal when steady,
+infinite for 10 s after the gateways died, 2.1 until their restart, 7.8 to 9.3 after it, and infinite from the fiber relays' death on, with 3.4 and 3.6% failed requests.
+
+### Smaller runs with the same shortened scenario
+
+Cells show the probe p99 / ideal, and the failed requests. All three kept the promises.
+
+| Seconds | Scale 2, `ae97e2e` | Scale 10, `8f7ae4f` | Scale 2, `898f678`, seed 71902 |
+|---|---|---|---|
+| 30–100 | 1.09; 0.06% | 1.22; 0.04% | 1.31; 0.44% |
+| 110–120 | 2.08; 7.0% | 2.56; 5.0% | 2.77; 7.5% |
+| 120–250 | 1.11 to 1.15; up to 0.004% | 1.17 to 1.22; up to 0.014% | 1.20 to 1.57; up to 0.03% |
+| 250–290 | 1.35; 0.05% | 1.52; 0.14% | Infinite; 2.5% |
+| 290–330 | 1.19; 0.09% | 1.46; 0.15% | 1.88; 0.99% |
+
+We took the last column for a regression, and ran its steady period on one set of 14 machines with three builds, once each.
+The p99 followed the worst tunnel and not the order of the builds. The fault periods were not compared.
+
+| Build | Probe p99 / ideal | Worst tunnel's p99 round trip; loss |
+|---|---|---|
+| `6f7d163` | 1.52 | 123 ms; 1.1% |
+| `3826ae9` | 1.19 | 45 ms; 0.4% |
+| `8ab2c59` | 1.36 | 117 ms; 2.5% |

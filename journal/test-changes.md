@@ -299,3 +299,10 @@ The reviewer's own changes need a second reviewer:
 | `endings.toml` requires a goodput of 0.999 in three classes and no failed request, instead of 0.95 in total and 1% | [The total measured cancelled uploads](instruments.md#mutation-check) |
 | `FuzzSessionOperations` reports a working link while the flows end | In a session without paths, a flow now needs no timer of its own to pass. A directed test covers the one defect found that way |
 | The PCP mock, the origin of `TestShutdownReportsUndeliveredBytes`, the benchmark's parallel overload case, and CPU priorities | [Nondeterministic failures](instruments.md#nondeterministic-tests) and run time. No assertion changed |
+
+## After `16787c8`
+
+These two changes have had no independent review.
+
+- `TestFlowSurvivesChangeOfNetwork` creates the next router before it deletes the link. On a busy machine that setup had used most of the stall bound. The assertions are unchanged.
+- `TestBulkDataAvoidsPathsWhoseFirstPacketArrivesLate` left with [its rule](data-path-ablation.md#one-deletion-was-wrong). `TestBulkDataUsesSlowPathsOnlyWhileFastPathsAreFull` tests the restored one.

@@ -1,12 +1,10 @@
 # Changes that are not merged
 
-The product code is that of `0fc4b60`, the last to pass every CI stage. Entries that measure `81d8040` include the first three changes below. The diffs are in [prototypes](prototypes/).
+The diffs are in [prototypes](prototypes/).
 
 | Diff | Gain | Why it is not merged |
 |---|---|---|
-| `short-heartbeats` (`d89015f`) | Fewer idle bytes | Seed 4 of `TestDownloadsDoNotOverflowTheGatewayLink` loses 3.2% (limit 3%). The gateway's rate control has no margin there |
-| `window-clamp` (`81d8040`) | Slow writers see progress sooner, with less code | With it and the next, the mutation check's unmutated `endings` run fails `goodput_to_offered_ratio` in two of two runs. They were not tested apart; this one is the likelier cause |
-| `relay-first-traversal` (`6496082`) | Traversal of routers that accept unsolicited input, and its test | The same |
-| `unreported-drops-and-writes` | [Stall and eviction fixes](unreported-drops-and-writes.md), and their seeds | Passes lint, tests, race and fuzz stages on top of the previous two. Its final form had no sweep of new seeds |
-| `flow-log-size` | A size limit | Passes the same stages, but had no complete CI run |
-| `rate-drops-and-routes` | [Flows survive a rate drop](rate-drops-and-routes.md) | Has not run the test suite |
+| `short-heartbeats` | A quiet relay sends 193 bytes/s instead of 211 | Seed 4 of `TestRateDropBehindDeepQueuesBreaksNoFlow` fails with it. About 3 in 100 seeds of that test fail without it |
+| `refill-by-load` | [Donor cells keep the relays that their flows need](scenario-regressions.md#later-changes) after a region returns | It has not run the test suite or `half-gateways-killed` |
+| `bursty-loss` | [Loss in bursts, and shallow queues](loss-and-fades.md) | Seed 13 of `TestFieldConditionsBreakNoFlow` fails with it |
+| `long-bulk-bursts` | [4.3% more goodput per core](gateway-cpu.md#a-third-search-by-counting) | Similar variants raised the failed requests of `load-80` from 1.1 to 1.8% |

@@ -86,3 +86,17 @@ With those conditions forced, 31 of 1,400 runs fail, and no change was clearly b
 - **A second echo after every handshake.** It made a new session's first paths fragile: 9 of 100 seeds of `TestDelayOfAllPathsCausesFewProbes` failed, and none before. With a count of the responses, none fails.
 - **The pause breaks the flows of `gateway-paused`.** All 8 (scale 0.3, seed 1) belong to one colluding user behind a symmetric NAT.
   Its false reports quarantine one honest relay every 3.3 s, and at second 80 its last one.
+
+## 20,000 new seeds at `bc8ad55`
+
+Seeds from 12,000,000 of the six tests that match `DegradedGateway|Overtaken|RandomFaults$` failed in 7 of 120,000 runs. None is traced, and none is in CI yet.
+
+| `TestDegradedGatewayWith…` | Violation | Seeds |
+|---|---|---|
+| `LocalOutages` | Stall | 12000846 |
+| `LocalOutages` | Late eviction | 12012045 |
+| `LowSizeThresholds` | Late eviction | 12006126, 12017875 |
+| `Blackholes` | Late eviction | 12008503, 12015884, 12019416 |
+
+2,000 seeds from 13,000,000 of both field tests failed in 14 of 4,000 runs. `BreakNoFlow` 13000278 and `WithFailingRelays` 13001966 break a flow.
+The others, such as 13000913 and 13001045 in both tests, do not finish their transfers in time.
