@@ -58,3 +58,15 @@ Its CPUs also waited 220 to 640 s per run for the host's. A repetition needs a s
 | 7303 | Invalid: 2,070 Mbit/s; 1.5% failed; probe p50 1.65 s, p99 3.25 s | Invalid: 1,351 Mbit/s; 7.4% failed; probe p50 3.25 s, p99 8.33 s |
 
 The five promises held in the four completed runs. The workers' logs were not kept; a repetition showed [a panic of that commit](instruments.md#workers-that-exited-with-status-2). The one complete pair suggests that `81d8040` degrades more under CPU starvation.
+
+## `bc8ad55` against the release
+
+`peak.toml`, seconds 15 to 35, seeds 7501 to 7503. All runs were valid and broke no flow.
+
+| Measure | `327d0ea` | `bc8ad55` | Ratio of medians |
+|---|---|---|---|
+| Probe p50 (s) | 0.383, 0.375, 0.399 | 0.347, 0.347, 0.357 | 0.90 |
+| Probe p99 (s) | 0.896, 0.835, 0.887 | 0.869, 0.763, 0.887 | 0.98 |
+| Gbit/s per operator core | 0.99, 0.96, 1.07 | 0.86, 0.79, 0.91 | **0.87** |
+| Operator RSS (MiB) | 188, 186, 185 | 185, 185, 182 | 0.99 |
+| Slowest eviction (s) | 2.5, 2.5, 4.6 | 3.8, 5.3, 3.5 | |
