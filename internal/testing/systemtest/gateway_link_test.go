@@ -38,20 +38,29 @@ func newCellBehindUplink(t *testing.T, seed uint64, userCount int, uplink *gatew
 		}
 		return false
 	}
+	n.populateCell(userCount, 2*wire.Mbit, link.Config{Delay: 20 * time.Millisecond, DownlinkRate: 10 * wire.Mbit, QueueDuration: 200 * time.Millisecond})
+	return n
+}
+
+// populateCell adds four relays per user, and then connects the users.
+func (n *network) populateCell(userCount int, relayRate wire.Rate, userLink link.Config) {
 	for range 4 * userCount {
-		n.addRelay(link.Config{Delay: drawBetween(n, 3*time.Millisecond, 20*time.Millisecond)}, 2*wire.Mbit, hostile.Config{})
+		n.addRelay(link.Config{Delay: drawBetween(n, 3*time.Millisecond, 20*time.Millisecond)}, relayRate, hostile.Config{})
 	}
 	n.world.RunFor(3 * time.Second)
 	for range userCount {
-		n.addUser(link.Config{Delay: 20 * time.Millisecond, DownlinkRate: 10 * wire.Mbit, QueueDuration: 200 * time.Millisecond})
+		n.addUser(userLink)
 	}
 	n.world.RunFor(5 * time.Second)
-	return n
 }
 
 // measureRequestP95 returns the 95th percentile of the time of a 50 kB request.
 func (n *network) measureRequestP95() time.Duration {
-	const byteCount, requestCount = 50_000, 100
+	return n.measureRequestPercentile(95, 100, 50_000)
+}
+
+// measureRequestPercentile times requestCount downloads of byteCount bytes by random users, one after another.
+func (n *network) measureRequestPercentile(percentile, requestCount, byteCount int) time.Duration {
 	var durations []time.Duration
 	for range requestCount {
 		f := drawOne(n, n.users...).openFlow(planDownload(byteCount))
@@ -59,7 +68,7 @@ func (n *network) measureRequestP95() time.Duration {
 		durations = append(durations, n.world.Now().Sub(f.startTime))
 	}
 	slices.Sort(durations)
-	return durations[requestCount*95/100]
+	return durations[requestCount*percentile/100]
 }
 
 func TestLossyGatewayLinkAddsLittleMoreThanItsDelay(t *testing.T) {
