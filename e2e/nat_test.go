@@ -62,6 +62,7 @@ func TestFlowSurvivesChangeOfNetwork(t *testing.T) {
 	requireSuccess(t, err)
 
 	user.runScript("ip link delete wan")
+	time.Sleep(500 * time.Millisecond) // The outage between the two networks.
 	d.linkToLAN(nextRouter, user)
 	start := time.Now()
 	requireSuccess(t, d.downloadPayload(user, "1kB"))

@@ -302,7 +302,8 @@ The reviewer's own changes need a second reviewer:
 
 ## After `16787c8`
 
-These two changes have had no independent review.
+An independent review found the first change's outage shorter than before, and the second's assertions incomplete.
+As it proposed, the link now stays down for a fixed time, 0.5 s, and the unit test checks the quota of every path. `getOverflowLag` has no unit test.
 
 - `TestFlowSurvivesChangeOfNetwork` creates the next router before it deletes the link. On a busy machine that setup had used most of the stall bound. The assertions are unchanged.
 - `TestBulkDataAvoidsPathsWhoseFirstPacketArrivesLate` left with [its rule](data-path-ablation.md#one-deletion-was-wrong). `TestBulkDataUsesSlowPathsOnlyWhileFastPathsAreFull` tests the restored one.
