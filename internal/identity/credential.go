@@ -25,6 +25,9 @@ func NewTimestamp(value time.Time) Timestamp {
 	return min(max(Timestamp(value.UnixMilli()), 0), maxTimestamp)
 }
 
+// GetSuccessor returns the next timestamp, or t if its encoding holds no later one.
+func (t Timestamp) GetSuccessor() Timestamp { return min(t+1, maxTimestamp) }
+
 // Time reverses NewTimestamp.
 func (t Timestamp) Time() time.Time {
 	if t == 0 {

@@ -71,7 +71,9 @@ func (l *RevocationList) UnmarshalText(text []byte) error {
 	reader := wire.NewReader(packed)
 	var revocations []Revocation
 	for reader.Len() > 0 {
-		revocations = append(revocations, Revocation{wire.UserID(reader.ReadUint(8)), Timestamp(reader.ReadUint(timestampSize)), Timestamp(reader.ReadUint(timestampSize))})
+		user, issuedBefore := wire.UserID(reader.ReadUint(8)), Timestamp(reader.ReadUint(timestampSize))
+		// Zero would revoke nothing. Release eb34efd wrote it for maxTimestamp + 1.
+		revocations = append(revocations, Revocation{user, cmp.Or(issuedBefore, maxTimestamp), Timestamp(reader.ReadUint(timestampSize))})
 	}
 	if err = cmp.Or(err, reader.Err()); err != nil {
 		return fmt.Errorf("revocations: %w", err)

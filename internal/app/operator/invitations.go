@@ -127,7 +127,7 @@ func (n *Network) selectValid(users []User, now time.Time) []User {
 
 func buildRevocations(users []User, now time.Time) (revocations []identity.Revocation) {
 	for _, user := range users {
-		issuedBefore := max(identity.NewTimestamp(now), identity.NewTimestamp(user.IssueTime)) + 1
+		issuedBefore := max(identity.NewTimestamp(now), identity.NewTimestamp(user.IssueTime)).GetSuccessor()
 		revocations = append(revocations, identity.Revocation{User: user.ID, IssuedBefore: issuedBefore, ExpiryTime: identity.NewTimestamp(user.ExpiryTime)})
 	}
 	return revocations

@@ -101,6 +101,28 @@ func (n *Network) generateKey(role keyRole) (ed25519.PublicKey, error) {
 	return identity.GetPublicKey(key.Signing), identity.SaveNodeKey(n.getPath(role.fileName+newSuffix), key)
 }
 
+// loadOrGenerateKey is generateKey unless the role has a key file.
+func (n *Network) loadOrGenerateKey(role keyRole) (ed25519.PublicKey, error) {
+	key, err := identity.LoadNodeKey(n.getPath(role.fileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return n.generateKey(role)
+	} else if err != nil {
+		return nil, err
+	}
+	return identity.GetPublicKey(key.Signing), nil
+}
+
+// startRootChain gives a new manifest, or one of format 1, its first link and its policy key. It uses
+// existing key files: if the manifest was restored from a backup, the published one may name those keys.
+func (n *Network) startRootChain(manifest *identity.Manifest, root ed25519.PrivateKey) error {
+	successor, err := n.loadOrGenerateKey(successorRole)
+	if err == nil && manifest.PolicyKey == nil {
+		manifest.PolicyKey, err = n.loadOrGenerateKey(policyRole)
+	}
+	manifest.RootChain = manifest.RootChain.Extend(root, successor)
+	return err
+}
+
 // appendRoot makes root the root key of manifest, with a new successor and a new policy key.
 func (n *Network) appendRoot(manifest *identity.Manifest, root ed25519.PrivateKey) error {
 	successor, err := n.generateKey(successorRole)

@@ -3,6 +3,7 @@
 package operator
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -32,7 +33,7 @@ type Network struct {
 	signed    []byte
 }
 
-// CreateNetwork creates the keys and an empty manifest in directory. It replaces no root key and no manifest.
+// CreateNetwork creates the keys and an empty manifest in directory. It replaces no key and no manifest.
 func CreateNetwork(directory string) (*Network, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, fmt.Errorf("create state directory %q: %w", directory, err)
@@ -40,6 +41,9 @@ func CreateNetwork(directory string) (*Network, error) {
 	return lockNetwork(directory, func(n *Network) error {
 		if _, err := os.Stat(n.GetManifestPath()); err == nil {
 			return fmt.Errorf("state directory %s already holds a network", directory)
+		}
+		if err := checkLostManifest(directory); err != nil {
+			return err
 		}
 		root, err := identity.LoadOrCreateNodeKey(n.getPath(RootKeyFileName))
 		if err != nil {
@@ -53,7 +57,7 @@ func CreateNetwork(directory string) (*Network, error) {
 // OpenNetwork opens the network in directory. It waits while another process has it open.
 func OpenNetwork(directory string) (*Network, error) {
 	if _, err := os.Stat(filepath.Join(directory, identity.ManifestFileName)); errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("state directory %s holds no network: run `lirra network init`, or set --state-dir", directory)
+		return nil, cmp.Or(checkLostManifest(directory), fmt.Errorf("state directory %s holds no network: run `lirra network init`, or set --state-dir", directory))
 	}
 	return lockNetwork(directory, func(n *Network) (err error) {
 		if n.manifest, n.signed, err = ReadManifest(n.GetManifestPath()); err != nil {
@@ -61,6 +65,17 @@ func OpenNetwork(directory string) (*Network, error) {
 		}
 		return n.promoteKeyFiles()
 	})
+}
+
+// checkLostManifest fails if directory, which has no manifest, has a file that is created only after one.
+func checkLostManifest(directory string) error {
+	for _, name := range []string{PolicyKeyFileName, SuccessorKeyFileName, usersFileName} {
+		if _, err := os.Stat(filepath.Join(directory, name)); err == nil {
+			return fmt.Errorf("state directory %s has a network's %s but no %s: copy that file from the state directory of a directory or gateway, and run `lirra network pull`",
+				directory, name, identity.ManifestFileName)
+		}
+	}
+	return nil
 }
 
 func lockNetwork(directory string, load func(*Network) error) (*Network, error) {
@@ -110,7 +125,7 @@ func (n *Network) UpdateManifest(edit func(*identity.Manifest) error) error {
 	}
 	root, err := n.loadKey(rootRole, &next)
 	if err == nil && next.RootChain == nil {
-		err = n.appendRoot(&next, root)
+		err = n.startRootChain(&next, root)
 	}
 	if err != nil {
 		return err

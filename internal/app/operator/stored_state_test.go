@@ -1,0 +1,70 @@
+package operator
+
+import (
+	"bytes"
+	"os"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/identity/identitytest"
+)
+
+func readTestFile(path string) string { return string(identitytest.RequireValue(os.ReadFile(path))) }
+
+func TestRepeatedRevocationKeepsThatOfFormat1(t *testing.T) {
+	network := openCopy(t, "testdata/v1/network")
+	user := network.manifest.RevokedUsers[0]
+	for range 3 {
+		identitytest.RequireValue(network.RevokeUsers([][]User{{{ID: user}}}))
+		network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/bob-revoked.txt"))
+		// A node of release eb34efd does not repair an overflow when it decodes the list.
+		if encoded := identitytest.RequireValue(network.manifest.Policy.Revocations.MarshalText()); !bytes.Contains(network.signed, encoded) {
+			t.Fatal("the stored revocations differ from the decoded ones")
+		}
+	}
+}
+
+// Release eb34efd wrote testdata/v2 from testdata/v1: it invited carol and dave, revoked carol, denied example.com, rotated
+// both keys, and revoked the first ID of bob again, which overflowed the time of that revocation. Never regenerate it.
+func TestFormat2StateKeepsItsEffectAndRegainsAnOverflowedRevocation(t *testing.T) {
+	network := openCopy(t, "testdata/v2/network")
+	nodeStore := identitytest.RequireValue(identity.OpenManifestStore("", nil))
+	requireSuccess(t, nodeStore.Update([]byte(readTestFile("testdata/v2/manifest-before-overflow.json"))))
+	for range 2 {
+		requireSuccess(t, nodeStore.Update(network.signed))
+		network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/bob-revoked.txt"), readTestFile("testdata/v2/carol-revoked.txt"))
+		network.expectResults(t, time.Now(), nil, readTestFile("testdata/v1/alice.txt"), readTestFile("testdata/v1/bob.txt"), readTestFile("testdata/v2/dave.txt"))
+		if !nodeStore.Get().Policy.IsDomainDenied("example.com") {
+			t.Error("example.com is not denied")
+		}
+		identitytest.RequireValue(network.RotateRoot(network.getPath(SuccessorKeyFileName)))
+	}
+}
+
+func TestLostOrRestoredManifestReplacesNoKey(t *testing.T) {
+	network := openCopy(t, "testdata/v1/network")
+	format1 := network.signed
+	requireSuccess(t, network.revokeNames("alice"))
+	requireSuccess(t, network.Close())
+	expectKeys := func() {
+		t.Helper()
+		for _, role := range []keyRole{rootRole, successorRole, policyRole} {
+			_, err := role.readKey(network.getPath(role.fileName), network.manifest)
+			requireSuccess(t, err)
+		}
+	}
+
+	requireSuccess(t, os.Remove(network.GetManifestPath()))
+	for _, open := range []func(string) (*Network, error){OpenNetwork, CreateNetwork} {
+		_, err := open(network.directory)
+		expectError(t, err, "copy that file")
+		expectKeys()
+	}
+
+	requireSuccess(t, os.WriteFile(network.GetManifestPath(), format1, 0o600))
+	restored := identitytest.RequireValue(OpenNetwork(network.directory))
+	defer restored.Close()
+	requireSuccess(t, restored.revokeNames("bob"))
+	expectKeys()
+}
