@@ -16,7 +16,8 @@ type PipeConn struct {
 	pipe *pipe
 	// writeMutex keeps the bytes of concurrent Write calls from interleaving.
 	writeMutex sync.Mutex
-	// The pipe's mutex guards the deadlines.
+	// The pipe's mutex guards writtenOffset and the deadlines.
+	writtenOffset               int64
 	readDeadline, writeDeadline pipeDeadline
 }
 
@@ -116,9 +117,27 @@ func (c *PipeConn) writePart(data []byte) (int, error) {
 				p.events |= machine.Readable
 				p.window.markReadable(Now())
 			}
-			return p.toSocket.write(data[:min(len(data), p.window.size-p.toSocket.size)]), nil
+			count := p.toSocket.write(data[:min(len(data), p.window.size-p.toSocket.size)])
+			c.writtenOffset += int64(count)
+			return count, nil
 		}
 	}
+}
+
+// GetWrittenOffset returns how many bytes the pipe has taken, including those of a Write in progress.
+func (c *PipeConn) GetWrittenOffset() int64 {
+	c.pipe.mutex.Lock()
+	defer c.pipe.mutex.Unlock()
+	return c.writtenOffset
+}
+
+// IsWriting reports whether a Write is in progress.
+func (c *PipeConn) IsWriting() bool {
+	if !c.writeMutex.TryLock() {
+		return true
+	}
+	c.writeMutex.Unlock()
+	return false
 }
 
 // CloseWrite makes the socket read EOF after the written bytes.

@@ -29,7 +29,6 @@ type Conn struct {
 	opened, closed chan struct{}
 	// result is valid once closed is closed.
 	result                   transport.FlowResult
-	writtenBytes             atomic.Int64
 	hasWrittenEOF, isAborted atomic.Bool
 
 	// These fields are accessed only on the loop.
@@ -120,13 +119,6 @@ func (c *Conn) WaitUntilOpen(ctx context.Context) error {
 	return nil
 }
 
-// Write queues data. Its success does not imply delivery: see WaitForDelivery.
-func (c *Conn) Write(data []byte) (int, error) {
-	count, err := c.PipeConn.Write(data)
-	c.writtenBytes.Add(int64(count))
-	return count, err
-}
-
 // CloseWrite sends EOF after the written bytes.
 func (c *Conn) CloseWrite() error {
 	c.hasWrittenEOF.Store(true)
@@ -156,11 +148,8 @@ func (c *Conn) Abort() {
 
 // hasUnconfirmedBytes is false for datagrams, which have no delivered offset.
 func (c *Conn) hasUnconfirmedBytes(deliveredOffset wire.Offset) bool {
-	return c.target.Network != wire.NetworkUDP && int64(deliveredOffset) < c.writtenBytes.Load()
+	return c.target.Network != wire.NetworkUDP && int64(deliveredOffset) < c.GetWrittenOffset()
 }
-
-// GetWrittenOffset returns how many bytes Write has taken.
-func (c *Conn) GetWrittenOffset() int64 { return c.writtenBytes.Load() }
 
 // GetDeliveredOffset returns how many written bytes the origin's TCP has acknowledged.
 func (c *Conn) GetDeliveredOffset() int64 {
@@ -174,7 +163,7 @@ func (c *Conn) GetDeliveredOffset() int64 {
 // WaitForDelivery returns nil once the origin's TCP has acknowledged every byte
 // written before the call. Otherwise it returns a *FlowError or ctx's error.
 func (c *Conn) WaitForDelivery(ctx context.Context) error {
-	writtenBytes := c.writtenBytes.Load()
+	writtenBytes := c.GetWrittenOffset()
 	for ticks := time.Tick(deliveryPollInterval); c.GetDeliveredOffset() < writtenBytes; {
 		select {
 		case <-ticks:

@@ -30,7 +30,7 @@ func (f *datagramFlow) writeFrame(frame udpframe.Frame) (err error) {
 	if f.encoded, err = frame.Append(f.encoded[:0]); err != nil {
 		return err
 	}
-	if !isClosed(f.conn.opened) && int(f.conn.writtenBytes.Load())+len(f.encoded) > MaxEarlyDataSize {
+	if !isClosed(f.conn.opened) && int(f.conn.GetWrittenOffset())+len(f.encoded) > MaxEarlyDataSize {
 		return syscall.ENOBUFS
 	}
 	// Like a UDP socket's, a write does not wait for the network, because the loop empties the pipe.

@@ -48,9 +48,9 @@ func (c *Conn) hasLostBytes() bool {
 	return c.hasUnconfirmedBytes(c.result.DeliveredOffset) && !isDeclined
 }
 
-// isDeliveryPending reports, on the loop, whether the origin lacks written bytes or a written EOF.
+// isDeliveryPending reports, on the loop, whether the origin lacks written bytes, the rest of a Write in progress, or a written EOF.
 func (c *Conn) isDeliveryPending() bool {
-	return c.hasUnconfirmedBytes(c.flow.GetDeliveredOffset()) || c.isClosing() && !c.flow.IsFinishDelivered()
+	return c.target.Network != wire.NetworkUDP && c.IsWriting() || c.hasUnconfirmedBytes(c.flow.GetDeliveredOffset()) || c.isClosing() && !c.flow.IsFinishDelivered()
 }
 
 func (c *Conn) isClosing() bool { return c.target.Network != wire.NetworkUDP && c.hasWrittenEOF.Load() }
