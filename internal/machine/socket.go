@@ -1,9 +1,21 @@
 package machine
 
-import "errors"
+import (
+	"errors"
+	"fmt"
+)
 
 // ErrWouldBlock reports that a Socket call can make no progress until the next event.
 var ErrWouldBlock = errors.New("socket operation would block")
+
+// ErrFailedAfterEOF is wrapped by a fatal error that followed the peer's FIN. Once Read returns it, the peer's stream is complete.
+var ErrFailedAfterEOF = errors.New("socket failed after its peer's EOF")
+
+// WrapAfterEOF returns an error that matches both err and ErrFailedAfterEOF.
+func WrapAfterEOF(err error) error { return fmt.Errorf("%w: %w", ErrFailedAfterEOF, err) }
+
+// UnknownByteCount is the count of unacknowledged bytes of a failed Socket that can no longer determine it.
+const UnknownByteCount = -1
 
 // SocketEvents is a set of edge-triggered readiness notifications.
 type SocketEvents uint8
@@ -43,7 +55,8 @@ type Socket interface {
 	// CloseWrite sends a FIN after the written bytes.
 	CloseWrite() error
 	// GetUnacknowledgedBytes returns how many written bytes, not counting the
-	// FIN, the peer's TCP has not acknowledged.
+	// FIN, the peer's TCP has not acknowledged. With an error, the count
+	// includes the bytes that were discarded, or is UnknownByteCount.
 	GetUnacknowledgedBytes() (int, error)
 	// Close releases a socket whose flow has finished cleanly.
 	Close()

@@ -3,6 +3,7 @@
 package netio
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"net"
@@ -43,7 +44,7 @@ func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
 	socket.adoptBuffers()
 	// A write by the previous owner may have consumed a reset, which read would report as EOF.
 	if _, err := unix.Getpeername(duplicate); err != nil {
-		socket.err = unix.ECONNRESET
+		socket.setError(cmp.Or[error](socket.takeKernelError(), unix.ECONNRESET))
 	}
 	return socket, nil
 }

@@ -1,6 +1,7 @@
 package netio
 
 import (
+	"errors"
 	"io"
 	"net"
 	"sync"
@@ -72,16 +73,20 @@ func (p *pipe) dispatchEvents(now machine.Time) {
 
 // failSocket makes the socket's calls return err, and Read once it has drained toSocket. The caller holds the mutex.
 func (p *pipe) failSocket(err error) {
-	if p.socketError == nil {
+	switch {
+	case p.socketError == nil && p.toSocketEOF:
+		p.socketError = machine.WrapAfterEOF(err)
+	case p.socketError == nil, !p.toSocketEOF && errors.Is(p.socketError, machine.ErrFailedAfterEOF):
 		p.socketError = err
-		p.events |= machine.Failed
+	default:
+		return
 	}
+	p.events |= machine.Failed
 }
 
 // releaseSocket closes the socket's end. The caller holds the mutex.
 func (p *pipe) releaseSocket(connError error) {
-	p.failSocket(net.ErrClosed)
-	p.handler, p.toSocket = nil, byteQueue{}
+	p.socketError, p.handler, p.toSocket = net.ErrClosed, nil, byteQueue{}
 	if p.connError == nil {
 		p.connError = connError
 	}
@@ -126,7 +131,8 @@ func (s *PipeSocket) Read(buffers [][]byte) (int, error) {
 	p := s.pipe
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.toSocket.size == 0 && p.socketError != nil {
+	// The portable tcpSocket can learn of a failure after the peer's FIN while it still copies the bytes before that FIN.
+	if p.toSocket.size == 0 && p.socketError != nil && (p.toSocketEOF || !errors.Is(p.socketError, machine.ErrFailedAfterEOF)) {
 		return 0, p.socketError
 	}
 	if p.toSocket.size == 0 && p.toSocketEOF {

@@ -36,8 +36,10 @@ type tcpSocket struct {
 	pendingEvents machine.SocketEvents
 	// hasUrgentData means that a read can stop at an urgent mark with data remaining.
 	hasUrgentData bool
-	writeClosed   bool
-	closed        bool
+	// hasPeerFIN is set if the FIN arrived before any error.
+	hasPeerFIN  bool
+	writeClosed bool
+	closed      bool
 }
 
 // configureTCP sets the options of every TCP socket. With a linger time of zero,
@@ -59,12 +61,31 @@ func (l *Loop) registerTCP(fd int) (*tcpSocket, error) {
 	return socket, err
 }
 
+// setError makes err, unless nil, the sticky error if it is the first.
+func (s *tcpSocket) setError(err error) {
+	if s.err != nil || err == nil {
+		return
+	}
+	// The kernel reports a reset in CLOSE_WAIT as EPIPE, which reveals a FIN that had no event of its own.
+	if s.err = err; s.hasPeerFIN || errors.Is(err, unix.EPIPE) {
+		s.err = machine.WrapAfterEOF(err)
+	}
+}
+
+// takeKernelError returns and clears the kernel's pending error.
+func (s *tcpSocket) takeKernelError() error {
+	code, err := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_ERROR)
+	if code != 0 {
+		return unix.Errno(code)
+	}
+	return os.NewSyscallError("getsockopt", err)
+}
+
 func (s *tcpSocket) handleEvents(mask uint32) {
-	if mask&unix.EPOLLERR != 0 && s.err == nil {
-		code, err := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_ERROR)
-		if s.err = os.NewSyscallError("getsockopt", err); code != 0 {
-			s.err = unix.Errno(code)
-		}
+	if mask&unix.EPOLLERR != 0 {
+		s.setError(s.takeKernelError())
+	} else if mask&unix.EPOLLRDHUP != 0 && s.err == nil {
+		s.hasPeerFIN = true
 	}
 	s.hasUrgentData = s.hasUrgentData || mask&unix.EPOLLPRI != 0
 	var events machine.SocketEvents
@@ -147,7 +168,7 @@ func (s *tcpSocket) transfer(number uintptr, name string, buffers [][]byte, retr
 			return 0, machine.ErrWouldBlock
 		case unix.EINTR:
 		default:
-			s.err = cmp.Or(s.err, os.NewSyscallError(name, errno))
+			s.setError(os.NewSyscallError(name, errno))
 			return 0, s.err
 		}
 	}
@@ -160,6 +181,7 @@ func (s *tcpSocket) Read(buffers [][]byte) (int, error) {
 	}
 	count, err := s.receive(buffers)
 	if count == 0 {
+		s.hasPeerFIN = s.hasPeerFIN || s.err == nil && err == nil
 		return 0, cmp.Or(s.err, err, io.EOF)
 	}
 	s.buffers.window.recordRead(s.loop.now, count, count < countBytes(buffers))
@@ -181,6 +203,10 @@ func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
 	if s.err != nil {
 		return 0, s.err
 	}
+	if s.writeClosed {
+		s.err = unix.EPIPE
+		return 0, s.err
+	}
 	count, err := s.transfer(unix.SYS_SENDMSG, "sendmsg", buffers, machine.Writable)
 	if count > 0 {
 		s.recordWrite(count < countBytes(buffers))
@@ -196,7 +222,9 @@ func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
 func (s *tcpSocket) CloseWrite() error {
 	if s.err == nil && !s.writeClosed {
 		_, _, errno := unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(s.fd), unix.SHUT_WR, 0)
-		s.err, s.writeClosed = convertErrno("shutdown", errno), true
+		if s.writeClosed = errno == 0; !s.writeClosed {
+			s.setError(cmp.Or(s.takeKernelError(), convertErrno("shutdown", errno)))
+		}
 	}
 	return s.err
 }
@@ -204,12 +232,15 @@ func (s *tcpSocket) CloseWrite() error {
 // GetUnacknowledgedBytes implements machine.Socket. A reset does not change the
 // kernel's count, so bytes that it discarded never appear as acknowledged.
 func (s *tcpSocket) GetUnacknowledgedBytes() (int, error) {
-	if s.err != nil {
-		return 0, s.err
+	if s.closed {
+		return machine.UnknownByteCount, s.err
 	}
-	var count int
-	if count, s.err = getKernelSendQueueBytes(uintptr(s.fd), s.writeClosed); count > 0 {
-		s.err = checkPeerTimeout(s.fd)
+	count, err := getKernelSendQueueBytes(uintptr(s.fd), s.writeClosed)
+	if s.setError(err); err != nil {
+		return machine.UnknownByteCount, s.err
+	}
+	if count > 0 {
+		s.setError(checkPeerTimeout(s.fd))
 	}
 	return count, s.err
 }
@@ -227,10 +258,7 @@ func (s *tcpSocket) Reset() {
 	if s.closed {
 		return
 	}
-	s.closed, s.handler = true, nil
-	if s.err == nil {
-		s.err = net.ErrClosed
-	}
+	s.closed, s.handler, s.err = true, nil, net.ErrClosed
 	s.loop.poller.windowBudget.resizeWindow(s.buffers.receiveBufferSize, 0)
 	s.loop.poller.closeDescriptor(s.descriptor)
 }

@@ -3,10 +3,12 @@
 package netio
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -24,6 +26,8 @@ const (
 	residualReadTimeout = 100 * time.Millisecond
 	// remoteRoundTrip is assumed for a peer on another host, because there is no portable query.
 	remoteRoundTrip = 100 * time.Millisecond
+
+	isLinuxKernel = runtime.GOOS == "linux" || runtime.GOOS == "android"
 )
 
 // tcpSocket implements machine.Socket with a pipe, and one goroutine per direction
@@ -55,28 +59,41 @@ func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
 	}
 	_ = conn.SetDeadline(time.Time{})
 	_ = conn.SetReadBuffer(initialReadWindow / receiveBufferFactor)
-	_ = conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true, Idle: keepaliveIdle, Interval: keepaliveInterval, Count: keepaliveCount})
 	socket := &tcpSocket{loop: l, conn: conn, rawConn: rawConn, readerDone: make(chan struct{}), writerDone: make(chan struct{})}
 	socket.PipeSocket, socket.pipeConn = NewPipe(l.Post)
+	// A local peer cannot vanish before its FIN. The reset that a probe draws after it would, except on Linux, destroy an unread FIN.
+	socket.setKeepalive(!socket.isLocal())
 	l.poller.releasers[socket] = socket.Reset
 	go socket.copyFromConn()
 	go socket.copyToConn()
 	return socket, nil
 }
 
+func (s *tcpSocket) setKeepalive(isEnabled bool) {
+	_ = s.conn.SetKeepAliveConfig(net.KeepAliveConfig{Enable: isEnabled, Idle: keepaliveIdle, Interval: keepaliveInterval, Count: keepaliveCount})
+}
+
+// isResetAfterFIN applies to the error of a write. Only Linux reports a reset in CLOSE_WAIT differently from others.
+func isResetAfterFIN(err error) bool {
+	return isLinuxKernel && errors.Is(err, syscall.EPIPE)
+}
+
 func (s *tcpSocket) fail(err error) { _ = s.pipeConn.closeWithError(removeAddresses(err)) }
 
 func (s *tcpSocket) copyFromConn() {
-	err := s.copyUntilReadError()
-	close(s.readerDone)
+	err, hasFIN := s.copyUntilReadError(), false
 	if errors.Is(err, io.EOF) {
-		if err = s.getWriteError(); err == nil {
-			_ = s.pipeConn.CloseWrite()
-			s.watchForReset()
-		}
+		err = s.getWriteError()
+		hasFIN = err == nil || isResetAfterFIN(err)
 	}
-	if err != nil {
+	if hasFIN {
+		_ = s.pipeConn.CloseWrite()
+	} else if err != nil {
 		s.fail(err)
+	}
+	if close(s.readerDone); hasFIN {
+		s.setKeepalive(true)
+		s.watchForReset()
 	}
 }
 
@@ -100,8 +117,13 @@ func (s *tcpSocket) copyUntilReadError() error {
 	}
 }
 
+func (s *tcpSocket) isLocal() bool {
+	remote, isKnown := s.conn.RemoteAddr().(*net.TCPAddr)
+	return isKnown && remote.IP.IsLoopback()
+}
+
 func (s *tcpSocket) getRoundTrip() time.Duration {
-	if remote, isKnown := s.conn.RemoteAddr().(*net.TCPAddr); isKnown && remote.IP.IsLoopback() {
+	if s.isLocal() {
 		return 0
 	}
 	return remoteRoundTrip
@@ -142,11 +164,19 @@ func (s *tcpSocket) copyToConn() {
 	}
 	if errors.Is(err, io.EOF) {
 		s.writeMutex.Lock()
-		err = s.conn.CloseWrite()
+		if err = s.conn.CloseWrite(); err != nil {
+			_, _ = s.writeToConn(nil) // Only a write reports the cause.
+			err = cmp.Or(s.writeError, err)
+		}
 		s.writeClosed.Store(err == nil)
 		s.writeMutex.Unlock()
 	}
-	if err != nil {
+	if isResetAfterFIN(err) {
+		// The reader continues up to the FIN. If it has consumed another error instead, that one replaces this.
+		s.pipe.mutex.Lock()
+		s.pipe.failSocket(machine.WrapAfterEOF(syscall.EPIPE))
+		s.pipe.unlockAndNotify()
+	} else if err != nil {
 		select {
 		case <-s.readerDone:
 		case <-time.After(residualReadTimeout):
@@ -168,14 +198,20 @@ func (s *tcpSocket) copyChunkToConn() error {
 	count, err := s.pipeConn.Read(buffer[:])
 	for data := buffer[:count]; len(data) > 0 && err == nil; data = data[count:] {
 		s.writeMutex.Lock()
-		if count, err = s.conn.Write(data); errors.Is(err, os.ErrDeadlineExceeded) {
-			err = nil
-		}
-		s.writeError = err
+		count, err = s.writeToConn(data)
 		s.writeMutex.Unlock()
 		s.unwrittenBytes.Add(-int64(count))
 	}
 	return err
+}
+
+// writeToConn sets writeError. The caller holds writeMutex.
+func (s *tcpSocket) writeToConn(data []byte) (count int, err error) {
+	if count, err = s.conn.Write(data); errors.Is(err, os.ErrDeadlineExceeded) {
+		err = nil
+	}
+	s.writeError = err
+	return count, err
 }
 
 // Write implements machine.Socket.
@@ -188,15 +224,24 @@ func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
 // GetUnacknowledgedBytes implements machine.Socket. It reads the counts in the order
 // in which bytes move, so a concurrent write can only make the result too large.
 func (s *tcpSocket) GetUnacknowledgedBytes() (int, error) {
-	_, err := s.PipeSocket.GetUnacknowledgedBytes()
+	count, err := s.countUnacknowledgedBytes()
 	if err != nil {
-		return 0, err
+		s.fail(err)
 	}
+	if _, err := s.PipeSocket.GetUnacknowledgedBytes(); err != nil {
+		if !isLinuxKernel {
+			count = machine.UnknownByteCount // A reset has emptied the kernel's queue.
+		}
+		return count, err
+	}
+	return count, nil
+}
+
+func (s *tcpSocket) countUnacknowledgedBytes() (count int, err error) {
 	count, kernelCount := int(s.unwrittenBytes.Load()), 0
 	controlError := s.rawConn.Control(func(fd uintptr) { kernelCount, err = getKernelSendQueueBytes(fd, s.writeClosed.Load()) })
-	if err := errors.Join(controlError, err); err != nil {
-		s.fail(err)
-		return s.PipeSocket.GetUnacknowledgedBytes()
+	if err = errors.Join(controlError, err); err != nil {
+		return machine.UnknownByteCount, err
 	}
 	return count + kernelCount, nil
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"time"
 
@@ -19,16 +20,28 @@ const (
 
 // handleSocketError ends the flow once the peer has the bytes that the socket received before the error.
 func (f *Flow) handleSocketError(now machine.Time) {
-	if f.session == nil || f.datagrams != nil {
+	if f.datagrams != nil || !f.isLive() {
 		f.Fail(now, wire.ReasonConnectionReset)
-	} else if f.pendingReset == wire.ReasonNone {
+		return
+	}
+	f.send.isReadable, f.send.isPeerClosed = !f.send.isExhausted, true
+	if f.session == nil {
+		return // The last read returns the error again.
+	}
+	f.requestProcessing()
+	switch err := f.measureDelivery(now); {
+	case f.pendingReset != wire.ReasonNone:
+	case err == nil && f.isOrphaned():
+		return
+	case errors.Is(err, machine.ErrFailedAfterEOF):
+		f.socket, f.receive.isWritable = &orphanedSocket{Socket: f.socket}, true
+		return
+	default:
 		f.pendingReset, f.deadline = wire.ReasonConnectionReset, now.Add(resetSendTimeout)
-		f.send.isReadable, f.send.isPeerClosed = !f.send.isExhausted, true
 		// The stall bound counts from now, and no state before the reset ends that wait.
 		f.endedAt, f.endVersion = cmp.Or(f.endedAt, f.session.role.recordEvent(now)), math.MaxUint32
 	}
 	f.receive.isWritable, f.receive.waitingSince = false, 0
-	f.requestProcessing()
 }
 
 // handlePeerReset ends the flow once the socket has delivered the bytes received so far.
@@ -40,22 +53,34 @@ func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
 	if reason == wire.ReasonOverloaded && !f.session.traits.acceptsFlows {
 		f.session.refusedAt = now
 	}
-	if reason != wire.ReasonConnectionReset || !f.isAccepted || f.datagrams != nil || f.pendingReset != wire.ReasonNone {
+	receive, receivedEnd := &f.receive, f.receive.buffer.GetContiguousEnd()
+	canDeliver := f.isAccepted && !f.isOrphaned() || f.isConnecting() && receivedEnd > 0
+	if reason != wire.ReasonConnectionReset || !canDeliver || f.datagrams != nil || f.pendingReset != wire.ReasonNone {
 		f.Fail(now, reason)
 		return
 	}
-	f.pendingReset, f.deadline, f.receive.waitingSince = reason, now.Add(resetWriteTimeout), 0
+	f.pendingReset, f.deadline, receive.waitingSince = reason, now.Add(resetWriteTimeout), 0
+	if f.send.isFinished && receive.hasFinalOffset && receivedEnd == receive.finalOffset {
+		// The stream ended with a FIN, and its reader cannot be blocked in a write.
+		f.deadline = machine.Never
+	}
 	f.releaseSendSide()
 	f.schedulePoll(now, finishPollDelay)
 }
 
+// isConnecting reports whether a gateway has yet to call Accept or Fail.
+func (f *Flow) isConnecting() bool { return f.hasOpenArrived && !f.isAccepted }
+
 func (f *Flow) advanceReset(now machine.Time) {
 	var isFlushed bool
-	if f.isResetByPeer {
+	switch {
+	case f.isConnecting():
+		return // Accept restarts the timeout.
+	case f.isResetByPeer:
 		isFlushed = f.socket != nil && f.flushToSocket(now)
-	} else {
+	default:
 		f.readSocket(now)
-		isFlushed = !f.send.hasPendingBytes() && (f.send.isExhausted || !f.send.hasCredit())
+		isFlushed = f.target == nil && !f.send.hasPendingBytes() && (f.send.isExhausted || !f.send.hasCredit())
 	}
 	if isFlushed || now >= f.deadline {
 		f.Fail(now, f.pendingReset)

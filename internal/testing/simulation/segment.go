@@ -39,6 +39,7 @@ func (s *Socket) transmit() {
 	if hasFIN := s.isWriteClosed && len(s.unsent) == 0; segment != nil || hasFIN != s.isFINSent {
 		s.isFINSent = hasFIN
 		s.sendToPeer(func(machine.Time) { s.peer.receiveSegment(segment, hasFIN) })
+		s.scheduleOrphanReset()
 	}
 }
 
@@ -46,6 +47,8 @@ func (s *Socket) receiveSegment(segment [][]byte, hasFIN bool) {
 	if s.isReleased || s.isReset {
 		if segment != nil {
 			s.sendReset()
+		} else if s.isReleased {
+			s.isFINReceived, s.segmentTime = true, s.process.world.now
 		}
 		return
 	}
@@ -76,7 +79,9 @@ func (s *Socket) sendReset() {
 	s.isReset, s.unsent = true, nil
 	s.sendToPeer(func(machine.Time) {
 		if s.peer.isReset = true; s.peer.err == nil {
-			s.peer.err = ErrConnectionReset
+			if s.peer.err = ErrConnectionReset; s.peer.isFINReceived {
+				s.peer.err = machine.WrapAfterEOF(ErrConnectionReset)
+			}
 			s.peer.notify(machine.Failed)
 		}
 	})

@@ -11,7 +11,11 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-const defaultSocketBufferBytes = 128 << 10
+const (
+	defaultSocketBufferBytes = 128 << 10
+	// orphanTimeout is how long Linux keeps a closed socket after its FIN. The peer's next keepalive probe then draws a reset.
+	orphanTimeout = time.Minute
+)
 
 // ErrConnectionReset is the error of a Socket whose peer was reset or killed.
 var ErrConnectionReset error = syscall.ECONNRESET
@@ -171,12 +175,23 @@ func (s *Socket) GetUnacknowledgedBytes() (int, error) {
 }
 
 // Close implements machine.Socket. Written bytes are still delivered. As on
-// Linux, unread bytes, or bytes that arrive later, cause a reset.
+// Linux, unread bytes, bytes that arrive later, or orphanTimeout without the peer's FIN cause a reset.
 func (s *Socket) Close() {
 	if len(s.unread) > 0 || s.CloseWrite() != nil {
 		s.Reset()
 	}
 	s.release()
+	s.scheduleOrphanReset()
+}
+
+func (s *Socket) scheduleOrphanReset() {
+	if s.isReleased && s.isFINSent && !s.isFINReceived && !s.isReset {
+		s.process.world.Schedule(orphanTimeout, func(machine.Time) {
+			if !s.isFINReceived {
+				s.sendReset()
+			}
+		})
+	}
 }
 
 // Reset implements machine.Socket. Bytes beyond the peer's receive window are lost.

@@ -29,6 +29,8 @@ type script struct {
 	waitsForEOF bool
 	// staysOpen omits the FIN after writeBytes.
 	staysOpen bool
+	// closesAfterFIN releases the socket without waiting for the peer.
+	closesAfterFIN bool
 	// readDelay precedes the first read. readRate, unless zero, limits the following ones.
 	readDelay time.Duration
 	readRate  wire.Rate
@@ -134,7 +136,9 @@ func (a *application) writeSocket() {
 		}
 	}
 	if !a.staysOpen && a.finTime == 0 && a.socket.CloseWrite() == nil {
-		a.finTime = a.flow.network.world.Now()
+		if a.finTime = a.flow.network.world.Now(); a.closesAfterFIN {
+			a.endScript(nil)
+		}
 	}
 }
 

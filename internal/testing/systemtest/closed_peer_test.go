@@ -1,0 +1,91 @@
+package systemtest
+
+import (
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// closedPeerBytes fits into a flow's buffers, and takes slowReader over twice as long as a kernel keeps a closed socket.
+	closedPeerBytes = 500_000
+	slowReadRate    = 24 * wire.Kbit
+)
+
+var closingWriter = script{writeBytes: closedPeerBytes, closesAfterFIN: true}
+
+// expectEOF waits until the application has read all of its peer's bytes and EOF.
+func (a *application) expectEOF(timeout time.Duration) {
+	a.flow.network.t.Helper()
+	a.flow.waitUntil(timeout, "EOF", func() bool { return a.hasEOF || a.isEnded })
+	a.flow.network.require(a.hasEOF, "expected EOF: %v", a.flow)
+}
+
+func (f *flow) expectLoss(timeout time.Duration, isExpected bool) {
+	f.network.t.Helper()
+	f.waitUntil(timeout, "the result", f.isResolved)
+	f.network.require(f.result.HasLostBytes == isExpected && f.result.IsBroken() == isExpected, "expected a reported loss to be %t: %v", isExpected, f)
+}
+
+func TestBytesOfAClosedPeerReachASlowReader(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		user.allowFailures(0)
+		reader := script{staysOpen: true, readRate: slowReadRate}
+		upload := user.openFlow(flowPlan{client: closingWriter, origin: reader})
+		download := user.openFlow(flowPlan{client: reader, origin: closingWriter})
+		for _, a := range []*application{&upload.origin, &download.client} {
+			a.expectEOF(3 * time.Minute)
+			a.flow.expectLoss(time.Second, false)
+		}
+		n.expectNoLeak()
+	})
+}
+
+// The reader first writes more than all buffers hold, which the closed peer answers with a reset.
+func TestBytesOfAClosedPeerReachAReaderThatWrites(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		user.allowFailures(time.Hour)
+		for _, byteCount := range []int{10, 3_000_000} {
+			for _, staysOpen := range []bool{true, false} {
+				reader := script{staysOpen: true, readDelay: 30 * time.Second}
+				upload := user.openFlow(flowPlan{client: closingWriter, origin: reader})
+				download := user.openFlow(flowPlan{client: reader, origin: closingWriter})
+				readers := []*application{&upload.origin, &download.client}
+				n.world.RunFor(3 * time.Second)
+				for _, a := range readers {
+					a.staysOpen = staysOpen
+					a.appendBytes(byteCount)
+					a.flow.waitUntil(maxStall, "the write", func() bool { return a.writtenBytes == byteCount })
+				}
+				n.world.RunFor(time.Minute)
+				for _, a := range readers {
+					n.require(a.readBytes == closedPeerBytes, "expected all bytes: %v", a.flow)
+				}
+				n.require(upload.origin.hasEOF && download.client.hasEOF == staysOpen, "only a half-closed client gets no EOF: %v, %v", upload, download)
+				upload.expectLoss(0, false)
+				download.expectLoss(0, true)
+			}
+		}
+		n.expectNoLeak()
+	})
+}
+
+func TestFlowBetweenTwoClosedPeersEnds(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		user.allowFailures(0)
+		writer := script{writeBytes: 1000, closesAfterFIN: true}
+		user.openFlow(flowPlan{client: writer, origin: writer}).expectLoss(maxStall, true)
+		n.expectNoLeak()
+	})
+}
+
+func TestOriginThatNeverReadsCannotWriteToAClosedClientForEver(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		user.allowFailures(0)
+		f := user.openFlow(flowPlan{client: closingWriter, origin: script{staysOpen: true, readDelay: time.Hour}})
+		n.world.RunFor(3 * time.Second)
+		f.origin.appendBytes(1 << 30)
+		f.expectLoss(2*time.Minute, true)
+	})
+}

@@ -1,0 +1,134 @@
+package systemtest
+
+import (
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/simulation"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire"
+)
+
+// resultRecorder keeps the result of a flow unchanged and unchecked.
+type resultRecorder struct{ *flow }
+
+func (resultRecorder) HandleFlowOpened(machine.Time, *transport.Flow) {}
+
+func (r resultRecorder) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+	r.result = &result
+}
+
+// openForwardedFlow attaches the client before the open, as a forwarded port does.
+func (u *userNode) openForwardedFlow(plan flowPlan) *flow {
+	f := u.addFlow(plan)
+	u.host.Post(func(now machine.Time) {
+		f.handle = u.sender.Open(now, f.getTarget(), resultRecorder{f})
+		f.handle.Attach(now, earlyFlow{f}.connectClient())
+	})
+	return f
+}
+
+func (f *flow) expectRefusal(isExpected bool) {
+	f.network.t.Helper()
+	f.network.require(f.result.IsRefused == isExpected, "expected a refusal to be %t: %v", isExpected, f)
+}
+
+func TestRefusalReportsTheBytesThatItLoses(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		for _, byteCount := range []int{0, 1000} {
+			f := user.openForwardedFlow(flowPlan{client: script{writeBytes: byteCount, closesAfterFIN: true}, refusal: wire.ReasonConnectionRefused})
+			f.expectLoss(time.Second, byteCount > 0)
+			f.expectRefusal(true)
+		}
+		// Without a session, the bytes stay in the socket.
+		n.deployment.Gateways[0].Process.Kill()
+		n.world.RunFor(sessionTimeout)
+		f := user.openForwardedFlow(flowPlan{client: script{writeBytes: 1000, closesAfterFIN: true}})
+		user.unavailableUntil = n.world.Now().Add(maxOpenDuration)
+		f.expectLoss(maxOpenDuration, true)
+		f.expectRefusal(true)
+		status := user.getStatus()
+		counters := status.Counters.Transport
+		n.require(len(status.BrokenFlows) == 2 && counters.BrokenFlows == 2 && counters.RefusedFlows == 3, "expected 2 broken and 3 refused flows: %+v", status)
+	})
+}
+
+func TestFlowWhoseOriginHasBytesIsNotRefused(t *testing.T) {
+	t.Parallel()
+	for name, interrupt := range map[string]func(*flow){
+		"gateway_death": func(f *flow) { f.gateway.Process.Kill() },
+		"sender_pause":  func(f *flow) { f.user.pauseSender(11 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster{}.runTest(t, func(n *network, user *userNode) {
+				plan := planDownload(1000)
+				plan.connectDelay = 500 * time.Millisecond
+				f := user.openForwardedFlow(plan)
+				n.world.RunFor(400 * time.Millisecond)
+				user.changeAddress(11 * time.Second)
+				f.waitUntil(time.Second, "the request", func() bool { return f.origin.readBytes > 0 })
+				interrupt(f)
+				f.waitUntil(maxOpenDuration, "the result", f.isResolved)
+				f.expectRefusal(false)
+				n.require(f.result.IsBroken(), "expected a broken flow: %v", f)
+			})
+		})
+	}
+}
+
+func TestOnlyATLSAlertMayBeLostWithoutAReport(t *testing.T) {
+	buildRecord := func(recordType, size byte) []byte {
+		return append([]byte{recordType, 3, 3, 0, size}, make([]byte, size)...)
+	}
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		for _, test := range []struct {
+			writes [][]byte
+			isLoss bool
+		}{
+			{[][]byte{buildRecord(23, 19)}, false},
+			{[][]byte{buildRecord(21, 26)}, false},
+			{[][]byte{buildRecord(23, 26)}, true},
+			{[][]byte{make([]byte, 24)}, true},
+			{[][]byte{buildRecord(23, 40), buildRecord(23, 19)}, true},
+		} {
+			f := user.openForwardedFlow(flowPlan{
+				client:       script{writeBytes: 100, staysOpen: true},
+				origin:       script{waitBytes: 100, writeBytes: 100, closesAfterFIN: true},
+				originSocket: simulation.SocketConfig{Latency: 20 * time.Millisecond},
+			})
+			f.client.expectEOF(time.Second)
+			for _, data := range test.writes {
+				_, err := f.client.socket.Write([][]byte{data})
+				n.requireNoError(err)
+				n.world.RunFor(time.Millisecond)
+			}
+			f.client.endScript(nil)
+			f.expectLoss(time.Second, test.isLoss)
+		}
+	})
+}
+
+func TestAbortByTheApplicationIsNoLoss(t *testing.T) {
+	cluster{}.runTest(t, func(_ *network, user *userNode) {
+		client := script{writeBytes: 10_000_000, resetDelay: time.Second}
+		user.openFlow(flowPlan{client: client, origin: script{staysOpen: true, readDelay: time.Minute}}).expectLoss(maxStall, false)
+	})
+}
+
+func TestResetFollowsItsBytesWhileTheGatewayConnects(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		for _, hasSession := range []bool{true, false} {
+			for _, connectDelay := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+				if !hasSession {
+					user.restartSender()
+				}
+				client := script{writeBytes: 1000, staysOpen: true, resetDelay: time.Nanosecond}
+				f := user.openForwardedFlow(flowPlan{client: client, origin: idlePlan.origin, connectDelay: connectDelay})
+				f.origin.expectReset(maxStall)
+				n.require(f.origin.readBytes == 1000, "expected the bytes before the reset: %v", f)
+				f.expectLoss(0, false)
+			}
+		}
+	})
+}

@@ -1,0 +1,117 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"syscall"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// FlowResult describes how a flow ended.
+type FlowResult struct {
+	// Opened reports whether the observer got HandleFlowOpened.
+	Opened bool
+	// Reason is ReasonNone if both directions were delivered in full.
+	Reason wire.Reason
+	// DeliveredOffset counts the local bytes that the far TCP peer acknowledged.
+	DeliveredOffset wire.Offset
+	// ReadOffset counts the local bytes that the flow took. They may have reached the origin even without Opened.
+	ReadOffset wire.Offset
+	// IsResetByGateway reports to a sender that Reason comes from the far end.
+	IsResetByGateway bool
+	// IsRefused reports that the open failed and the origin cannot have a byte, so that a retry is safe.
+	IsRefused bool
+	// HasLostBytes reports to a sender that bytes of an application which did not abort may be undelivered.
+	HasLostBytes bool
+}
+
+// IsBroken reports whether the flow lost bytes, or the network ended it after its open.
+// Any other refusal, or reset by an application or an origin, is a normal ending.
+func (r FlowResult) IsBroken() bool {
+	isNormal := r.Reason == wire.ReasonNone || r.Reason == wire.ReasonAborted || r.Reason == wire.ReasonConnectionReset
+	return r.HasLostBytes || !isNormal && (r.Opened || !r.IsRefused)
+}
+
+// buildResult must precede the release of the flow's socket and target.
+func (f *Flow) buildResult() FlowResult {
+	isSender, end := f.session == nil || !f.session.traits.acceptsFlows, f.send.buffer.GetEnd()
+	// Only the gateway's own refusal shows that sent bytes have not reached the origin.
+	mayHaveDelivered := end > 0 && (f.isAccepted || !f.isResetByPeer)
+	return FlowResult{
+		Opened: f.isOpenReported, Reason: f.reason, DeliveredOffset: f.send.deliveredOffset, ReadOffset: end,
+		IsResetByGateway: f.isResetByPeer && isSender,
+		IsRefused:        !f.isAcceptReported && !mayHaveDelivered,
+		HasLostBytes:     isSender && f.reason != wire.ReasonNone && f.datagrams == nil && !f.isAbortedLocally() && f.hasUndeliveredBytes(),
+	}
+}
+
+// countResult counts a refusal that loses bytes as both refused and broken.
+func (c *Counters) countResult(result FlowResult) {
+	if result.IsRefused {
+		c.RefusedFlows++
+	}
+	switch {
+	case result.Reason == wire.ReasonNone:
+		c.FinishedFlows++
+	case result.IsBroken():
+		c.BrokenFlows++
+	case !result.IsRefused:
+		c.ResetFlows++
+	}
+}
+
+// isAbortedLocally reports whether the application called Abort, or reset its socket without a FIN.
+func (f *Flow) isAbortedLocally() bool {
+	if f.reason == wire.ReasonAborted && !f.isResetByPeer {
+		return true
+	}
+	if f.socket == nil {
+		return false
+	}
+	_, err := f.socket.GetUnacknowledgedBytes()
+	isUnreachable := errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+	return err != nil && !isUnreachable && !errors.Is(err, machine.ErrFailedAfterEOF)
+}
+
+// hasUndeliveredBytes includes the bytes that the flow has not read yet, one of which it consumes.
+func (f *Flow) hasUndeliveredBytes() bool {
+	send := &f.send
+	requiredEnd := send.buffer.GetEnd()
+	if f.isResetByPeer && f.reason == wire.ReasonConnectionReset {
+		requiredEnd -= wire.Offset(send.trailingAlertSize)
+	}
+	if send.deliveredOffset < requiredEnd || send.buffer.HasMore() || f.target != nil && len(f.target.earlyData) > 0 {
+		return true
+	}
+	if f.socket == nil {
+		return false
+	}
+	count, _ := f.socket.Read([][]byte{{0}})
+	return count > 0
+}
+
+// A TLS client answers an origin's close with an alert, which the origin need not
+// await (RFC 8446, section 6.1). The reset that the alert then draws loses no data.
+const (
+	tlsHeaderSize                = 5
+	tlsAlert, tlsApplicationData = 21, 23
+	// maxTLSAlertSize is that of a CBC cipher with SHA-384.
+	maxTLSAlertSize = tlsHeaderSize + 80
+	// TLS 1.3 sends an alert as application data: two bytes, the real type and the authentication tag.
+	tls13AlertSize = tlsHeaderSize + 2 + 1 + 16
+)
+
+// recordTrailingAlert follows a read of count bytes.
+func (s *sendSide) recordTrailingAlert(count int) {
+	if s.trailingAlertSize = 0; count <= tlsHeaderSize || count > maxTLSAlertSize {
+		return
+	}
+	var header [tlsHeaderSize]byte
+	s.buffer.CopyTo(header[:], s.buffer.GetEnd()-wire.Offset(count))
+	isOneRecord := header[1] == 3 && header[2] <= 3 && int(binary.BigEndian.Uint16(header[3:])) == count-tlsHeaderSize
+	if isOneRecord && (header[0] == tlsAlert || header[0] == tlsApplicationData && count == tls13AlertSize) {
+		s.trailingAlertSize = uint8(count)
+	}
+}
