@@ -146,6 +146,18 @@ func (c *Conn) Abort() {
 	c.PipeConn.Abort()
 }
 
+// Fail is Abort for a cause other than the application's request, so undelivered bytes count as lost.
+func (c *Conn) Fail(reason wire.Reason) {
+	c.opener.loop.Post(func(now machine.Time) { c.flow.Fail(now, reason) })
+	c.PipeConn.Abort()
+}
+
+// ResetAfterDelivery is Close with unread input: the flow is reset once the written bytes and EOF are delivered.
+func (c *Conn) ResetAfterDelivery() {
+	_ = c.Close()
+	c.opener.loop.Post(func(machine.Time) { c.socket.startLingering(true) })
+}
+
 // hasUnconfirmedBytes is false for datagrams, which have no delivered offset.
 func (c *Conn) hasUnconfirmedBytes(deliveredOffset wire.Offset) bool {
 	return c.target.Network != wire.NetworkUDP && int64(deliveredOffset) < c.GetWrittenOffset()

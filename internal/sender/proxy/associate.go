@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lirra.example/lirra/internal/sender/client"
@@ -36,6 +37,11 @@ type association struct {
 
 // serveAssociation runs until the control connection or the association ends.
 func (s *Server) serveAssociation(control *applicationConn, request wire.Target) {
+	if !s.acquireExtraSlot(s.descriptorSlots) {
+		control.refuse(encodeSOCKSFailure(syscall.EMFILE))
+		return
+	}
+	defer s.ReleaseDescriptor()
 	localAddress := netip.AddrPortFrom(convertAddress(control.LocalAddr()).Addr(), 0)
 	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(localAddress))
 	if err != nil {

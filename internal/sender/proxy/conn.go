@@ -3,54 +3,19 @@ package proxy
 import (
 	"bufio"
 	"bytes"
-	"cmp"
-	"errors"
+	"context"
 	"io"
-	"net"
-	"os"
-	"sync"
 	"time"
 
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender/client"
 )
 
-// resetReportingConn keeps the first error of a connection, because the kernel reports a reset only once.
-type resetReportingConn struct {
-	net.Conn
-	readError  error
-	writeMutex sync.Mutex
-	writeError error
-}
-
-// Read does not return io.EOF after a failed Read or Write.
-func (c *resetReportingConn) Read(buffer []byte) (int, error) {
-	count, err := c.Conn.Read(buffer)
-	if errors.Is(err, io.EOF) {
-		c.writeMutex.Lock()
-		defer c.writeMutex.Unlock()
-		return count, cmp.Or(c.readError, c.writeError, io.EOF)
-	} else if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-		c.readError = err
-	}
-	return count, err
-}
-
-func (c *resetReportingConn) Write(data []byte) (count int, err error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	if c.writeError == nil {
-		count, c.writeError = c.Conn.Write(data)
-	}
-	return count, c.writeError
-}
-
 // applicationConn is an accepted connection until it becomes a flow's socket. Its
 // linger time is zero, so every ending other than Close, even SIGKILL, is a reset.
 type applicationConn struct {
 	resetReportingConn
-	tcpConn *net.TCPConn
-	reader  *bufio.Reader
+	reader *bufio.Reader
 	// releaseHandler ends the server's ownership. It returns false if Server.Close is resetting the connection.
 	releaseHandler func() bool
 	// releaseDescriptor lets the server accept another connection.
@@ -70,8 +35,6 @@ func (c *applicationConn) growBuffer() {
 	}
 }
 
-func (c *applicationConn) CloseWrite() error { return c.tcpConn.CloseWrite() }
-
 // Close delivers the written bytes and EOF.
 func (c *applicationConn) Close() error {
 	if c.releaseHandler() {
@@ -87,13 +50,18 @@ func (c *applicationConn) reset() {
 	c.releaseDescriptor()
 }
 
-// waitUntilAcknowledged gives the written bytes, which a reset would discard, client.DiscardTimeout to reach the application.
-func (c *applicationConn) waitUntilAcknowledged() {
-	for deadline := time.Now().Add(client.DiscardTimeout); netio.HasUnacknowledgedBytes(c.tcpConn) && time.Now().Before(deadline); {
-		if _, err := c.Write(nil); err != nil {
+// waitUntilAcknowledged returns once the application's TCP has the written bytes, the connection has failed, or ctx
+// has ended. A reset would discard those bytes at once, and the kernel does so a few minutes after a close.
+func (c *applicationConn) waitUntilAcknowledged(ctx context.Context) {
+	for delay := time.Millisecond; netio.HasUnacknowledgedBytes(c.tcpConn); delay = min(2*delay, peerCheckInterval) {
+		if _, err := c.checkPeer(); err != nil {
 			return
 		}
-		time.Sleep(time.Millisecond)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+		}
 	}
 }
 

@@ -32,14 +32,22 @@ func (t *handshakeTable) closeStalledConns() {
 	}
 }
 
-// acquireSlot waits for one of slots, and meanwhile frees those of stalled handshakes. It returns false after Close.
-func (s *Server) acquireSlot(slots *semaphore.Weighted) bool {
+// acquireSlot waits for one of slots, and meanwhile frees those of stalled handshakes. It returns false at the end of ctx.
+func (s *Server) acquireSlot(ctx context.Context, slots *semaphore.Weighted) bool {
 	isAcquired := slots.TryAcquire(1)
-	for !isAcquired && s.lifetime.Err() == nil {
+	for !isAcquired && ctx.Err() == nil {
 		s.handshakeChecks.Do(s.handshakes.closeStalledConns)
-		ctx, cancel := context.WithTimeout(s.lifetime, handshakeCheckInterval)
-		isAcquired = slots.Acquire(ctx, 1) == nil
+		attempt, cancel := context.WithTimeout(ctx, handshakeCheckInterval)
+		isAcquired = slots.Acquire(attempt, 1) == nil
 		cancel()
 	}
 	return isAcquired
+}
+
+// acquireExtraSlot is acquireSlot for a connection that has been admitted. It returns false after
+// requestTimeout, because all holders of slots may be waiting for another.
+func (s *Server) acquireExtraSlot(slots *semaphore.Weighted) bool {
+	ctx, cancel := context.WithTimeout(s.lifetime, requestTimeout)
+	defer cancel()
+	return s.acquireSlot(ctx, slots)
 }

@@ -39,6 +39,8 @@ type httpOrigin struct {
 type proxyRequest struct {
 	httpframe.Request
 	origin httpOrigin
+	// awaitsContinue means that the application withholds its body until it gets a status.
+	awaitsContinue bool
 }
 
 // readRequest reads and authenticates the head of one request. Its error is a statusError.
@@ -54,6 +56,7 @@ func (s *Server) readRequest(reader *bufio.Reader) (request proxyRequest, err er
 		err = request.convertToOriginForm()
 	}
 	if err == nil {
+		request.awaitsContinue = request.BodyLength != 0 && reader.Buffered() == 0 && request.HasToken("Expect", "100-continue")
 		return request, nil
 	}
 	s.malformedCount.Add(1)
@@ -63,7 +66,7 @@ func (s *Server) readRequest(reader *bufio.Reader) (request proxyRequest, err er
 	return request, statusError{http.StatusBadRequest, err.Error()}
 }
 
-// convertToOriginForm sets the origin, and removes exactly what a client adds because it uses a proxy.
+// convertToOriginForm sets the origin, and removes exactly what a client addresses to the proxy.
 func (r *proxyRequest) convertToOriginForm() (err error) {
 	if r.Method == http.MethodConnect {
 		r.origin.target, err = wire.ParseTarget(bareIPv6Pattern.ReplaceAllString(r.Target, "[$1]$2"))
@@ -85,7 +88,10 @@ func (r *proxyRequest) convertToOriginForm() (err error) {
 	r.SetTarget(path)
 	r.RemoveFields("Proxy-Authorization")
 	r.RemoveFields("Proxy-Connection")
-	if r.ListValues("Host") == nil {
+	if r.UpgradesHTTP() {
+		r.RemoveFields("Upgrade")
+	}
+	if !r.HasField("Host") {
 		r.AddField("Host", strings.TrimSuffix(host+":"+port, ":"))
 	}
 	r.origin.target, err = wire.ParseTarget(strings.ToLower(host) + ":" + cmp.Or(port, defaultPort))
@@ -94,7 +100,8 @@ func (r *proxyRequest) convertToOriginForm() (err error) {
 
 func (s *Server) isAuthorized(head httpframe.Head) bool {
 	// BasicAuth parses only the header Authorization.
-	carrier := http.Request{Header: http.Header{"Authorization": head.ListValues("Proxy-Authorization")}}
+	credentials, _ := head.FindValue("Proxy-Authorization")
+	carrier := http.Request{Header: http.Header{"Authorization": {credentials}}}
 	username, password, found := carrier.BasicAuth()
 	return s.config.Password == "" || found && s.authenticate(username, password)
 }

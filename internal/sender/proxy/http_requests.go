@@ -5,9 +5,9 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"regexp"
 	"time"
 
+	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender/proxy/httpframe"
 )
 
@@ -15,9 +15,12 @@ const (
 	// httpIdleTimeout closes a connection without a request in progress, after one to two periods.
 	httpIdleTimeout = 90 * time.Second
 	httpBufferSize  = 32 << 10
+	// At most maxLargeHeadCount connections at a time read a request head beyond largeHeadSize.
+	largeHeadSize     = 32 << 10
+	maxLargeHeadCount = 64
 )
 
-var proxyRequestPattern = regexp.MustCompile(`^[A-Z-]+ (?i:https?)://`)
+var errIdle = errors.New("the connection has no request in progress")
 
 // httpSession forwards the requests of one application connection. It has at most one origin
 // connection, which no other application shares: NTLM and Negotiate authenticate a connection.
@@ -36,16 +39,17 @@ func (s *Server) serveHTTP(conn *applicationConn) {
 			session.finish(err)
 			return
 		}
-		request, refusal := s.readRequest(conn.reader)
+		request, refusal := session.readRequest()
 		s.handshakes.removeConn(conn.tcpConn)
-		if session.upstream != nil && (refusal != nil || request.Method == http.MethodConnect || request.origin != session.upstream.origin) {
+		if session.upstream != nil && (refusal != nil || request.Method == http.MethodConnect || request.origin != session.upstream.origin || session.upstream.latest.isLast) {
 			if !session.upstream.detach() {
-				session.finish(io.EOF)
+				session.finish(errNotForwarded)
 				return
 			}
 			session.upstream = nil
 		}
 		if refusal == nil && request.Method == http.MethodConnect {
+			conn.waitUntilAcknowledged(s.lifetime) // The reply needs room in the socket.
 			s.openTunnel(conn, request.origin.target, encodeConnectOutcome)
 			return
 		}
@@ -54,6 +58,7 @@ func (s *Server) serveHTTP(conn *applicationConn) {
 			session.upstream, unsentHead, refusal = s.connectUpstream(conn, &request)
 		}
 		if refusal != nil {
+			conn.waitUntilAcknowledged(s.lifetime)
 			conn.refuse(encodeHTTPFailure(refusal))
 			return
 		}
@@ -64,27 +69,43 @@ func (s *Server) serveHTTP(conn *applicationConn) {
 	}
 }
 
-// waitForRequest returns nil at the first byte of a request, and io.EOF if the connection has ended or is idle.
+// waitForRequest returns nil at the first byte of a request, io.EOF if the application has closed, or errIdle.
 func (h *httpSession) waitForRequest() error {
 	for {
-		wasIdle := h.upstream == nil || h.upstream.isIdle()
+		wasIdle := h.upstream == nil || h.upstream.isIdle() && !netio.HasUnacknowledgedBytes(h.conn.tcpConn)
 		_ = h.conn.SetReadDeadline(time.Now().Add(httpIdleTimeout))
 		err := httpframe.SkipEmptyLines(h.conn.reader)
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			_ = h.conn.SetReadDeadline(time.Now().Add(requestTimeout))
 			return err
 		} else if wasIdle {
-			return io.EOF
+			return errIdle
 		}
 	}
 }
 
-// forwardRequest sends unsentHead and the body. It returns io.EOF if no further request can follow.
+// readRequest is Server.readRequest within the server's memory for heads, which clients use before their password is known.
+func (h *httpSession) readRequest() (proxyRequest, error) {
+	readSize, hasSlot := 0, false
+	h.conn.handleRead = func(count int) {
+		if readSize += count; count > 0 && readSize > largeHeadSize && !hasSlot {
+			// Without a slot, the connection's deadline has passed, so its next read fails.
+			hasSlot = h.server.acquireExtraSlot(h.server.largeHeadSlots)
+		}
+	}
+	request, err := h.server.readRequest(h.conn.reader)
+	if h.conn.handleRead = nil; hasSlot {
+		h.server.largeHeadSlots.Release(1)
+	}
+	return request, err
+}
+
+// forwardRequest sends unsentHead and the body. After an error, which is io.EOF at the application's FIN, no further request can follow.
 func (h *httpSession) forwardRequest(request proxyRequest, unsentHead []byte) error {
 	_ = h.conn.SetReadDeadline(time.Time{})
 	exchange := h.upstream.addExchange(request)
 	if exchange == nil {
-		return io.EOF
+		return errNotForwarded
 	}
 	if len(unsentHead) > 0 {
 		if _, err := h.upstream.Write(unsentHead); err != nil {
@@ -93,35 +114,67 @@ func (h *httpSession) forwardRequest(request proxyRequest, unsentHead []byte) er
 	}
 	if request.BodyLength != 0 {
 		h.conn.growBuffer()
-		if request.HasToken("Expect", "100-continue") && h.isBodyOmitted(exchange) {
-			return nil
+		if _, err := h.conn.reader.Peek(1); err != nil {
+			return err
+		} else if h.isBodyDeclined(exchange) {
+			// These bytes are the body or a request for any origin, and neither may be taken for the other.
+			h.upstream.sendEOF()
+			h.upstream.waitForEvent(exchange.completed)
+			return errNotForwarded
 		}
 	}
 	if err := httpframe.CopyBody(h.upstream, h.conn.reader, request.BodyLength); err != nil {
 		return err
 	}
-	if request.ListValues("Upgrade") != nil && h.upstream.waitForStatus(exchange) == http.StatusSwitchingProtocols {
-		h.conn.growBuffer()
-		return httpframe.CopyBody(h.upstream, h.conn.reader, httpframe.UntilEOF)
+	h.upstream.completeMessage(exchange)
+	if exchange.offersUpgrade {
+		return h.forwardUpgradedBytes(exchange)
 	}
 	return nil
 }
 
-// isBodyOmitted reports whether an application that expected status 100 has got a final
-// status instead, and continues with its next request.
-func (h *httpSession) isBodyOmitted(exchange *exchange) bool {
-	_, _ = h.conn.reader.Peek(1)
-	return isClosed(exchange.answered) && proxyRequestPattern.Match(getBufferedBytes(h.conn.reader))
+// isBodyDeclined reports whether an application that expected status 100 has got a final status other than a success instead.
+func (h *httpSession) isBodyDeclined(exchange *exchange) bool {
+	if exchange.bodyState.CompareAndSwap(bodyAwaitsStatus, bodyRequired); exchange.bodyState.Load() == bodyRequired {
+		return false
+	}
+	return h.upstream.waitForStatus(exchange)/100 != 2
+}
+
+// forwardUpgradedBytes returns nil if the origin declines the upgrade.
+func (h *httpSession) forwardUpgradedBytes(exchange *exchange) error {
+	// The application's EOF must reach an origin that has not answered.
+	for !isClosed(exchange.answered) && !isClosed(h.upstream.stopped) && h.conn.reader.Buffered() == 0 {
+		_ = h.conn.SetReadDeadline(time.Now().Add(peerCheckInterval))
+		if _, err := h.conn.reader.Peek(1); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+	}
+	if h.upstream.waitForStatus(exchange) != http.StatusSwitchingProtocols {
+		return nil
+	}
+	_ = h.conn.SetReadDeadline(time.Time{})
+	h.conn.growBuffer()
+	return httpframe.CopyBody(h.upstream, h.conn.reader, httpframe.UntilEOF)
 }
 
 // finish passes the end of the requests to the origin, and returns after the last response.
 func (h *httpSession) finish(cause error) {
-	switch {
-	case h.upstream == nil:
+	u := h.upstream
+	if u == nil {
 		_ = h.conn.Close()
-	case errors.Is(cause, io.EOF), errors.Is(cause, errOriginWrite):
-		h.upstream.finish(h.server.lifetime, errors.Is(cause, errOriginWrite))
+		return
+	}
+	defer u.stopWatching()
+	switch {
+	case errors.Is(cause, io.EOF), errors.Is(cause, errIdle):
+		u.finish(errors.Is(cause, errIdle))
+	case errors.Is(cause, errOriginWrite):
+		u.waitForEvent(u.latest.completed)
+		u.propagateFailure()
+	case errors.Is(cause, errNotForwarded):
+		u.resetAfterResponses()
 	default:
-		h.upstream.abort()
+		u.abort()
 	}
 }

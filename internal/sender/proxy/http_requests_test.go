@@ -48,18 +48,16 @@ func TestMessagesAreUnchanged(t *testing.T) {
 	const chunks = "Transfer-Encoding: gzip, Chunked\r\n\r\n1 ;a=b\r\nx\r\n00A\n0123456789\n0\r\nTrailer: 1\r\n\r\n"
 	longField := "X: " + strings.Repeat("x", 200<<10) + "\r\n"
 	for name, script := range map[string][]string{
-		"targets":          {"GET URL/a%2Fb|c" + requestEnding + "GET URL/a?" + requestEnding + "get URL//100%/../a b\xff" + requestEnding, strings.Repeat(okResponse, 3)},
-		"fields":           {"GET URL/ HTTP/1.1\nhOST: other\nX y:\x01\nB: 1\n folded\nConnection: TE\nTE: trailers\nForwarded: for=x\n\n", "HTTP/1.1 200\nno colon\ncontent-length : 2, 2\n\nok", get, okResponse},
-		"long fields":      {"GET URL/ HTTP/1.1\r\nHost: h\r\n" + longField + "\r\n", "HTTP/1.1 204 Custom\r\n" + longField + "\r\n", get, okResponse},
-		"chunks":           {"POST URL/ HTTP/1.1\r\nHost: h\r\n" + chunks, "HTTP/1.1 200 OK\r\n" + chunks, get, okResponse},
-		"no body":          {"HEAD URL/" + requestEnding, "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n", get, "HTTP/1.1 304 X\r\nContent-Length: 9\r\n\r\n", get, okResponse},
-		"continue":         {expect, "HTTP/1.1 103 X\r\n\r\nHTTP/1.1 100 Continue\r\n\r\n", "body", okResponse, get, okResponse},
-		"continue refused": {expect, "HTTP/1.1 401 No\r\nContent-Length: 0\r\n\r\n", get, okResponse},
-		"full duplex":      {"PUT URL/ HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\na", "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nA", "b", "B", get, okResponse},
-		"upgrade":          {"GET URL/ HTTP/1.1\r\nHost: h\r\n" + upgradeHeaders, "HTTP/1.1 101 X\r\n\r\nfirst", "\r\n\x00", "\r\n\x01"},
-		"HTTP/0.9":         {get, "H!"},
-		"other protocol":   {get, "ICY 200 OK\r\n\r\naudio"},
-		"excess at close":  {get, "HTTP/1.0 200 OK\r\nContent-Length: 1\r\n\r\nlonger"},
+		"targets":        {"GET URL/a%2Fb|c" + requestEnding + "GET URL/a?" + requestEnding + "get URL//100%/../a b\xff" + requestEnding, strings.Repeat(okResponse, 3)},
+		"fields":         {"GET URL/ HTTP/1.1\nhOST: other\nX y:\x01\nB: 1\n folded\nConnection: TE\nTE: trailers\nForwarded: for=x\n\n", "HTTP/1.1 200\nno colon\ncontent-length : 2, 2\n\nok", get, okResponse},
+		"long fields":    {"GET URL/ HTTP/1.1\r\nHost: h\r\n" + longField + "\r\n", "HTTP/1.1 204 Custom\r\n" + longField + "\r\n", get, okResponse},
+		"chunks":         {"POST URL/ HTTP/1.1\r\nHost: h\r\n" + chunks, "HTTP/1.1 200 OK\r\n" + chunks, get, okResponse},
+		"no body":        {"HEAD URL/" + requestEnding, "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n", get, "HTTP/1.1 304 X\r\nContent-Length: 9\r\n\r\n", get, okResponse},
+		"continue":       {expect, "HTTP/1.1 103 X\r\n\r\nHTTP/1.1 100 Continue\r\n\r\n", "body", okResponse, get, okResponse},
+		"full duplex":    {"PUT URL/ HTTP/1.1\r\nHost: h\r\nContent-Length: 2\r\n\r\na", "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nA", "b", "B", get, okResponse},
+		"upgrade":        {"GET URL/ HTTP/1.1\r\nHost: h\r\n" + upgradeHeaders, "HTTP/1.1 101 X\r\n\r\nfirst", "\r\n\x00", "\r\n\x01"},
+		"HTTP/0.9":       {get, "H!"},
+		"other protocol": {get, "ICY 200 OK\r\n\r\naudio"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			url, originConns := startManualOrigin(t)
@@ -125,16 +123,11 @@ func TestRequestIsNeverRepeated(t *testing.T) {
 func TestOriginCannotAnswerForAnother(t *testing.T) {
 	server, _ := startProxy(t, Config{})
 	const ambiguousHead = "HTTP/1.1 200 OK\r\nContent-Length: 0\r\nContent-Length: 40\r\n"
-	for response, expected := range map[string]string{
-		okResponse + okResponse:             okResponse,
-		ambiguousHead + "\r\n" + okResponse: ambiguousHead + "Connection: close\r\n\r\n" + okResponse,
-	} {
-		origin := clienttest.StartOrigin(t, func(conn *net.TCPConn) {
-			_, _ = http.ReadRequest(bufio.NewReader(conn))
-			_, _ = io.WriteString(conn, response)
-		})
-		checkExchange(t, server, "GET http://"+origin.String()+requestEnding, expected)
-	}
+	origin := clienttest.StartOrigin(t, func(conn *net.TCPConn) {
+		_, _ = http.ReadRequest(bufio.NewReader(conn))
+		_, _ = io.WriteString(conn, ambiguousHead+"\r\n"+okResponse)
+	})
+	checkExchange(t, server, "GET http://"+origin.String()+requestEnding, ambiguousHead+"Connection: close\r\n\r\n"+okResponse)
 }
 
 func TestAbsoluteHTTPSURLVerifiesTheOrigin(t *testing.T) {
@@ -164,7 +157,7 @@ func FuzzReadRequest(f *testing.F) {
 	f.Add("GET http://u@h:1/p HTTP/1.1\r\nProxy-Authorization: x\r\n y\r\n\r\n")
 	f.Fuzz(func(t *testing.T, input string) {
 		request, err := new(Server).readRequest(bufio.NewReader(strings.NewReader(input)))
-		if err == nil && (request.origin.target.Port == 0 || request.Method != http.MethodConnect && request.ListValues("Proxy-Authorization") != nil) {
+		if err == nil && (request.origin.target.Port == 0 || request.Method != http.MethodConnect && request.HasField("Proxy-Authorization")) {
 			t.Fatalf("accepted %+v", request)
 		}
 	})

@@ -1,44 +1,59 @@
 package proxy
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"net"
+	"net/http"
 	"os"
+	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/sender/proxy/httpframe"
+	"lirra.example/lirra/internal/wire"
 )
 
 // maxPipelineDepth bounds the requests that wait for their responses. Further ones are not read.
 const maxPipelineDepth = 64
 
 var (
-	errOriginWrite = errors.New("the origin accepts no further bytes")
-	errUnsolicited = errors.New("the origin sent bytes that belong to no response")
+	errOriginWrite  = errors.New("the origin accepts no further bytes")
+	errNotForwarded = errors.New("the application sent bytes that no origin can get")
+)
+
+// The values of exchange.bodyState.
+const (
+	bodyRequired = iota
+	// bodyAwaitsStatus means that the application expects status 100, and has sent no byte of its body.
+	bodyAwaitsStatus
+	// bodyOptional means that it got a final status instead, after which it may send the body or omit it.
+	bodyOptional
 )
 
 // exchange is a request whose response is not complete.
 type exchange struct {
-	method string
-	isLast bool
+	// method is empty unless it changes the framing of the response.
+	method                string
+	isLast, offersUpgrade bool
+	bodyState             atomic.Int32
+	// hasCompleteMessage is set at the end of the request or the response, whichever is first.
+	hasCompleteMessage atomic.Bool
 	// status is the final status, and is valid once answered is closed.
 	status              int
 	answered, completed chan struct{}
 }
 
-// upstream is a connection to an origin. One goroutine copies its responses to the application.
+// upstream is a connection to an origin. One goroutine copies its responses to the application, and another watches the application.
 type upstream struct {
 	origin      httpOrigin
+	server      *Server
 	application *applicationConn
 	flow        *client.Conn
 	// stream is flow, or TLS on it.
@@ -49,10 +64,27 @@ type upstream struct {
 	pending chan *exchange
 	// latest belongs to the goroutine that forwards the requests.
 	latest *exchange
-	// startCopying starts the response goroutine once. copyError is its result, valid once stopped is closed.
-	startCopying func()
-	stopped      chan struct{}
-	copyError    error
+	// startCopying starts both goroutines once. copyError and hasLastResponse are valid once stopped is closed.
+	startCopying    func()
+	stopped         chan struct{}
+	copyError       error
+	hasLastResponse bool
+	// sendEOF ends the requests once, and returns the offset of their end.
+	sendEOF func() int64
+	// stopWatching must be called when the application has finished with this origin.
+	stopWatching func()
+	// abandoned is closed when the application's connection has failed, and irregular at the first response that is not regular.
+	abandoned, irregular         <-chan struct{}
+	markAbandoned, markIrregular func()
+	// isDetaching means that the application waits for a response from elsewhere.
+	isDetaching         atomic.Bool
+	hasUnsolicitedBytes atomic.Bool
+}
+
+// newEvent returns a channel, and a function that closes it at its first call.
+func newEvent() (<-chan struct{}, func()) {
+	event := make(chan struct{})
+	return event, sync.OnceFunc(func() { close(event) })
 }
 
 // connectUpstream opens a flow to the request's origin. As much of the request as has arrived
@@ -66,21 +98,28 @@ func (s *Server) connectUpstream(application *applicationConn, request *proxyReq
 		request.BodyLength -= bodySize
 	}
 	flow := s.opener.StartConn(request.origin.target, earlyData)
-	u = &upstream{origin: request.origin, application: application, flow: flow, stream: flow, pending: make(chan *exchange, maxPipelineDepth), stopped: make(chan struct{})}
+	u = &upstream{origin: request.origin, server: s, application: application, flow: flow, stream: flow, pending: make(chan *exchange, maxPipelineDepth), stopped: make(chan struct{})}
 	if request.origin.usesTLS {
 		err = u.startTLS(s.lifetime, s.config.RootCertificates)
 	} else {
 		err = flow.WaitUntilOpen(s.lifetime)
 	}
 	if err != nil {
-		flow.Abort()
+		u.resetFlow()
 		return nil, nil, err
 	}
+	u.abandoned, u.markAbandoned = newEvent()
+	u.irregular, u.markIrregular = newEvent()
+	u.sendEOF = sync.OnceValue(func() int64 {
+		requestEnd := flow.GetWrittenOffset()
+		_, _ = u.stream.CloseWrite(), flow.CloseWrite()
+		return requestEnd
+	})
+	var finished <-chan struct{}
+	finished, u.stopWatching = newEvent()
 	u.startCopying = sync.OnceFunc(func() {
-		s.handlers.Go(func() {
-			defer context.AfterFunc(s.lifetime, flow.Abort)()
-			u.runCopier()
-		})
+		s.handlers.Go(u.runCopier)
+		s.handlers.Go(func() { u.watchApplication(finished) })
 	})
 	return u, unsentHead, nil
 }
@@ -107,20 +146,39 @@ func (u *upstream) Write(data []byte) (int, error) {
 
 // addExchange announces request to the response goroutine. It returns nil if no further response can arrive.
 func (u *upstream) addExchange(request proxyRequest) *exchange {
-	if isClosed(u.stopped) {
+	if u.hasUnsolicitedBytes.Load() {
 		return nil
 	}
-	u.latest = &exchange{method: request.Method, isLast: request.IsLast, answered: make(chan struct{}), completed: make(chan struct{})}
+	u.latest = &exchange{isLast: request.IsLast, offersUpgrade: request.HasField("Upgrade"), answered: make(chan struct{}), completed: make(chan struct{})}
+	if request.Method == http.MethodHead {
+		u.latest.method = http.MethodHead
+	}
+	if request.awaitsContinue {
+		u.latest.bodyState.Store(bodyAwaitsStatus)
+	}
+	defer u.startCopying()
+	if len(u.pending) < cap(u.pending) {
+		u.pending <- u.latest
+		return u.latest
+	}
 	select {
 	case u.pending <- u.latest:
-		u.startCopying()
 		return u.latest
 	case <-u.stopped:
-		return nil
+	case <-u.abandoned:
+	}
+	return nil
+}
+
+// completeMessage records the end of a request or its response. After both of the application's last exchange,
+// the origin gets EOF: the application may wait for the origin's, having asked only the proxy to close.
+func (u *upstream) completeMessage(exchange *exchange) {
+	if exchange.hasCompleteMessage.Swap(true) && exchange.isLast {
+		u.sendEOF()
 	}
 }
 
-func isClosed(channel chan struct{}) bool {
+func isClosed(channel <-chan struct{}) bool {
 	select {
 	case <-channel:
 		return true
@@ -131,119 +189,140 @@ func isClosed(channel chan struct{}) bool {
 
 func (u *upstream) isIdle() bool { return isClosed(u.latest.completed) || isClosed(u.stopped) }
 
-// waitForEvent returns once event is closed or the response goroutine has stopped.
-func (u *upstream) waitForEvent(event chan struct{}) {
-	for {
+// watchApplication notices the application's end also while both other goroutines wait for the origin.
+func (u *upstream) watchApplication(finished <-chan struct{}) {
+	for ticks := time.Tick(peerCheckInterval); ; {
 		select {
-		case <-event:
+		case <-ticks:
+			u.checkApplication()
+		case <-u.server.lifetime.Done():
+			u.resetFlow()
 			return
-		case <-u.stopped:
+		case <-finished:
 			return
-		case <-time.After(requestTimeout):
-			// Nothing reads from the application here. An empty write returns the error with which its keepalives failed.
-			if _, err := u.application.Write(nil); err != nil {
-				u.abort()
-			}
 		}
 	}
+}
+
+// checkApplication resets the flow if the application's connection has failed. The bytes before a FIN continue to the origin.
+func (u *upstream) checkApplication() {
+	if hasFIN, err := u.application.checkPeer(); err != nil {
+		if u.markAbandoned(); !hasFIN {
+			u.abort()
+		}
+	}
+}
+
+// waitForEvent returns once event is closed, or no further response can reach the application. It reports the former.
+func (u *upstream) waitForEvent(event <-chan struct{}) bool {
+	select {
+	case <-event:
+	case <-u.stopped:
+	case <-u.abandoned:
+	}
+	return isClosed(event)
 }
 
 // waitForStatus returns the final status of the response, or zero if there is none.
 func (u *upstream) waitForStatus(exchange *exchange) int {
-	u.waitForEvent(exchange.answered)
+	if !u.waitForEvent(exchange.answered) {
+		return 0
+	}
 	return exchange.status
 }
 
-// detach closes the flow after its last response. It reports whether the application's connection can carry further responses.
-func (u *upstream) detach() bool {
-	u.waitForEvent(u.latest.completed)
-	_ = u.flow.SetReadDeadline(time.Now())
-	if <-u.stopped; !errors.Is(u.copyError, os.ErrDeadlineExceeded) {
-		return false
+// waitForDelivery sends EOF, and reports whether the origin has got all requests. It stops waiting if the application has gone.
+func (u *upstream) waitForDelivery() bool {
+	requestEnd := u.sendEOF()
+	for u.flow.GetDeliveredOffset() < requestEnd {
+		ctx, cancel := context.WithTimeout(u.server.lifetime, peerCheckInterval)
+		err := u.flow.WaitForDelivery(ctx)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) || isClosed(u.abandoned) {
+			return u.flow.GetDeliveredOffset() >= requestEnd
+		}
 	}
-	_ = u.stream.Close()
 	return true
 }
 
-// finish sends EOF to the origin, and closes both connections after the last response. The
-// application gets a reset instead of EOF unless the origin has all of its bytes.
-func (u *upstream) finish(ctx context.Context, hasWriteFailed bool) {
-	requestEnd := u.flow.GetWrittenOffset()
-	_, _ = u.stream.CloseWrite(), u.flow.CloseWrite()
-	u.detach()
-	if hasWriteFailed || u.flow.WaitForDelivery(ctx) != nil && u.flow.GetDeliveredOffset() < requestEnd {
-		u.application.waitUntilAcknowledged()
-		u.abort()
-		return
+// detach closes the flow after its last response. It returns false, and leaves the flow
+// to the caller, if the application's connection can carry no further response.
+func (u *upstream) detach() bool {
+	u.isDetaching.Store(true)
+	select {
+	case <-u.irregular:
+		// The application may already have all of the response that it expects.
+		select {
+		case <-u.latest.completed:
+		case <-time.After(client.DiscardTimeout):
+		}
+	case <-u.latest.completed:
+	case <-u.stopped:
+	case <-u.abandoned:
 	}
+	if !isClosed(u.latest.completed) {
+		return false
+	}
+	_ = u.flow.SetReadDeadline(time.Now())
+	if <-u.stopped; !errors.Is(u.copyError, os.ErrDeadlineExceeded) || u.hasLastResponse || !u.waitForDelivery() {
+		return false
+	}
+	u.stopWatching()
 	_ = u.flow.Close()
-	u.application.refuse(nil)
+	return true
+}
+
+// finish sends EOF to the origin, and closes both connections after the origin's, or at once if they are idle.
+// The application gets a reset instead of EOF unless the origin has all of its bytes.
+func (u *upstream) finish(isIdle bool) {
+	if isIdle {
+		_ = u.flow.SetReadDeadline(time.Now())
+	}
+	u.sendEOF()
+	if u.waitForEvent(u.stopped) && !errors.Is(u.copyError, net.ErrClosed) && u.waitForDelivery() {
+		_ = u.flow.Close()
+		_ = u.application.CloseWrite()
+		u.application.waitUntilAcknowledged(u.server.lifetime)
+		u.stopWatching()
+		u.application.refuse(nil)
+	} else if isClosed(u.abandoned) {
+		u.stopWatching()
+		u.flow.ResetAfterDelivery()
+		u.application.reset()
+	} else {
+		u.propagateFailure()
+	}
+}
+
+// resetAfterResponses resets both connections once the application has the written bytes, however slowly it reads.
+func (u *upstream) resetAfterResponses() {
+	u.application.waitUntilAcknowledged(u.server.lifetime)
+	if runtime.GOOS == "windows" {
+		time.Sleep(client.DiscardTimeout) // There, a reset also discards the bytes that have arrived but are unread.
+	}
+	u.abort()
+}
+
+// propagateFailure is resetAfterResponses for a broken flow, whose reset waits only client.DiscardTimeout.
+func (u *upstream) propagateFailure() {
+	ctx, cancel := context.WithTimeout(u.server.lifetime, client.DiscardTimeout)
+	defer cancel()
+	u.application.waitUntilAcknowledged(ctx)
+	u.abort()
+}
+
+// resetFlow makes undelivered bytes count as lost, unless the application has aborted its connection.
+func (u *upstream) resetFlow() {
+	if hasFIN, err := u.application.checkPeer(); u.server.lifetime.Err() != nil {
+		u.flow.Fail(wire.ReasonShutdown)
+	} else if hasFIN || err == nil {
+		u.flow.Fail(wire.ReasonConnectionReset)
+	} else {
+		u.flow.Abort()
+	}
 }
 
 // abort resets both connections.
 func (u *upstream) abort() {
-	u.flow.Abort()
+	u.resetFlow()
 	u.application.reset()
-}
-
-func (u *upstream) runCopier() {
-	defer close(u.stopped)
-	switch u.copyError = u.copyResponses(bufio.NewReaderSize(u.stream, httpBufferSize)); {
-	case errors.Is(u.copyError, os.ErrDeadlineExceeded):
-	case errors.Is(u.copyError, io.EOF), errors.Is(u.copyError, errUnsolicited):
-		_ = u.application.CloseWrite()
-	case isConnectFailure(u.copyError):
-		_, _ = u.application.Write(encodeHTTPFailure(u.copyError))
-		_ = u.application.CloseWrite()
-	default:
-		u.application.waitUntilAcknowledged()
-		u.abort()
-	}
-}
-
-// copyResponses never returns nil. It forwards no byte between two responses: the application
-// could take it for the response to its next request, which may go to another origin.
-func (u *upstream) copyResponses(reader *bufio.Reader) error {
-	for {
-		if err := httpframe.SkipEmptyLines(reader); err != nil {
-			return err
-		}
-		select {
-		case exchange := <-u.pending:
-			if err := u.copyResponse(reader, exchange); err != nil {
-				return err
-			}
-			close(exchange.completed)
-		default:
-			return errUnsolicited
-		}
-	}
-}
-
-// copyResponse copies the interim responses and the final one. It returns io.EOF after the connection's last.
-func (u *upstream) copyResponse(reader *bufio.Reader, exchange *exchange) error {
-	for {
-		response := httpframe.ReadResponse(reader, exchange.method)
-		if response.IsAmbiguous && !response.IsLast && !exchange.isLast {
-			response.RemoveFields("Connection")
-			response.RemoveFields("Proxy-Connection")
-			response.AddField("Connection", "close")
-		}
-		if !response.IsInterim() {
-			exchange.status = response.Status
-			close(exchange.answered)
-		}
-		if _, err := u.application.Write(response.Encode()); err != nil {
-			return err
-		}
-		switch {
-		case response.IsInterim():
-		case response.IsLast:
-			return httpframe.CopyBody(u.application, reader, httpframe.UntilEOF)
-		case exchange.isLast:
-			return cmp.Or(httpframe.CopyBody(u.application, reader, response.BodyLength), io.EOF)
-		default:
-			return httpframe.CopyBody(u.application, reader, response.BodyLength)
-		}
-	}
 }

@@ -36,6 +36,8 @@ const (
 	// handshakeBufferSize holds a request and a pipelined TLS ClientHello.
 	handshakeBufferSize = 4096
 	refusalLogInterval  = 10 * time.Second
+	// peerCheckInterval is the period at which a client's connection is checked, which nothing may be reading.
+	peerCheckInterval = 2 * time.Second
 	// maxReservedDescriptorCount covers the event loop, the admin port, and the connections to directories and relays.
 	maxReservedDescriptorCount = 256
 )
@@ -81,6 +83,7 @@ type Server struct {
 	handlers sync.WaitGroup
 	// While either semaphore is exhausted, connections wait in the accept queue.
 	handlerSlots, descriptorSlots *semaphore.Weighted
+	largeHeadSlots                *semaphore.Weighted
 	handshakes                    handshakeTable
 	refusalLogs, handshakeChecks  rate.Sometimes
 
@@ -92,6 +95,7 @@ func NewServer(opener *client.Opener, config Config) *Server {
 	server := &Server{
 		opener: opener, config: config, refusalLogs: rate.Sometimes{Interval: refusalLogInterval}, handshakeChecks: rate.Sometimes{Interval: handshakeCheckInterval},
 		handlerSlots: semaphore.NewWeighted(maxHandlerCount), descriptorSlots: semaphore.NewWeighted(config.getMaxConnectionCount()),
+		largeHeadSlots: semaphore.NewWeighted(maxLargeHeadCount),
 	}
 	server.lifetime, server.stop = context.WithCancel(context.Background())
 	return server
@@ -123,7 +127,7 @@ func ListenTCP(address netip.AddrPort) (*net.TCPListener, error) {
 	if address.Addr().Is4() {
 		network = "tcp4"
 	}
-	config := net.ListenConfig{Control: netio.ConfigureListener}
+	config := net.ListenConfig{Control: netio.ConfigureListener, KeepAliveConfig: netio.GetKeepaliveConfig()}
 	config.SetMultipathTCP(false) // The connections of an MPTCP listener would not inherit its receive buffer.
 	listener, err := config.Listen(context.Background(), network, address.String())
 	if err != nil {
@@ -227,12 +231,12 @@ func (s *Server) AcceptConnections(listener net.Listener, handle func(net.Conn))
 func (s *Server) startHandler(tcpConn *net.TCPConn, serve func(conn *applicationConn)) {
 	s.acceptedCount.Add(1)
 	_ = tcpConn.SetLinger(0)
-	if !s.acquireSlot(s.descriptorSlots) || !s.acquireSlot(s.handlerSlots) {
+	if !s.acquireSlot(s.lifetime, s.descriptorSlots) || !s.acquireSlot(s.lifetime, s.handlerSlots) {
 		_ = tcpConn.Close()
 		return
 	}
 	_ = tcpConn.SetReadDeadline(time.Now().Add(requestTimeout))
-	conn := &applicationConn{resetReportingConn: resetReportingConn{Conn: tcpConn}, tcpConn: tcpConn}
+	conn := &applicationConn{resetReportingConn: resetReportingConn{Conn: tcpConn, tcpConn: tcpConn}}
 	conn.reader = bufio.NewReaderSize(&conn.resetReportingConn, handshakeBufferSize)
 	cancelReset := context.AfterFunc(s.lifetime, func() { _ = tcpConn.Close() })
 	conn.releaseDescriptor = sync.OnceFunc(s.ReleaseDescriptor)

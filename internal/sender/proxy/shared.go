@@ -34,19 +34,27 @@ type streamMessage struct {
 type messageStream struct {
 	encoder *gob.Encoder
 	decoder *gob.Decoder
-	unread  streamMessage
+	// input limits the size of the message that decoder reads.
+	input  *io.LimitedReader
+	unread streamMessage
 	// buffer is the reused storage of unread.Data.
 	buffer []byte
 }
 
 func newMessageStream(conn net.Conn) *messageStream {
-	return &messageStream{encoder: gob.NewEncoder(conn), decoder: gob.NewDecoder(conn)}
+	input := &io.LimitedReader{R: conn}
+	return &messageStream{encoder: gob.NewEncoder(conn), decoder: gob.NewDecoder(input), input: input}
+}
+
+func (s *messageStream) decodeValue(value any) error {
+	s.input.N = 2 * streamBufferSize
+	return s.decoder.Decode(value)
 }
 
 // receiveMessage replaces s.unread, and returns the failure that the message reports.
 func (s *messageStream) receiveMessage() error {
 	s.unread = streamMessage{Data: s.buffer[:0]}
-	if s.decoder.Decode(&s.unread) != nil {
+	if s.decodeValue(&s.unread) != nil {
 		return errors.New("the connection to the running sender has broken")
 	} else if s.unread.Failure != "" {
 		return errors.New(s.unread.Failure)
@@ -77,14 +85,21 @@ func (s *messageStream) Close() error { return s.encoder.Encode(streamMessage{Is
 // ShareSession takes ownership of listener, and serves the calls of RelaySharedStreams that have the same settings.
 func (s *Server) ShareSession(listener net.Listener, settings string) {
 	s.AcceptConnections(listener, func(conn net.Conn) {
+		if !s.acquireSlot(s.lifetime, s.descriptorSlots) {
+			_ = conn.Close()
+			return
+		}
 		s.handlers.Go(func() {
+			defer s.ReleaseDescriptor()
 			defer conn.Close()
 			defer context.AfterFunc(s.lifetime, func() { _ = conn.Close() })()
 			var request sharedRequest
 			stream, result := newMessageStream(conn), streamMessage{}
-			if stream.decoder.Decode(&request) != nil || request.Settings != settings || stream.encoder.Encode(streamMessage{}) != nil {
+			_ = conn.SetReadDeadline(time.Now().Add(requestTimeout))
+			if stream.decodeValue(&request) != nil || request.Settings != settings || stream.encoder.Encode(streamMessage{}) != nil {
 				return
 			}
+			_ = conn.SetReadDeadline(time.Time{})
 			if err := RelayStreams(s.lifetime, s.opener, request.Target, stream, stream); err != nil {
 				result.Failure = err.Error()
 			}

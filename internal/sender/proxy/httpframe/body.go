@@ -27,27 +27,45 @@ var (
 
 // getBodyLength returns defaultLength if the head has neither Transfer-Encoding nor Content-Length.
 func (h Head) getBodyLength(defaultLength BodyLength) (BodyLength, error) {
-	if codings := h.ListValues("Transfer-Encoding"); len(codings) > 0 {
-		switch strings.ToLower(codings[len(codings)-1]) {
-		case "chunked":
-			return Chunked, nil
-		case "identity":
-		default:
-			return UntilEOF, errAmbiguousLength
-		}
+	lastCoding := "identity"
+	for coding := range h.iterateValues("Transfer-Encoding") {
+		lastCoding = coding
 	}
-	length := defaultLength
-	for index, value := range h.ListValues("Content-Length") {
+	if strings.EqualFold(lastCoding, "chunked") {
+		return Chunked, nil
+	} else if !strings.EqualFold(lastCoding, "identity") {
+		return UntilEOF, errAmbiguousLength
+	}
+	length, hasLength := defaultLength, false
+	for value := range h.iterateValues("Content-Length") {
 		count, err := strconv.ParseUint(value, 10, 63)
-		if err != nil || index > 0 && BodyLength(count) != length {
+		if err != nil || hasLength && BodyLength(count) != length {
 			return UntilEOF, errAmbiguousLength
 		}
-		length = BodyLength(count)
+		length, hasLength = BodyLength(count), true
 	}
 	if h.HasToken("Transfer-Encoding", "chunked") {
 		return UntilEOF, errAmbiguousLength
 	}
 	return length, nil
+}
+
+// hasConflictingCoding reports whether a recipient may frame the body by something other than its Transfer-Encoding.
+func (h Head) hasConflictingCoding(version string) bool {
+	return h.HasField("Transfer-Encoding") &&
+		(h.HasField("Content-Length") || !h.HasToken("Transfer-Encoding", "chunked") || !strings.EqualFold(version, "HTTP/1.1"))
+}
+
+// hasIrregularLengthField reports whether a field that determines the body's length is folded or has white space around its name.
+func (h Head) hasIrregularLengthField() bool {
+	for field := range h.iterateFields() {
+		for _, name := range [...]string{"Content-Length", "Transfer-Encoding"} {
+			if _, hasName := cutField(field, name); hasName && (field[len(name)] != ':' || strings.Count(field, "\n") > 1) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // CopyBody copies one body, including any chunk framing and trailers, and leaves reader at its end.
@@ -132,8 +150,9 @@ func (c *bodyCopier) copyChunks() {
 		} else if size == 0 {
 			break
 		}
-		c.copyBytes(size)
-		c.copyLine()
+		if c.copyBytes(size); !isEmptyLine(c.copyLine()) {
+			c.err = cmp.Or(c.err, errChunkSyntax)
+		}
 	}
 	// The trailer section ends with an empty line.
 	for isComplete := false; c.err == nil && !isComplete; {

@@ -6,6 +6,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strings"
 )
@@ -19,22 +20,21 @@ var ErrHeadTooLarge = fmt.Errorf("the header exceeds %d bytes", MaxHeadSize)
 // Head is the start line and header section of a message. Every string includes its line ending.
 type Head struct {
 	StartLine string
-	// Fields has one element per field, with its continuation lines.
-	Fields []string
+	// Fields is one string, because a slice of short fields would take many times their size.
+	Fields string
 	// EndLine is the empty line. After an error it holds the incomplete line instead.
 	EndLine string
 }
 
-// readLine returns the bytes up to and including LF. After an error it returns those that it has read.
-func readLine(reader *bufio.Reader, maxSize int) (string, error) {
-	var line strings.Builder
-	for {
+// appendLine adds the bytes up to and including LF to text, and returns them. After an error it returns those that it has read.
+func appendLine(text *strings.Builder, reader *bufio.Reader) (string, error) {
+	for start := text.Len(); ; {
 		part, err := reader.ReadSlice('\n')
-		if line.Write(part); line.Len() > maxSize {
+		if text.Write(part); text.Len() > MaxHeadSize {
 			err = ErrHeadTooLarge
 		}
 		if !errors.Is(err, bufio.ErrBufferFull) {
-			return line.String(), err
+			return text.String()[start:], err
 		}
 	}
 }
@@ -53,64 +53,97 @@ func SkipEmptyLines(reader *bufio.Reader) error {
 }
 
 // ReadHead reads one head. After an error the result holds all bytes that were consumed.
-func ReadHead(reader *bufio.Reader) (head Head, err error) {
-	head.StartLine, err = readLine(reader, MaxHeadSize)
-	var section strings.Builder
-	var fieldStart int
-	for err == nil {
-		head.EndLine, err = readLine(reader, MaxHeadSize-len(head.StartLine)-section.Len())
-		if err != nil || isEmptyLine(head.EndLine) {
-			break
-		}
-		if isContinuation := head.EndLine[0] == ' ' || head.EndLine[0] == '\t'; !isContinuation || len(head.Fields) == 0 {
-			fieldStart, head.Fields = section.Len(), append(head.Fields, "")
-		}
-		section.WriteString(head.EndLine)
-		head.Fields[len(head.Fields)-1] = section.String()[fieldStart:]
+func ReadHead(reader *bufio.Reader) (Head, error) {
+	var text strings.Builder
+	_, err := appendLine(&text, reader)
+	fieldsStart, lastLine := text.Len(), ""
+	for err == nil && !isEmptyLine(lastLine) {
+		lastLine, err = appendLine(&text, reader)
 	}
-	return head, err
+	return Head{text.String()[:fieldsStart], text.String()[fieldsStart : text.Len()-len(lastLine)], lastLine}, err
 }
 
 // Encode returns the bytes of the head.
-func (h Head) Encode() []byte { return []byte(h.StartLine + strings.Join(h.Fields, "") + h.EndLine) }
+func (h Head) Encode() []byte { return []byte(h.StartLine + h.Fields + h.EndLine) }
 
 func cutField(field, name string) (value string, hasName bool) {
 	key, value, hasColon := strings.Cut(field, ":")
 	return strings.TrimSpace(value), hasColon && strings.EqualFold(strings.TrimSpace(key), name)
 }
 
-// ListValues returns the comma-separated elements of all fields with the given name.
-func (h Head) ListValues(name string) (values []string) {
-	for _, field := range h.Fields {
-		if value, hasName := cutField(field, name); hasName {
-			for element := range strings.SplitSeq(value, ",") {
-				values = append(values, strings.TrimSpace(element))
+// iterateFields yields each field with its continuation lines.
+func (h Head) iterateFields() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		start, end := 0, 0
+		for line := range strings.Lines(h.Fields) {
+			if end += len(line); end < len(h.Fields) && (h.Fields[end] == ' ' || h.Fields[end] == '\t') {
+				continue
+			}
+			if !yield(h.Fields[start:end]) {
+				return
+			}
+			start = end
+		}
+	}
+}
+
+// iterateValues yields the comma-separated elements of all fields with the given name.
+func (h Head) iterateValues(name string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for field := range h.iterateFields() {
+			if value, hasName := cutField(field, name); hasName {
+				for element := range strings.SplitSeq(value, ",") {
+					if !yield(strings.TrimSpace(element)) {
+						return
+					}
+				}
 			}
 		}
 	}
-	return values
 }
 
-// HasToken reports whether ListValues(name) contains token, in any case.
+// FindValue returns the first comma-separated element of the fields with the given name.
+func (h Head) FindValue(name string) (value string, found bool) {
+	for value := range h.iterateValues(name) {
+		return value, true
+	}
+	return "", false
+}
+
+// HasField reports whether a field has the given name.
+func (h Head) HasField(name string) bool {
+	_, found := h.FindValue(name)
+	return found
+}
+
+// HasToken reports whether token, in any case, is a comma-separated element of a field with the given name.
 func (h Head) HasToken(name, token string) bool {
-	return slices.ContainsFunc(h.ListValues(name), func(value string) bool { return strings.EqualFold(value, token) })
+	for value := range h.iterateValues(name) {
+		if strings.EqualFold(value, token) {
+			return true
+		}
+	}
+	return false
 }
 
 // RemoveFields removes all fields with the given name.
 func (h *Head) RemoveFields(name string) {
-	h.Fields = slices.DeleteFunc(h.Fields, func(field string) bool {
-		_, hasName := cutField(field, name)
-		return hasName
-	})
+	var kept strings.Builder
+	for field := range h.iterateFields() {
+		if _, hasName := cutField(field, name); !hasName {
+			kept.WriteString(field)
+		}
+	}
+	h.Fields = kept.String()
 }
 
 // AddField appends a field.
-func (h *Head) AddField(name, value string) { h.Fields = append(h.Fields, name+": "+value+"\r\n") }
+func (h *Head) AddField(name, value string) { h.Fields += name + ": " + value + "\r\n" }
 
-// isLastMessage reports whether the connection ends after a message of the given protocol version.
-func (h Head) isLastMessage(version string) bool {
+// isLastMessage reports whether the connection ends after a message of the given protocol version, by the options in the fields with optionNames.
+func (h Head) isLastMessage(version string, optionNames ...string) bool {
 	hasOption := func(token string) bool {
-		return h.HasToken("Connection", token) || h.HasToken("Proxy-Connection", token)
+		return slices.ContainsFunc(optionNames, func(name string) bool { return h.HasToken(name, token) })
 	}
 	return !hasOption("keep-alive") && (hasOption("close") || strings.EqualFold(version, "HTTP/1.0"))
 }

@@ -1,0 +1,125 @@
+//go:build !portable
+
+package proxy
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/sender/client/clienttest"
+)
+
+// fillConn writes until conn has taken nothing for 300 ms.
+func fillConn(conn net.Conn) {
+	for data, err := make([]byte, 32<<10), error(nil); err == nil; {
+		_ = conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+		_, err = conn.Write(data)
+	}
+}
+
+func TestAbortedHTTPClientEndsItsFlow(t *testing.T) {
+	server, user := startProxy(t, Config{})
+	upload, _ := startExchange(t, server, "PUT URL/ HTTP/1.1\r\nHost: h\r\nContent-Length: 1000000000\r\n\r\n")
+	fillConn(upload)
+	upgrade, _ := startExchange(t, server, "GET URL/ HTTP/1.1\r\nHost: h\r\n"+upgradeHeaders)
+	writeText(upgrade, "early")
+	halfClosed, _ := startExchange(t, server, getRequest)
+	_ = halfClosed.CloseWrite()
+	url, originConns := startManualOrigin(t)
+	pipeline := sendRequest(t, server, strings.Repeat("GET "+url+requestEnding, 2*maxPipelineDepth))
+	checkBytes(t, <-originConns, strings.Repeat("GET /"+requestEnding, maxPipelineDepth))
+	for _, conn := range []*net.TCPConn{upload, upgrade, halfClosed, pipeline} {
+		_, _ = conn.SetLinger(0), conn.Close()
+	}
+	clienttest.WaitUntil(t, func() bool { return user.GetStatus().Destinations[0].FlowCount == 0 })
+}
+
+// startUnreadUpload half-closes after a body that the proxy has taken, and that exceeds the origin's receive buffer.
+func startUnreadUpload(t *testing.T, server *Server) (application, origin *net.TCPConn, body string) {
+	body = string(clienttest.GenerateBytes(160_000))
+	application, origin = startExchange(t, server, fmt.Sprintf("PUT URL/ HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", len(body)))
+	_ = origin.SetReadBuffer(60_000)
+	writeText(application, body)
+	_ = application.CloseWrite()
+	clienttest.WaitUntil(t, func() bool { return !netio.HasUnacknowledgedBytes(application) })
+	return application, origin, body
+}
+
+func TestHalfClosedHTTPClientGetsNoEOFBeforeDelivery(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	application, origin, _ := startUnreadUpload(t, server)
+	writeText(origin, okResponse)
+	_ = origin.CloseWrite()
+	checkBytes(t, application, okResponse)
+	_ = application.SetReadDeadline(time.Now().Add(200 * time.Millisecond))
+	if _, err := application.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("read returned %v while the body was undelivered", err)
+	}
+	_ = application.SetReadDeadline(time.Now().Add(clienttest.Timeout))
+	_ = origin.Close()
+	checkReset(t, application)
+}
+
+func TestUploadOutlivesAnHTTPClientThatClosed(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	application, origin, body := startUnreadUpload(t, server)
+	_ = application.Close()
+	_, _ = io.WriteString(origin, "HTTP/1.1 200 OK\r\n\r\n"+strings.Repeat("x", 8<<20))
+	if received, err := io.ReadAll(origin); err != nil || string(received) != body {
+		t.Errorf("the origin received %d of %d bytes, error %v", len(received), len(body), err)
+	}
+}
+
+// The kernel resets a closed socket whose bytes stay unacknowledged for some minutes.
+func TestHTTPConnectionStaysOpenUntilItsResponseIsAcknowledged(t *testing.T) {
+	server, user := startProxy(t, Config{DescriptorLimit: 2})
+	application, origin := startExchange(t, server, getRequest)
+	_, _ = application.SetReadBuffer(60_000), application.CloseWrite()
+	response := "HTTP/1.1 200 OK\r\n\r\n" + strings.Repeat("x", 200_000)
+	writeText(origin, response)
+	_ = origin.Close()
+	clienttest.WaitUntil(t, func() bool { return user.GetStatus().Counters.Transport.FinishedFlows == 1 })
+	if time.Sleep(200 * time.Millisecond); server.ReserveDescriptor() {
+		t.Fatal("the proxy has closed a socket with unacknowledged bytes")
+	}
+	checkBytes(t, application, response)
+	clienttest.WaitUntil(t, server.ReserveDescriptor)
+}
+
+func TestAcceptedConnectionsNoticeADeadPeerAfterOneMinute(t *testing.T) {
+	listener := clienttest.RequireValue(ListenTCP(clienttest.LoopbackAddress))
+	defer listener.Close()
+	defer clienttest.RequireValue(net.Dial("tcp", listener.Addr().String())).Close()
+	conn := clienttest.RequireValue(listener.AcceptTCP())
+	defer conn.Close()
+	clienttest.RequireValue(0, clienttest.RequireValue(conn.SyscallConn()).Control(func(fd uintptr) {
+		getOption := func(name int) int {
+			return clienttest.RequireValue(unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, name))
+		}
+		if seconds := getOption(unix.TCP_KEEPIDLE) + getOption(unix.TCP_KEEPCNT)*getOption(unix.TCP_KEEPINTVL); seconds != 60 {
+			t.Errorf("keepalives end the connection after %d s, expected 60", seconds)
+		}
+	}))
+}
+
+func TestApplicationThatAskedTheProxyToCloseGetsEOF(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	url, originConns := startManualOrigin(t)
+	application, origin := sendRequest(t, server, "GET "+url+" HTTP/1.1\r\nProxy-Connection: close\r\nHost: h\r\n\r\n"), <-originConns
+	checkBytes(t, origin, "GET /"+requestEnding)
+	writeText(origin, okResponse)
+	clienttest.RequireValue(io.ReadAll(origin))
+	_ = origin.Close()
+	if response, err := io.ReadAll(application); err != nil || string(response) != okResponse {
+		t.Errorf("received %q and error %v, expected the response and EOF", response, err)
+	}
+}

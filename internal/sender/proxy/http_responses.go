@@ -1,0 +1,114 @@
+package proxy
+
+import (
+	"bufio"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"os"
+
+	"lirra.example/lirra/internal/sender/proxy/httpframe"
+)
+
+var (
+	errUnsolicited      = errors.New("the origin sent bytes that belong to no response")
+	errIrregularFraming = errors.New("the application may have found another end of the response")
+)
+
+func (u *upstream) runCopier() {
+	defer close(u.stopped)
+	switch u.copyError = u.copyResponses(bufio.NewReaderSize(u.stream, httpBufferSize)); {
+	case errors.Is(u.copyError, os.ErrDeadlineExceeded), errors.Is(u.copyError, net.ErrClosed):
+	case errors.Is(u.copyError, io.EOF):
+		// An application that has half-closed would take EOF as proof of delivery, so finish sends it.
+		if hasFIN, _ := u.application.checkPeer(); !hasFIN {
+			_ = u.application.CloseWrite()
+		}
+	case errors.Is(u.copyError, errUnsolicited):
+		u.hasUnsolicitedBytes.Store(true)
+		u.resetAfterResponses()
+	case isConnectFailure(u.copyError):
+		_, _ = u.application.Write(encodeHTTPFailure(u.copyError))
+		_ = u.application.CloseWrite()
+	default:
+		u.propagateFailure()
+	}
+}
+
+// copyResponses never returns nil. It forwards no byte outside a response, whatever the two sides have said about closing:
+// the application could take it for the response to its next request, which may go to another origin.
+func (u *upstream) copyResponses(reader *bufio.Reader) error {
+	for {
+		if _, err := reader.Peek(1); err != nil {
+			return err
+		} else if err := httpframe.SkipEmptyLines(reader); errors.Is(err, io.EOF) {
+			return errUnsolicited
+		} else if err != nil {
+			return err
+		}
+		select {
+		case exchange := <-u.pending:
+			if err := u.copyResponse(reader, exchange); err != nil {
+				return err
+			}
+			close(exchange.completed)
+			u.completeMessage(exchange)
+		default:
+			return errUnsolicited
+		}
+	}
+}
+
+// copyResponse copies the interim responses and the final one.
+func (u *upstream) copyResponse(reader *bufio.Reader, exchange *exchange) error {
+	output := responseWriter{upstream: u}
+	for {
+		response := httpframe.ReadResponse(reader, exchange.method)
+		if response.Status == http.StatusSwitchingProtocols && !exchange.offersUpgrade {
+			return errUnsolicited
+		}
+		if !response.IsRegular {
+			output.isIrregular = true
+			u.markIrregular()
+		}
+		if response.Status == http.StatusContinue {
+			exchange.bodyState.CompareAndSwap(bodyAwaitsStatus, bodyRequired)
+		} else if !response.IsInterim() {
+			// Only a close tells whether the application omits an optional body.
+			isBodyOptional := exchange.bodyState.CompareAndSwap(bodyAwaitsStatus, bodyOptional)
+			if (response.IsAmbiguous || isBodyOptional) && response.Status != 0 && response.Status != http.StatusSwitchingProtocols {
+				response.SetLast()
+			}
+			u.hasLastResponse = u.hasLastResponse || response.IsLast
+			exchange.status = response.Status
+			close(exchange.answered)
+		}
+		if _, err := output.Write(response.Encode()); err != nil {
+			return err
+		}
+		if !response.IsInterim() {
+			return httpframe.CopyBody(output, reader, response.BodyLength)
+		}
+	}
+}
+
+// responseWriter passes the responses to one request to the application.
+type responseWriter struct {
+	upstream    *upstream
+	isIrregular bool
+}
+
+// Write discards data once an application that closed normally has gone, so that the origin continues to read its bytes.
+func (w responseWriter) Write(data []byte) (int, error) {
+	u := w.upstream
+	if w.isIrregular && u.isDetaching.Load() {
+		return 0, errIrregularFraming
+	}
+	if !isClosed(u.abandoned) {
+		if _, err := u.application.Write(data); err != nil {
+			u.checkApplication()
+		}
+	}
+	return len(data), nil
+}
