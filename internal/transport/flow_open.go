@@ -25,7 +25,7 @@ func NewFlow(now machine.Time, target wire.Target, observer FlowObserver, counte
 }
 
 // SetEarlyData makes data the first bytes of a flow that belongs to no session yet. It retains data.
-func (f *Flow) SetEarlyData(data []byte) { f.target.earlyData = data }
+func (f *Flow) SetEarlyData(data []byte) { f.target.earlyData, f.hasEarlyData = data, len(data) > 0 }
 
 // AddFlow transmits the open of a flow that belongs to no session yet.
 func (s *Session) AddFlow(now machine.Time, flow *Flow) {

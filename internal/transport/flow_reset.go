@@ -80,7 +80,9 @@ func (f *Flow) advanceReset(now machine.Time) {
 		isFlushed = f.socket != nil && f.flushToSocket(now)
 	default:
 		f.readSocket(now)
-		isFlushed = f.target == nil && !f.send.hasPendingBytes() && (f.send.isExhausted || !f.send.hasCredit())
+		// Unless the application certainly aborted, the result must tell whether its bytes arrived.
+		isComplete := f.send.isExhausted && (!f.mayHaveUnreadInput() || f.send.isDeliveredExceptAlert())
+		isFlushed = f.target == nil && !f.send.hasPendingBytes() && (isComplete || !f.send.hasCredit())
 	}
 	if isFlushed || now >= f.deadline {
 		f.Fail(now, f.pendingReset)

@@ -62,12 +62,12 @@ func (c *Counters) countResult(result FlowResult) {
 	}
 }
 
-// isAbortedLocally reports whether the application called Abort, or reset its socket without a FIN.
+// isAbortedLocally reports whether the application called Abort, or certainly meant to reset its socket.
 func (f *Flow) isAbortedLocally() bool {
 	if f.reason == wire.ReasonAborted && !f.isResetByPeer {
 		return true
 	}
-	if f.socket == nil {
+	if f.socket == nil || f.mayHaveUnreadInput() {
 		return false
 	}
 	_, err := f.socket.GetUnacknowledgedBytes()
@@ -75,14 +75,22 @@ func (f *Flow) isAbortedLocally() bool {
 	return err != nil && !isUnreachable && !errors.Is(err, machine.ErrFailedAfterEOF)
 }
 
+// mayHaveUnreadInput reports whether an application's normal close may look like an abort: its kernel sends
+// a reset instead of a FIN if bytes of the origin, or the proxy's reply that early data did not await, are unread.
+func (f *Flow) mayHaveUnreadInput() bool {
+	return f.hasEarlyData || f.receive.buffer.GetDrainedOffset() > 0 && !f.session.traits.acceptsFlows
+}
+
+// isDeliveredExceptAlert reports whether the far TCP peer has all bytes read, apart from a final TLS alert.
+func (s *sendSide) isDeliveredExceptAlert() bool {
+	return s.deliveredOffset+wire.Offset(s.trailingAlertSize) >= s.buffer.GetEnd()
+}
+
 // hasUndeliveredBytes includes the bytes that the flow has not read yet, one of which it consumes.
 func (f *Flow) hasUndeliveredBytes() bool {
 	send := &f.send
-	requiredEnd := send.buffer.GetEnd()
-	if f.isResetByPeer && f.reason == wire.ReasonConnectionReset {
-		requiredEnd -= wire.Offset(send.trailingAlertSize)
-	}
-	if send.deliveredOffset < requiredEnd || send.buffer.HasMore() || f.target != nil && len(f.target.earlyData) > 0 {
+	isDelivered := send.deliveredOffset == send.buffer.GetEnd() || f.reason == wire.ReasonConnectionReset && send.isDeliveredExceptAlert()
+	if !isDelivered || send.buffer.HasMore() || f.hasEarlyData && send.buffer.GetEnd() == 0 {
 		return true
 	}
 	if f.socket == nil {

@@ -132,3 +132,24 @@ func TestResetFollowsItsBytesWhileTheGatewayConnects(t *testing.T) {
 		}
 	})
 }
+
+// The client's kernel sends a reset instead of a FIN.
+func TestCloseWithUnreadInputReportsOnlyARealLoss(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		user.allowFailures(time.Hour)
+		for _, readDelay := range []time.Duration{0, time.Minute} {
+			f := user.openFlow(flowPlan{
+				client: script{staysOpen: true, readDelay: time.Minute},
+				origin: script{staysOpen: true, readDelay: readDelay, writeBytes: 10},
+			})
+			n.world.RunFor(time.Second)
+			f.client.appendBytes(closedPeerBytes)
+			f.waitUntil(maxStall, "the write", func() bool {
+				count, _ := f.client.socket.GetUnacknowledgedBytes()
+				return f.client.writtenBytes == closedPeerBytes && count == 0
+			})
+			f.client.endScript(nil)
+			f.expectLoss(maxStall, readDelay > 0)
+		}
+	})
+}
