@@ -41,10 +41,10 @@ func (c *Conn) Abort() { c.conn.Abort() }
 // GetDeliveredOffset returns how many written bytes the origin's TCP has acknowledged.
 func (c *Conn) GetDeliveredOffset() int64 { return c.conn.GetDeliveredOffset() }
 
-// WaitUntilOpen returns nil once the origin has accepted a connection of [Dialer.DialEarly].
+// WaitUntilOpen returns nil once the origin has accepted a connection of [Dialer.DialEarly] or of FastOpen.
 // Otherwise it returns a [*FlowError] or ctx's error.
 func (c *Conn) WaitUntilOpen(ctx context.Context) error {
-	return exportError(c.conn.WaitUntilOpen(ctx))
+	return exportError(c.conn.WaitUntilAccepted(ctx))
 }
 
 // WaitForDelivery returns nil once the origin's TCP has acknowledged every byte

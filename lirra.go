@@ -95,7 +95,7 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 		if err != nil {
 			return nil, exportNetError("dial", network, err)
 		}
-		return conn, nil
+		return udpConn{conn}, nil
 	}
 	conn, err := d.client.Dial(ctx, target)
 	if err != nil {
@@ -130,7 +130,7 @@ func (d *Dialer) ListWarnings() []string { return d.client.ListWarnings(identity
 // Shutdown refuses new connections, and waits until the origins have every written byte, and the EOF of
 // every closed connection, or until ctx ends. It then resets the connections that are still open and
 // stops the sender. It returns nil only if all of those bytes were delivered, including those of
-// connections that were closed earlier. Otherwise its error wraps the first [*FlowError], and ctx's error.
+// connections that were closed or broke earlier. Otherwise its error wraps the first [*FlowError], and ctx's error.
 func (d *Dialer) Shutdown(ctx context.Context) error {
 	if err := d.client.Shutdown(ctx); err != nil {
 		return errors.Join(exportError(err), ctx.Err())

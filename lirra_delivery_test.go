@@ -3,6 +3,7 @@ package lirra_test
 import (
 	"context"
 	"errors"
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -49,4 +50,76 @@ func TestShutdownCoversAWriteInProgress(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 	defer cancel()
 	checkLossIsReported(t, dialer.Shutdown(ctx))
+}
+
+func TestBytesWrittenAfterTheOriginClosedAreReported(t *testing.T) {
+	t.Parallel()
+	tlsAlert := append([]byte{23, 3, 3, 0, 19}, make([]byte, 19)...)
+	for _, data := range [][]byte{tlsAlert, make([]byte, len(tlsAlert)), make([]byte, 10_000)} {
+		dialer := startDialer(t, lirra.Config{})
+		conn := dialOrigin(t, dialer, func(*net.TCPConn) {})
+		clienttest.RequireValue(io.ReadAll(conn))
+		clienttest.RequireValue(conn.Write(data))
+		_ = conn.Close()
+		if err := dialer.Shutdown(t.Context()); data[0] == 0 {
+			checkLossIsReported(t, err)
+		} else if err != nil {
+			t.Errorf("Shutdown returned %v for a TLS alert, expected nil", err)
+		}
+	}
+}
+
+func TestShutdownReportsAnEarlierLoss(t *testing.T) {
+	t.Parallel()
+	dialer := startDialer(t, lirra.Config{})
+	conn := dialOrigin(t, dialer, clienttest.ResetAfterFirstByte)
+	_, _ = conn.Write(make([]byte, 64<<20))
+	checkLossIsReported(t, dialer.Shutdown(t.Context()))
+}
+
+func TestDiscardedInputIsNoCleanEnd(t *testing.T) {
+	t.Parallel()
+	dialer := startDialer(t, lirra.Config{})
+	for index := range 10 {
+		arrivesBeforeClose := index%2 == 0
+		conn := dialOrigin(t, dialer, func(origin *net.TCPConn) {
+			if !arrivesBeforeClose {
+				_, _ = io.ReadAll(origin)
+			}
+			_, _ = origin.Write(make([]byte, 1000))
+		})
+		if arrivesBeforeClose {
+			clienttest.RequireValue(conn.Read(make([]byte, 1)))
+			time.Sleep(50 * time.Millisecond) // The origin's EOF usually arrives too.
+		}
+		clienttest.RequireValue(0, conn.Close())
+		checkLossIsReported(t, conn.WaitForEnd(t.Context()))
+	}
+	clienttest.RequireValue(0, dialer.Shutdown(t.Context()))
+}
+
+func TestWaitUntilOpenReportsARefusalWithFastOpen(t *testing.T) {
+	t.Parallel()
+	dialer := startDialer(t, lirra.Config{FastOpen: true})
+	clienttest.WaitUntil(t, func() bool {
+		conn, err := dialer.Dial("tcp", "unknown.test:80")
+		if err == nil {
+			checkFlowError(t, conn.(*lirra.Conn).WaitUntilOpen(t.Context()), lirra.FlowError{Reason: lirra.ReasonNameNotResolved})
+		}
+		return err == nil
+	})
+	clienttest.RequireValue(0, dialOrigin(t, dialer, clienttest.EchoBytes).WaitUntilOpen(t.Context()))
+}
+
+func TestBrokenUDPConnectionReturnsAFlowError(t *testing.T) {
+	t.Parallel()
+	dialer := startDialer(t, lirra.Config{})
+	conn := clienttest.RequireValue(dialer.Dial("udp", clienttest.StartOrigin(t, clienttest.EchoBytes).String()))
+	clienttest.RequireValue(0, dialer.Close())
+	_, readError := conn.Read(make([]byte, 1))
+	_, _, readFromError := conn.(net.PacketConn).ReadFrom(make([]byte, 1))
+	_, writeError := conn.Write([]byte{1})
+	for _, err := range []error{readError, readFromError, writeError} {
+		checkFlowError(t, err, lirra.FlowError{Reason: lirra.ReasonShutdown, Opened: true})
+	}
 }

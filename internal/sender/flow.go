@@ -58,6 +58,13 @@ func (a *openAttempt) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
 	a.handle.observer.HandleFlowOpened(now, flow)
 }
 
+// HandleFlowAccepted implements transport.AcceptObserver.
+func (a *openAttempt) HandleFlowAccepted(now machine.Time) {
+	if observer, isInterested := a.handle.observer.(transport.AcceptObserver); isInterested {
+		observer.HandleFlowAccepted(now)
+	}
+}
+
 // HandleFlowClosed implements transport.FlowObserver.
 func (a *openAttempt) HandleFlowClosed(now machine.Time, result transport.FlowResult) {
 	sender := a.handle.sender

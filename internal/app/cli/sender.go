@@ -88,7 +88,7 @@ func newConnectCommand(p *cmdline.Program) *cobra.Command {
 				p.LogLevel = slog.LevelWarn // Standard error is the terminal of the ssh session.
 			}
 			node.Logger = p.NewLogger(command)
-			err = settings.ConnectStreams(command.Context(), node, target, os.Stdin, os.Stdout)
+			err = settings.ConnectStreams(command.Context(), node, target, os.Stdin, connectOutput{os.Stdout, os.Stderr})
 			if err != nil && command.Context().Err() != nil || errors.Is(err, syscall.EPIPE) {
 				return cmdline.ErrSilent // ssh ends every session by closing the pipes and sending SIGHUP.
 			}

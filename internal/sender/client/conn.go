@@ -24,9 +24,9 @@ const (
 // byte. If the flow is refused or breaks, Read and Write return a *FlowError.
 type Conn struct {
 	*netio.PipeConn
-	opener         *Opener
-	target         wire.Target
-	opened, closed chan struct{}
+	opener                   *Opener
+	target                   wire.Target
+	opened, accepted, closed chan struct{}
 	// result is valid once closed is closed.
 	result                   transport.FlowResult
 	hasWrittenEOF, isAborted atomic.Bool
@@ -44,7 +44,7 @@ func (o *Opener) StartConn(target wire.Target, earlyData []byte) *Conn {
 }
 
 func (o *Opener) startConn(target wire.Target, earlyData []byte, sendsEarly bool) *Conn {
-	c := &Conn{opener: o, target: target, opened: make(chan struct{}), closed: make(chan struct{})}
+	c := &Conn{opener: o, target: target, opened: make(chan struct{}), accepted: make(chan struct{}), closed: make(chan struct{})}
 	c.socket.conn = c
 	c.socket.PipeSocket, c.PipeConn = netio.NewPipe(o.loop.Post)
 	if len(earlyData) > 0 {
@@ -59,8 +59,7 @@ func (o *Opener) startConn(target wire.Target, earlyData []byte, sendsEarly bool
 		}
 	})
 	if !isPosted {
-		c.setResult(transport.FlowResult{Reason: wire.ReasonShutdown})
-		c.socket.Reset()
+		c.setResult(transport.FlowResult{Reason: wire.ReasonShutdown, IsRefused: true})
 	}
 	return c
 }
@@ -73,8 +72,16 @@ func (c *Conn) attachSocket(now machine.Time) {
 }
 
 func (c *Conn) setResult(result transport.FlowResult) {
+	if result.Reason != wire.ReasonNone {
+		c.socket.SetError(convertResult(result))
+		c.socket.Reset()
+		// The pipe took bytes until that reset, also after the flow had judged its own end.
+		result.HasLostBytes = result.HasLostBytes || c.hasUnconfirmedBytes(result.ReadOffset) && !c.isAborted.Load()
+	} else if c.socket.hasUnreadInput {
+		// The flow had already counted the input as delivered when Close discarded it.
+		result.Reason = wire.ReasonConnectionReset
+	}
 	c.result = result
-	c.socket.SetError(convertResult(result))
 	close(c.closed)
 }
 
@@ -85,13 +92,12 @@ func (o connObserver) HandleFlowOpened(now machine.Time, _ *transport.Flow) {
 	close(o.conn.opened)
 }
 
+func (o connObserver) HandleFlowAccepted(machine.Time) { close(o.conn.accepted) }
+
 func (o connObserver) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
 	c := o.conn
 	c.opener.logResult(result)
 	c.setResult(result)
-	if !c.isAttached {
-		c.socket.Reset()
-	}
 	c.opener.deliveries.removeConn(c)
 	c.socket.stopTimer()
 }
@@ -105,12 +111,17 @@ func isClosed(channel chan struct{}) bool {
 	}
 }
 
-// WaitUntilOpen returns nil once the origin has accepted. Otherwise it returns a *FlowError or ctx's error.
-func (c *Conn) WaitUntilOpen(ctx context.Context) error {
+// WaitUntilAccepted returns nil once the origin has accepted. Otherwise it returns a *FlowError or ctx's error.
+func (c *Conn) WaitUntilAccepted(ctx context.Context) error { return c.waitForEvent(ctx, c.accepted) }
+
+// WaitUntilOpen is WaitUntilAccepted, except that fast open ends the wait earlier.
+func (c *Conn) WaitUntilOpen(ctx context.Context) error { return c.waitForEvent(ctx, c.opened) }
+
+func (c *Conn) waitForEvent(ctx context.Context, event chan struct{}) error {
 	select {
-	case <-c.opened:
+	case <-event:
 	case <-c.closed:
-		if !isClosed(c.opened) {
+		if !isClosed(event) {
 			return convertResult(c.result)
 		}
 	case <-ctx.Done():
@@ -133,7 +144,7 @@ func (c *Conn) Close() (err error) {
 	if !c.opener.loop.Call(func(machine.Time) { err = c.socket.closeConn() }) {
 		err = c.PipeConn.Close()
 	}
-	if err == nil && isClosed(c.closed) && c.hasLostBytes() {
+	if err == nil && isClosed(c.closed) && c.result.HasLostBytes {
 		return convertResult(c.result)
 	}
 	return err
@@ -146,17 +157,19 @@ func (c *Conn) Abort() {
 	c.PipeConn.Abort()
 }
 
-// Fail is Abort for a cause other than the application's request, so undelivered bytes count as lost.
+// Fail resets the flow for a cause other than the application's request, so undelivered bytes count as lost.
 func (c *Conn) Fail(reason wire.Reason) {
 	c.opener.loop.Post(func(now machine.Time) { c.flow.Fail(now, reason) })
-	c.PipeConn.Abort()
 }
 
 // ResetAfterDelivery is Close with unread input: the flow is reset once the written bytes and EOF are delivered.
 func (c *Conn) ResetAfterDelivery() {
 	_ = c.Close()
-	c.opener.loop.Post(func(machine.Time) { c.socket.startLingering(true) })
+	c.PipeConn.Abort()
 }
+
+// HasWrittenEOF reports whether Close or CloseWrite has been called.
+func (c *Conn) HasWrittenEOF() bool { return c.hasWrittenEOF.Load() }
 
 // hasUnconfirmedBytes is false for datagrams, which have no delivered offset.
 func (c *Conn) hasUnconfirmedBytes(deliveredOffset wire.Offset) bool {

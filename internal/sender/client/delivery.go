@@ -17,7 +17,7 @@ const originCloseTimeout = 500 * time.Millisecond
 type deliveryTracker struct {
 	conns      map[*Conn]struct{}
 	isStopping bool
-	// firstLoss is the error of the first Conn that ended with undelivered bytes which no call of its own can report.
+	// firstLoss is the error of the first Conn that ended with written bytes or a written EOF undelivered.
 	firstLoss error
 }
 
@@ -32,20 +32,10 @@ func (t *deliveryTracker) addConn(conn *Conn) bool {
 
 func (t *deliveryTracker) removeConn(conn *Conn) {
 	delete(t.conns, conn)
-	isLost := (t.isStopping || conn.hasWrittenEOF.Load()) && conn.hasLostBytes()
-	if conn.result.Reason == wire.ReasonShutdown {
-		isLost = conn.isDeliveryPending()
+	// An EOF that an origin's own reset prevents is no loss.
+	if result := conn.result; result.HasLostBytes || result.IsBroken() && conn.isDeliveryPending() && !conn.isAborted.Load() {
+		t.firstLoss = cmp.Or(t.firstLoss, convertResult(result))
 	}
-	if isLost && !conn.isAborted.Load() {
-		t.firstLoss = cmp.Or(t.firstLoss, convertResult(conn.result))
-	}
-}
-
-// hasLostBytes applies to an ended flow. An origin that closed its connection has declined
-// further bytes, such as the alert with which TLS answers that close.
-func (c *Conn) hasLostBytes() bool {
-	isDeclined := c.socket.hasOriginClosed && c.result.Reason == wire.ReasonConnectionReset
-	return c.hasUnconfirmedBytes(c.result.DeliveredOffset) && !isDeclined
 }
 
 // isDeliveryPending reports, on the loop, whether the origin lacks written bytes, the rest of a Write in progress, or a written EOF.

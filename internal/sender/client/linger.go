@@ -10,55 +10,33 @@ import (
 // orphanTimeout limits how long the flow of a closed Conn waits for the origin's EOF.
 const orphanTimeout = time.Minute
 
-// lingeringSocket is the loop's end of a Conn. Input after Close resets the flow, as with
-// TCP, but only after the written bytes are delivered.
+// lingeringSocket is the loop's end of a Conn. Unread or further input fails it after its
+// EOF, as with TCP, so the flow is reset once the written bytes are delivered.
 type lingeringSocket struct {
 	*netio.PipeSocket
-	conn                                          *Conn
-	isConnClosed, hasUnreadInput, hasOriginClosed bool
+	conn           *Conn
+	hasUnreadInput bool
 	// cancelTimer is nil unless a reset is scheduled.
 	cancelTimer func()
 }
 
 func (s *lingeringSocket) closeConn() error {
-	s.isConnClosed = true
-	s.startLingering(s.conn.DiscardBuffered() > 0)
-	return s.conn.PipeConn.Close()
-}
-
-func (s *lingeringSocket) Write(buffers [][]byte) (count int, err error) {
-	if !s.isConnClosed {
-		return s.PipeSocket.Write(buffers)
+	hasUnreadInput := s.conn.DiscardBuffered() > 0
+	if err := s.conn.PipeConn.Close(); err != nil || isClosed(s.conn.closed) {
+		return err
 	}
-	s.startLingering(true)
-	for _, buffer := range buffers {
-		count += len(buffer)
+	if s.hasUnreadInput = hasUnreadInput; hasUnreadInput {
+		s.conn.PipeConn.Abort()
 	}
-	return count, nil
+	s.scheduleReset()
+	return nil
 }
 
-func (s *lingeringSocket) CloseWrite() error {
-	s.hasOriginClosed = true
-	return s.PipeSocket.CloseWrite()
-}
-
-func (s *lingeringSocket) startLingering(hasUnreadInput bool) {
-	switch {
-	case s.hasUnreadInput || isClosed(s.conn.closed):
-	case hasUnreadInput:
-		s.hasUnreadInput = true
-		s.scheduleReset(deliveryPollInterval)
-	default:
-		s.scheduleReset(orphanTimeout)
-	}
-}
-
-// scheduleReset resets the flow at the first multiple of interval at which no delivery is pending.
-func (s *lingeringSocket) scheduleReset(interval time.Duration) {
-	s.stopTimer()
-	s.cancelTimer = s.conn.opener.loop.Schedule(interval, func(now machine.Time) {
+// scheduleReset resets the flow at the first multiple of orphanTimeout at which no delivery is pending.
+func (s *lingeringSocket) scheduleReset() {
+	s.cancelTimer = s.conn.opener.loop.Schedule(orphanTimeout, func(now machine.Time) {
 		if s.cancelTimer = nil; s.conn.isDeliveryPending() {
-			s.scheduleReset(interval)
+			s.scheduleReset()
 		} else {
 			s.conn.flow.Abort(now)
 		}

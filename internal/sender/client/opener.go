@@ -28,8 +28,15 @@ func NewOpener(loop *netio.Loop, sender *sender.Sender) *Opener {
 
 // openFlow runs on the loop.
 func (o *Opener) openFlow(now machine.Time, target wire.Target, observer transport.FlowObserver) *sender.Flow {
-	target.Host = sender.EncodeHost(target.Host)
-	return o.sender.Open(now, target, observer)
+	return o.sender.Open(now, encodeTarget(target), observer)
+}
+
+// encodeTarget applies sender.EncodeHost, except to the name in a DNS query, which is exact.
+func encodeTarget(target wire.Target) wire.Target {
+	if target.Network != wire.NetworkDNS {
+		target.Host = sender.EncodeHost(target.Host)
+	}
+	return target
 }
 
 // logResult reports a broken flow. An application that has closed its socket can learn of the failure only there.
@@ -44,9 +51,7 @@ func convertResult(result transport.FlowResult) error {
 	if result.Reason == wire.ReasonNone {
 		return nil
 	}
-	// Without the gateway's refusal, early data may have reached the origin.
-	mayHaveOpened := result.Opened || result.ReadOffset > 0 && !result.IsResetByGateway
-	return &FlowError{Reason: result.Reason, Opened: mayHaveOpened, DeliveredOffset: int64(result.DeliveredOffset)}
+	return &FlowError{Reason: result.Reason, Opened: !result.IsRefused, DeliveredOffset: int64(result.DeliveredOffset)}
 }
 
 // Dial returns a connection once the origin has accepted. Its error is a *FlowError or ctx's.

@@ -21,7 +21,7 @@ type Tunnel struct {
 	// EarlyData holds the bytes of the stream that have been read from Conn with a proxy request. They travel with the open.
 	EarlyData []byte
 	// EncodeReply returns the proxy's reply for the outcome of the open, which is nil
-	// or a *FlowError. Without it, Conn is read at once, and a refusal resets Conn.
+	// or the *FlowError of a refusal. Without it, Conn is read at once, and a refusal resets Conn.
 	EncodeReply func(outcome error) []byte
 	// Release is called once, when Conn's descriptor is closed.
 	Release func()
@@ -77,10 +77,13 @@ func (t *tunnelObserver) HandleFlowOpened(now machine.Time, flow *transport.Flow
 	if t.socket == nil {
 		return
 	}
-	isReplied := t.sendReply(nil)
-	flow.Attach(now, t.socket)
+	socket, isReplied := t.socket, t.sendReply(nil)
+	flow.Attach(now, socket)
 	if t.socket = nil; !isReplied {
-		flow.Abort(now)
+		// The flow itself handles a socket that has failed, and delivers the bytes before its FIN.
+		if _, err := socket.GetUnacknowledgedBytes(); err == nil {
+			flow.Fail(now, wire.ReasonConnectionReset)
+		}
 	}
 }
 
@@ -89,7 +92,7 @@ func (t *tunnelObserver) HandleFlowClosed(_ machine.Time, result transport.FlowR
 	switch {
 	case t.socket == nil:
 		t.release()
-	case t.encodeReply != nil && t.sendReply(convertResult(result)) && t.socket.CloseWrite() == nil:
+	case result.IsRefused && t.encodeReply != nil && t.sendReply(convertResult(result)) && t.socket.CloseWrite() == nil:
 		discarder := &inputDiscarder{socket: t.socket, release: t.release}
 		discarder.cancelTimer = t.opener.loop.Schedule(DiscardTimeout, discarder.closeSocket)
 		t.socket.SetHandler(discarder)

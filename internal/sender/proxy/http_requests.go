@@ -56,6 +56,12 @@ func (s *Server) serveHTTP(conn *applicationConn) {
 		unsentHead := request.Encode()
 		if refusal == nil && session.upstream == nil {
 			session.upstream, unsentHead, refusal = s.connectUpstream(conn, &request)
+			if refusal != nil && !request.origin.usesTLS && !isConnectFailure(refusal) {
+				// The request went with the open and may have arrived, so no status may say that a retry is safe.
+				conn.waitUntilAcknowledged(s.lifetime)
+				conn.reset()
+				return
+			}
 		}
 		if refusal != nil {
 			conn.waitUntilAcknowledged(s.lifetime)

@@ -105,7 +105,7 @@ func (s *Server) connectUpstream(application *applicationConn, request *proxyReq
 		err = flow.WaitUntilOpen(s.lifetime)
 	}
 	if err != nil {
-		u.resetFlow()
+		flow.Abort()
 		return nil, nil, err
 	}
 	u.abandoned, u.markAbandoned = newEvent()
@@ -278,7 +278,7 @@ func (u *upstream) finish(isIdle bool) {
 		_ = u.flow.SetReadDeadline(time.Now())
 	}
 	u.sendEOF()
-	if u.waitForEvent(u.stopped) && !errors.Is(u.copyError, net.ErrClosed) && u.waitForDelivery() {
+	if u.waitForEvent(u.stopped) && u.waitForDelivery() {
 		_ = u.flow.Close()
 		_ = u.application.CloseWrite()
 		u.application.waitUntilAcknowledged(u.server.lifetime)

@@ -100,12 +100,32 @@ func (s *Server) ShareSession(listener net.Listener, settings string) {
 				return
 			}
 			_ = conn.SetReadDeadline(time.Time{})
-			if err := RelayStreams(s.lifetime, s.opener, request.Target, stream, stream); err != nil {
+			ctx, cancel := context.WithCancel(s.lifetime)
+			defer cancel()
+			s.handlers.Go(func() {
+				defer cancel()
+				waitForDisconnect(ctx, conn)
+			})
+			if err := copyStreams(ctx, localFlow{s.opener.StartConn(request.Target, nil), s.lifetime}, stream, stream); err != nil {
 				result.Failure = err.Error()
 			}
 			_ = stream.encoder.Encode(result) // The peer treats a missing result as a failure.
 		})
 	})
+}
+
+// waitForDisconnect returns when ctx ends or the peer of a Unix socket has closed, which an empty write shows without a read.
+func waitForDisconnect(ctx context.Context, conn net.Conn) {
+	for ticks := time.Tick(peerCheckInterval); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+			if _, err := conn.Write(nil); err != nil {
+				return
+			}
+		}
+	}
 }
 
 // RelaySharedStreams is RelayStreams through the session of the sender that listens at socketPath.

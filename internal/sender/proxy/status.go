@@ -3,7 +3,6 @@ package proxy
 import (
 	"errors"
 	"net/http"
-	"slices"
 
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/wire"
@@ -37,11 +36,8 @@ func classifyFailure(err error) (socksCode, int) {
 	}
 }
 
-// isConnectFailure reports whether the origin has not accepted the flow. With fast open, that is known only after the open.
+// isConnectFailure reports whether the flow was refused. With fast open, that is known only after the open.
 func isConnectFailure(err error) bool {
 	flowError, found := errors.AsType[*client.FlowError](err)
-	return found && slices.Contains([]wire.Reason{
-		wire.ReasonConnectionRefused, wire.ReasonHostUnreachable, wire.ReasonNetworkUnreachable,
-		wire.ReasonNameNotResolved, wire.ReasonConnectTimeout, wire.ReasonEgressDenied,
-	}, flowError.Reason)
+	return found && !flowError.Opened
 }

@@ -4,18 +4,46 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"sync"
+	"time"
 
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/wire"
 )
 
-const streamBufferSize = 256 << 10
+const (
+	streamBufferSize = 256 << 10
+	// interruptFlushTimeout is how long the reset of an interrupted flow waits for the bytes before it, as that of a socket does.
+	interruptFlushTimeout = 2 * time.Second
+)
 
 // RelayStreams connects input and output to target, as ssh's ProxyCommand expects.
 // It closes output only after the origin's last byte, and returns nil only once both
 // directions are delivered in full. After an error, a Read of input, or after the end of ctx a Write to output, may still be pending.
 func RelayStreams(ctx context.Context, opener *client.Opener, target wire.Target, input io.Reader, output io.WriteCloser) error {
-	return copyStreams(ctx, opener.StartConn(target, nil), input, output)
+	return copyStreams(ctx, localFlow{opener.StartConn(target, nil), context.Background()}, input, output)
+}
+
+// localFlow is a flow of this process.
+type localFlow struct {
+	*client.Conn
+	// senderLifetime ends when the sender stops.
+	senderLifetime context.Context
+}
+
+// Abort does not discard input silently, because its producer may have finished before the interruption.
+// Input that has ended continues to the origin while the sender runs, and any loss is reported.
+func (f localFlow) Abort() {
+	ctx, cancel := context.WithTimeout(f.senderLifetime, interruptFlushTimeout)
+	defer cancel()
+	switch err := f.WaitForDelivery(ctx); {
+	case f.senderLifetime.Err() != nil:
+		f.Fail(wire.ReasonShutdown)
+	case err != nil && f.HasWrittenEOF():
+		f.ResetAfterDelivery()
+	default:
+		f.Fail(wire.ReasonConnectionReset)
+	}
 }
 
 // streamFlow is the part of client.Conn that copyStreams needs.
@@ -29,10 +57,12 @@ type streamFlow interface {
 func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output io.WriteCloser) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	defer conn.Abort()
-	context.AfterFunc(ctx, conn.Abort)
+	abort := sync.OnceFunc(conn.Abort)
+	defer abort()
+	context.AfterFunc(ctx, abort)
 	go func() {
-		if _, err := io.CopyBuffer(conn, inputReader{input, fail}, make([]byte, streamBufferSize)); err == nil {
+		// The signal that ends ctx may also have ended the input's producer, whose EOF then means nothing.
+		if _, err := io.CopyBuffer(conn, inputReader{input, fail}, make([]byte, streamBufferSize)); err == nil && ctx.Err() == nil {
 			_ = conn.CloseWrite()
 		}
 	}()

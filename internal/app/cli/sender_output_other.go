@@ -1,0 +1,6 @@
+//go:build !unix
+
+package cli
+
+// shutDownWriting has no effect on systems whose standard streams are not sockets.
+func shutDownWriting(uintptr) {}

@@ -1,0 +1,29 @@
+//go:build unix
+
+package cli
+
+import (
+	"io"
+	"os"
+	"syscall"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/sender/client/clienttest"
+)
+
+func TestConnectOutputEndsWhileAnotherStreamSharesIt(t *testing.T) {
+	sockets := clienttest.RequireValue(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0))
+	var pipe [2]int
+	clienttest.RequireValue(0, syscall.Pipe(pipe[:]))
+	for name, fds := range map[string][2]int{"socket": sockets, "pipe": pipe} {
+		clienttest.RequireValue(0, syscall.SetNonblock(fds[0], true))
+		reader, duplicate := os.NewFile(uintptr(fds[0]), name), os.NewFile(uintptr(clienttest.RequireValue(syscall.Dup(fds[1]))), name)
+		clienttest.RequireValue(0, connectOutput{os.NewFile(uintptr(fds[1]), name), duplicate}.Close())
+		clienttest.RequireValue(0, reader.SetReadDeadline(time.Now().Add(clienttest.Timeout)))
+		if _, err := io.ReadAll(reader); err != nil {
+			t.Errorf("the reader of the %s got %v, expected EOF", name, err)
+		}
+		_, _ = reader.Close(), duplicate.Close()
+	}
+}
