@@ -175,12 +175,17 @@ func (r *Relay) handleIntroduction(now machine.Time, sealed []byte) {
 	})
 }
 
-// isAllowedSender keeps introductions from reaching the volunteer's own host and
-// LAN. Local addresses are allowed only in a network whose gateway has one too.
+// isAllowedSender keeps introductions from reaching the volunteer's own host, LAN and overlay networks. A local
+// address, or any other that is not public, is allowed only in a network whose gateway has such an address too.
 func isAllowedSender(sender netip.AddrPort, gatewayAddresses []netip.AddrPort) bool {
-	isLocal := func(address netip.AddrPort) bool { return address.Addr().IsLoopback() || address.Addr().IsPrivate() }
-	if isLocal(sender) {
-		return sender.Port() != 0 && isLocal(wire.GetIPVersion(sender).FindAddress(gatewayAddresses))
+	isLocal := func(ip netip.Addr) bool { return ip.IsLoopback() || ip.IsPrivate() }
+	senderIP, gatewayIP := wire.TranslateAddress(sender.Addr()), wire.GetIPVersion(sender).FindAddress(gatewayAddresses).Addr()
+	switch {
+	case sender.Port() == 0:
+		return false
+	case isLocal(senderIP):
+		return isLocal(gatewayIP)
+	default:
+		return wire.IsPublicAddress(senderIP) || senderIP.IsGlobalUnicast() && gatewayIP.IsValid() && !wire.IsPublicAddress(gatewayIP)
 	}
-	return sender.Port() != 0 && sender.Addr().IsGlobalUnicast()
 }
