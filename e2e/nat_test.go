@@ -24,11 +24,15 @@ func TestHolePunchingNeedsNoPublicRelay(t *testing.T) {
 
 func TestSenderBehindSymmetricNATUsesPublicRelay(t *testing.T) {
 	d := newDeployment(newTopology(t), "eu")
-	privateRelay, user := d.addPrivateHost(coneNAT), d.addPrivateHost(symmetricNAT)
-	d.startRelays(privateRelay, d.addPublicHost().host)
+	privateRelay, publicRelay, user := d.createHost(), d.addPublicHost(), d.createHost()
+	relayRouter, userRouter := d.linkToHomeRouter(privateRelay, coneNAT), d.linkToHomeRouter(user, symmetricNAT)
+	// A traversal would reach the private relay at a random time, so its probes of the user's ports are dropped.
+	relayRouter.runScript("nft add rule ip home forward ip daddr %s drop", userRouter.ip)
+	d.startRelays(privateRelay, publicRelay.host)
 	d.startSender(user, "")
 	requireSuccess(t, d.downloadPayload(user, "1MB"))
 	requireText(t, privateRelay.runScript(statusScript), `"forwarded_bytes":0`)
+	publicRelay.waitForOutput(statusScript+` | grep -E '"forwarded_bytes":[0-9]{7}'`, "forwarded_bytes")
 }
 
 func TestRelayBehindSymmetricNATServesPublicSender(t *testing.T) {
