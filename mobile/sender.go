@@ -111,6 +111,7 @@ func StartSender(config *SenderConfig, tunDescriptor int32, protector SocketProt
 		server.Close()
 		err := started.Close()
 		time.Sleep(resetDelay)
+		rewriter.ResetAllConnections()
 		return errors.Join(err, device.File.Close())
 	})}
 	stack, err := tun.StartStack(lifetime, tun.Config{Device: device, Translator: rewriter, Opener: started.Opener, Server: server})

@@ -33,6 +33,9 @@ func EncodeHost(host string) string {
 	return host
 }
 
+// HasRoutes reports whether any domain has a route. It is safe for concurrent use.
+func (s *Sender) HasRoutes() bool { return len(s.config.Routes) > 0 }
+
 // normalizeHost returns the same string for all spellings of a name or address.
 func normalizeHost(host string) (normalized string, isAddress bool) {
 	host = strings.ToLower(strings.Trim(EncodeHost(host), "."))

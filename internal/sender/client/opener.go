@@ -67,6 +67,9 @@ func (o *Opener) Dial(ctx context.Context, target wire.Target) (*Conn, error) {
 	return conn, nil
 }
 
+// HasRoutes reports whether any domain has a route.
+func (o *Opener) HasRoutes() bool { return o.sender.HasRoutes() }
+
 // FindRegion returns the region for the flows to host, or "" for the default one.
 func (o *Opener) FindRegion(host string) string { return o.sender.FindRegion(host) }
 

@@ -2,26 +2,27 @@ package tun
 
 import (
 	"context"
-	"encoding/binary"
+	"fmt"
 	"io"
-	"math"
 	"net"
 	"net/netip"
-	"time"
+	"regexp"
+	"slices"
+	"strconv"
 
-	"golang.org/x/net/dns/dnsmessage"
+	"github.com/miekg/dns"
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"lirra.example/lirra/internal/sender/tun/packet"
 	"lirra.example/lirra/internal/wire"
 )
 
 const (
-	dnsPort              = 53
-	maxPendingQueryCount = 256
-	dnsIdleTimeout       = 30 * time.Second
-	// defaultUDPResponseSize applies to a query without EDNS.
-	defaultUDPResponseSize = 512
+	// DNSPort is the port at which queries are intercepted.
+	DNSPort = 53
+	// maxPendingQueryCount bounds the queries that wait for a lookup.
+	maxPendingQueryCount = 1024
 )
 
 // SharedAddressSpace is the prefix of RFC 6598, which is private to a provider or an overlay network.
@@ -33,110 +34,144 @@ type resolver struct {
 	lifetime   context.Context
 	config     Config
 	querySlots *semaphore.Weighted
+	// lookups gives equal questions one flow, for which it takes one of lookupSlots.
+	lookups     singleflight.Group
+	lookupSlots lookupSlots
 }
 
 func newResolver(lifetime context.Context, config Config) *resolver {
-	return &resolver{lifetime: lifetime, config: config, querySlots: semaphore.NewWeighted(maxPendingQueryCount)}
+	return &resolver{lifetime: lifetime, config: config, querySlots: semaphore.NewWeighted(maxPendingQueryCount), lookupSlots: newLookupSlots()}
 }
 
 func (r *resolver) isIntercepted(server netip.AddrPort) bool {
 	ip := server.Addr()
-	return server.Port() == dnsPort &&
+	return server.Port() == DNSPort &&
 		(ip.IsPrivate() || !ip.IsGlobalUnicast() || SharedAddressSpace.Contains(ip) || r.config.IsSystemResolver != nil && r.config.IsSystemResolver(ip))
 }
 
-func parseQuery(encoded []byte) (query dnsmessage.Message, isValid bool) {
-	err := query.Unpack(encoded)
-	return query, err == nil && !query.Response && len(query.Questions) == 1
+func (r *resolver) isRouted(query *dns.Msg) bool {
+	return r.config.Opener.FindRegion(query.Question[0].Name) != ""
 }
 
-// getEDNSSize returns the response size that query advertises, or zero without EDNS.
-func getEDNSSize(query dnsmessage.Message) int {
-	for _, record := range query.Additionals {
-		if record.Header.Type == dnsmessage.TypeOPT {
-			return max(int(record.Header.Class), defaultUDPResponseSize)
-		}
-	}
-	return 0
+func parseQuery(encoded []byte) (query *dns.Msg, isValid bool) {
+	query = new(dns.Msg)
+	err := query.Unpack(encoded)
+	return query, err == nil && !query.Response && len(query.Question) == 1
 }
 
 // interceptDatagram reports whether it has taken p.
 func (r *resolver) interceptDatagram(p packet.Packet) bool {
-	if p.Destination.Port() != dnsPort {
+	if p.Destination.Port() != DNSPort {
 		return false
 	}
 	query, isValid := parseQuery(p.GetPayload())
-	if !isValid || !r.isIntercepted(p.Destination) && r.config.Opener.FindRegion(query.Questions[0].Name.String()) == "" {
+	if !isValid || !r.isIntercepted(p.Destination) && !r.isRouted(query) {
 		return false
 	}
-	maxSize := max(getEDNSSize(query), defaultUDPResponseSize)
-	if r.querySlots.TryAcquire(1) {
-		go func() {
-			defer r.querySlots.Release(1)
-			r.config.Device.WritePacket(packet.AppendUDP(nil, p.Destination, p.Source, r.answerQuery(query, maxSize)))
-		}()
-	}
+	r.answerDatagram(query, func(response []byte) { writeDatagram(r.config.Device, p.Destination, p.Source, response) })
 	return true
 }
 
-// serveStream answers the queries on conn in order, and closes it.
-func (r *resolver) serveStream(conn *net.TCPConn) error {
-	defer conn.Close()
-	defer context.AfterFunc(r.lifetime, func() { _ = conn.Close() })()
-	for _ = conn.SetLinger(-1); ; {
-		_ = conn.SetDeadline(time.Now().Add(dnsIdleTimeout))
-		var size uint16
-		if err := binary.Read(conn, binary.BigEndian, &size); err != nil {
-			return err
-		}
-		encoded, _ := io.ReadAll(io.LimitReader(conn, int64(size)))
-		query, isValid := parseQuery(encoded)
-		if !isValid {
-			return wire.ErrMalformed
-		}
-		response := r.answerQuery(query, math.MaxUint16)
-		if _, err := conn.Write(append(binary.BigEndian.AppendUint16(nil, uint16(len(response))), response...)); err != nil {
-			return err
-		}
+// answerDatagram calls send on another goroutine, unless too many queries are pending.
+func (r *resolver) answerDatagram(query *dns.Msg, send func(response []byte)) {
+	maxSize := dns.MinMsgSize
+	if options := query.IsEdns0(); options != nil {
+		maxSize = max(maxSize, int(options.UDPSize()))
+	}
+	if r.querySlots.TryAcquire(1) {
+		go func() {
+			defer r.querySlots.Release(1)
+			send(r.answerQuery(query, maxSize))
+		}()
 	}
 }
 
 // answerQuery returns an encoded response of at most maxSize bytes.
-func (r *resolver) answerQuery(query dnsmessage.Message, maxSize int) []byte {
-	response := dnsmessage.Message{Header: dnsmessage.Header{RCode: dnsmessage.RCodeNotImplemented}}
-	if question := query.Questions[0]; query.OpCode == 0 && question.Class == dnsmessage.ClassINET {
-		response = r.queryGateway(question)
+func (r *resolver) answerQuery(query *dns.Msg, maxSize int) []byte {
+	response := new(dns.Msg).SetRcode(query, dns.RcodeNotImplemented)
+	response.RecursionAvailable, response.Compress = true, true
+	if question := query.Question[0]; query.Opcode == dns.OpcodeQuery && question.Qclass == dns.ClassINET {
+		answer := r.queryGateway(question)
+		response.Rcode, response.Answer, response.Ns = answer.Rcode, answer.Answer, answer.Ns
 	}
-	response.Header = dnsmessage.Header{
-		ID: query.ID, Response: true, OpCode: query.OpCode, RecursionDesired: query.RecursionDesired, RecursionAvailable: true, RCode: response.RCode,
-	}
-	response.Questions, response.Additionals = query.Questions, nil
-	if size := getEDNSSize(query); size > 0 {
+	if options := query.IsEdns0(); options != nil {
 		// Without this record a resolver stops using EDNS, and repeats large queries over TCP.
-		header := dnsmessage.ResourceHeader{Name: dnsmessage.MustNewName("."), Class: dnsmessage.Class(size)}
-		response.Additionals = []dnsmessage.Resource{{Header: header, Body: &dnsmessage.OPTResource{}}}
+		response.SetEdns0(max(options.UDPSize(), dns.MinMsgSize), false)
 	}
 	encoded, err := response.Pack()
-	if err != nil || len(encoded) > maxSize {
-		response.Truncated, response.Answers, response.Authorities = true, nil, nil
+	if err != nil {
+		response.Rcode = dns.RcodeServerFailure
+	}
+	if response.Truncated = len(encoded) > maxSize; response.Truncated || err != nil {
+		response.Answer, response.Ns = nil, nil
 		encoded, _ = response.Pack() // The question was decoded, so it can be encoded.
 	}
 	return encoded
 }
 
-func (r *resolver) queryGateway(question dnsmessage.Question) (response dnsmessage.Message) {
-	conn := r.config.Opener.StartConn(wire.Target{Network: wire.NetworkDNS, Host: question.Name.String(), Port: uint16(question.Type)}, nil)
-	defer conn.Close()
-	if encoded, err := io.ReadAll(io.LimitReader(conn, math.MaxUint16)); err != nil || response.Unpack(encoded) != nil {
-		return dnsmessage.Message{Header: dnsmessage.Header{RCode: dnsmessage.RCodeServerFailure}}
+// escapePattern matches an escape of a name's presentation format.
+var escapePattern = regexp.MustCompile(`\\(\d{3}|.)`)
+
+// unescapeName keeps only the escapes of a dot and a backslash, so that the name fits into a target.
+func unescapeName(name string) string {
+	return escapePattern.ReplaceAllStringFunc(name, func(escape string) string {
+		if escape == `\.` || escape == `\\` {
+			return escape
+		}
+		if code, err := strconv.Atoi(escape[1:]); err == nil {
+			return string([]byte{byte(code)})
+		}
+		return escape[1:]
+	})
+}
+
+func (r *resolver) queryGateway(question dns.Question) (response dns.Msg) {
+	target := wire.Target{Network: wire.NetworkDNS, Host: unescapeName(question.Name), Port: question.Qtype}
+	encoded, err, _ := r.lookups.Do(fmt.Sprint(target.Port, " ", target.Host), func() (any, error) { return r.runLookup(target) })
+	if err != nil || response.Unpack(encoded.([]byte)) != nil {
+		return dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeServerFailure}}
 	}
-	for _, record := range response.Answers {
-		switch body := record.Body.(type) {
-		case *dnsmessage.AResource:
-			r.config.Opener.RecordAddress(question.Name.String(), netip.AddrFrom4(body.A))
-		case *dnsmessage.AAAAResource:
-			r.config.Opener.RecordAddress(question.Name.String(), netip.AddrFrom16(body.AAAA))
+	for _, record := range response.Answer {
+		for _, ip := range listAddresses(record) {
+			if address, isValid := netip.AddrFromSlice(ip); isValid {
+				r.config.Opener.RecordAddress(question.Name, address.Unmap())
+			}
 		}
 	}
 	return response
+}
+
+func (r *resolver) runLookup(target wire.Target) (encoded []byte, err error) {
+	if len(target.Host) > wire.MaxHostLength {
+		return nil, wire.ErrMalformed
+	}
+	r.lookupSlots.runLookup(r.lifetime, func(ctx context.Context) {
+		conn := r.config.Opener.StartConn(target, nil)
+		defer conn.Close()
+		defer context.AfterFunc(ctx, conn.Abort)()
+		encoded, err = io.ReadAll(io.LimitReader(conn, dns.MaxMsgSize))
+	})
+	return encoded, err
+}
+
+// listAddresses returns the addresses to which record can make an application connect.
+func listAddresses(record dns.RR) (addresses []net.IP) {
+	switch record := record.(type) {
+	case *dns.A:
+		return []net.IP{record.A}
+	case *dns.AAAA:
+		return []net.IP{record.AAAA}
+	case *dns.HTTPS:
+		return listAddresses(&record.SVCB)
+	case *dns.SVCB:
+		for _, parameter := range record.Value {
+			switch parameter := parameter.(type) {
+			case *dns.SVCBIPv4Hint:
+				addresses = slices.Concat(addresses, parameter.Hint)
+			case *dns.SVCBIPv6Hint:
+				addresses = slices.Concat(addresses, parameter.Hint)
+			}
+		}
+	}
+	return addresses
 }

@@ -22,6 +22,7 @@ var (
 type Translator interface {
 	AddMapping(mapping rewrite.Mapping, syn []byte)
 	RemoveMapping(mapping rewrite.Mapping)
+	ResetConnection(original rewrite.Endpoints)
 }
 
 // Config holds the parameters of a Stack.
@@ -34,6 +35,8 @@ type Config struct {
 	Server *proxy.Server
 	// IsSystemResolver, which may be nil, reports whether a public address is the machine's own DNS server.
 	IsSystemResolver func(netip.Addr) bool
+	// FindClosedUDPSockets, which may be nil, returns those of sources that are known to have no socket. It may modify sources.
+	FindClosedUDPSockets func(sources []netip.AddrPort) []netip.AddrPort
 }
 
 // Stack handles the packets that the translator has no mapping for. It is safe for concurrent use.
@@ -42,13 +45,15 @@ type Stack struct {
 	resolver *resolver
 	tcp      *tcpTable
 	udp      *udpTable
+	// resolverPorts is zero until ListenForLinkLocalQueries.
+	resolverPorts ResolverPorts
 }
 
 // StartStack returns a stack that runs until ctx ends.
 func StartStack(ctx context.Context, config Config) (*Stack, error) {
 	names := newResolver(ctx, config)
 	connections, err := startTCPTable(config, names)
-	return &Stack{config.Device, names, connections, newUDPTable(ctx, config)}, err
+	return &Stack{device: config.Device, resolver: names, tcp: connections, udp: newUDPTable(ctx, config)}, err
 }
 
 // HandlePacket does not block, and does not retain p.
@@ -62,5 +67,9 @@ func (s *Stack) HandlePacket(p packet.Packet) {
 		s.udp.handleDatagram(p)
 	case p.IsEchoRequest():
 		s.device.WritePacket(p.BuildUnreachable(packet.Prohibited))
+	default:
+		if remote, local, isValid := p.ParsePortUnreachable(); isValid {
+			s.udp.handlePortUnreachable(local, remote)
+		}
 	}
 }

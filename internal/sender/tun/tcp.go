@@ -71,7 +71,7 @@ func (t *tcpTable) handleSegment(p packet.Packet) {
 	switch known := t.byOriginal[rewrite.GetEndpoints(p)]; {
 	case p.HasFlag(packet.FlagRST):
 	case !p.HasFlag(packet.FlagSYN) || p.HasFlag(packet.FlagACK):
-		// A restarted translator passes the packets of known connections until it has their mappings.
+		// The translator passes the packets of a known connection until it has the mapping.
 		if known == nil && p.Source != t.listeners[wire.GetFamily(p.Source.Addr())] {
 			t.config.Device.WritePacket(p.BuildReset())
 		}
@@ -102,15 +102,38 @@ func (t *tcpTable) openConnection(syn packet.Packet) {
 	t.byOriginal[c.mapping.Original], t.byPort[t.lastPort] = c, c
 	// The sender's loop must not wait for the mutex or the translator.
 	handleOpened, handleClosed := func() { go t.handleOpened(c) }, func(err error) { go t.handleClosed(c, err) }
-	if t.resolver.isIntercepted(syn.Destination) {
-		c.attach = func(conn *net.TCPConn) { go func() { handleClosed(t.resolver.serveStream(conn)) }() }
-		c.abort = func() { handleClosed(nil) }
-		handleOpened()
-		return
+	switch target := (wire.Target{Host: syn.Destination.Addr().String(), Port: syn.Destination.Port()}); {
+	case t.resolver.isIntercepted(syn.Destination):
+		go t.acceptDNSStream(c, nil)
+	case target.Port == DNSPort && t.config.Opener.HasRoutes():
+		go func() {
+			if server, err := t.config.Opener.Dial(t.resolver.lifetime, target); err == nil {
+				t.acceptDNSStream(c, server)
+			} else {
+				t.handleClosed(c, err)
+			}
+		}()
+	default:
+		reservation := t.config.Opener.ReserveFlow(target, handleOpened, handleClosed)
+		c.attach, c.abort = reservation.Attach, reservation.Abort
 	}
-	target := wire.Target{Host: syn.Destination.Addr().String(), Port: syn.Destination.Port()}
-	reservation := t.config.Opener.ReserveFlow(target, handleOpened, handleClosed)
-	c.attach, c.abort = reservation.Attach, reservation.Abort
+}
+
+// acceptDNSStream gives c to the resolver. server is nil if the resolver answers all queries.
+func (t *tcpTable) acceptDNSStream(c *connection, server *client.Conn) {
+	c.attach = func(conn *net.TCPConn) {
+		go func() {
+			_ = t.resolver.serveStream(conn, server)
+			t.handleClosed(c, nil)
+		}()
+	}
+	c.abort = func() {
+		if server != nil {
+			server.Abort()
+		}
+		go t.handleClosed(c, nil)
+	}
+	t.handleOpened(c)
 }
 
 func (t *tcpTable) handleOpened(c *connection) {
@@ -123,7 +146,7 @@ func (t *tcpTable) handleOpened(c *connection) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if !c.isAccepted {
-			t.removeConnection(c)
+			t.endConnection(c)
 			c.abort()
 		}
 	})
@@ -147,13 +170,21 @@ func (t *tcpTable) handleClosed(c *connection, err error) {
 	removeConnection := func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		t.removeConnection(c)
+		t.endConnection(c)
 	}
 	if flowError, found := errors.AsType[*client.FlowError](err); found && !flowError.Opened {
 		removeConnection()
 		t.config.Device.WritePacket(buildRefusal(c.syn, err))
 	} else {
 		time.AfterFunc(mappingRetention, removeConnection)
+	}
+}
+
+// endConnection is removeConnection that also resets the application's socket, if it has missed the flow's end.
+func (t *tcpTable) endConnection(c *connection) {
+	needsReset := c.isMapped && t.byOriginal[c.mapping.Original] == c
+	if t.removeConnection(c); needsReset {
+		t.config.Translator.ResetConnection(c.mapping.Original)
 	}
 }
 

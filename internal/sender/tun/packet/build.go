@@ -1,6 +1,7 @@
 package packet
 
 import (
+	"bytes"
 	"encoding/binary"
 	"net/netip"
 )
@@ -45,6 +46,27 @@ func AppendUDP(buffer []byte, source, destination netip.AddrPort, payload []byte
 	return appendPacket(buffer, UDP, source.Addr().WithZone(""), destination.Addr(), header[:], payload)
 }
 
+// FragmentIPv6 splits an IPv6 packet without extension headers to the minimum MTU (RFC 8200, 4.5). It returns any other packet whole.
+func FragmentIPv6(data []byte, identification uint32) (fragments [][]byte) {
+	const minMTU, fragmentProtocol, fragmentHeaderSize = 1280, 44, 8
+	const maxPartSize = minMTU - ipv6HeaderSize - fragmentHeaderSize
+	if len(data) <= minMTU || data[0]>>4 != 6 {
+		return [][]byte{data}
+	}
+	for offset, payload := 0, data[ipv6HeaderSize:]; offset < len(payload); offset += maxPartSize {
+		part, offsetAndFlag := payload[offset:], uint16(offset)
+		if len(part) > maxPartSize {
+			part, offsetAndFlag = part[:maxPartSize], offsetAndFlag|1
+		}
+		fragment := append(bytes.Clone(data[:ipv6HeaderSize]), data[6], 0)
+		binary.BigEndian.PutUint16(fragment[4:], uint16(fragmentHeaderSize+len(part)))
+		fragment[6] = fragmentProtocol
+		fragment = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(fragment, offsetAndFlag), identification)
+		fragments = append(fragments, append(fragment, part...))
+	}
+	return fragments
+}
+
 // BuildReset returns the answer of a closed port to a TCP packet.
 func (p Packet) BuildReset() []byte {
 	header := [tcpHeaderSize]byte{12: tcpHeaderSize / 4 << 4, 13: FlagRST}
@@ -56,6 +78,14 @@ func (p Packet) BuildReset() []byte {
 		header[13] |= FlagACK
 	}
 	return appendPacket(nil, TCP, p.Destination.Addr(), p.Source.Addr(), header[:], nil)
+}
+
+// BuildProbe returns a SYN-ACK. Whatever its numbers, connection tracking passes it, an established
+// socket answers with an ACK (RFC 9293, 3.10.7.4), and an absent socket with a reset.
+func BuildProbe(source, destination netip.AddrPort) []byte {
+	header := [tcpHeaderSize]byte{12: tcpHeaderSize / 4 << 4, 13: FlagSYN | FlagACK}
+	appendPorts(header[:0], source, destination)
+	return appendPacket(nil, TCP, source.Addr(), destination.Addr(), header[:], nil)
 }
 
 // UnreachableCause holds the codes of ICMP's destination unreachable message.

@@ -104,6 +104,23 @@ func (p Packet) IsEchoRequest() bool {
 	return p.Protocol == ICMPv4 && p.segment[0] == 8 || p.Protocol == ICMPv6 && p.segment[0] == 128
 }
 
+// ParsePortUnreachable returns the endpoints of the datagram whose port an ICMP error reports as closed.
+func (p Packet) ParsePortUnreachable() (source, destination netip.AddrPort, isValid bool) {
+	message := [...]byte{byte(p.Protocol), p.segment[0], p.segment[1]}
+	quoted := bytes.Clone(p.GetPayload())
+	// The quote may be truncated, so its length field is replaced.
+	switch {
+	case message == [...]byte{byte(ICMPv4), 3, 3} && len(quoted) >= ipv4HeaderSize:
+		binary.BigEndian.PutUint16(quoted[2:], uint16(len(quoted)))
+	case message == [...]byte{byte(ICMPv6), 1, 4} && len(quoted) >= ipv6HeaderSize:
+		binary.BigEndian.PutUint16(quoted[4:], uint16(len(quoted)-ipv6HeaderSize))
+	default:
+		return source, destination, false
+	}
+	datagram, _ := Parse(quoted)
+	return datagram.Source, datagram.Destination, datagram.Protocol == UDP
+}
+
 // RewriteTCP replaces the endpoints in p.Bytes with others of the same family, without reading the payload.
 // hasPartialChecksum means that the checksum field holds only the sum of the pseudo-header, as with offloading.
 func (p Packet) RewriteTCP(source, destination netip.AddrPort, hasPartialChecksum bool) {

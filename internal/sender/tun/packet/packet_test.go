@@ -38,11 +38,18 @@ func TestRewriteKeepsChecksumsValid(t *testing.T) {
 func FuzzParse(f *testing.F) {
 	for _, ip := range []netip.Addr{netip.IPv4Unspecified(), netip.IPv6Loopback()} {
 		f.Add(appendPacket(nil, TCP, ip, ip, make([]byte, tcpHeaderSize), nil))
+		datagram, _ := Parse(AppendUDP(nil, netip.AddrPortFrom(ip, 1), netip.AddrPortFrom(ip, 2), make([]byte, 200)))
+		f.Add(datagram.BuildUnreachable(UnreachableCause{3, 4}))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p, isValid := Parse(bytes.Clone(data))
 		if p.Protocol == TCP {
 			p.ClearTimestamp()
+		}
+		if isValid {
+			if source, destination, isUnreachable := p.ParsePortUnreachable(); isUnreachable && (!source.IsValid() || !destination.IsValid()) {
+				t.Fatalf("the quoted datagram goes from %v to %v", source, destination)
+			}
 		}
 		if isValid && (!hasValidChecksums(p.BuildUnreachable(Prohibited)) || p.Protocol == TCP && !hasValidChecksums(p.BuildReset())) {
 			t.Fatal("an answer has an invalid checksum")

@@ -23,20 +23,28 @@ type Mapping struct{ Original, Translated Endpoints }
 
 // Rewriter translates the packets of one device. It is safe for concurrent use.
 type Rewriter struct {
+	// HandleResetCompleted, which may be set before the first call, follows the end of each ResetConnection. It must not block.
+	HandleResetCompleted func(original Endpoints)
+
 	device       Device
 	mutex        sync.Mutex
 	translations map[Endpoints]Endpoints
+	// mappings and resets are keyed by the application's endpoints.
+	mappings map[Endpoints]Mapping
+	resets   map[Endpoints]*pendingReset
 }
 
 // NewRewriter returns a rewriter without mappings.
 func NewRewriter(device Device) *Rewriter {
-	return &Rewriter{device: device, translations: map[Endpoints]Endpoints{}}
+	return &Rewriter{device: device, translations: map[Endpoints]Endpoints{}, mappings: map[Endpoints]Mapping{}, resets: map[Endpoints]*pendingReset{}}
 }
 
 // AddMapping starts translating both directions, and passes the application's syn, unless it is empty, to the listener.
 func (r *Rewriter) AddMapping(mapping Mapping, syn []byte) {
 	r.mutex.Lock()
 	r.translations[mapping.Original], r.translations[mapping.Translated.reverse()] = mapping.Translated, mapping.Original.reverse()
+	r.mappings[mapping.Original] = mapping
+	r.completeReset(mapping.Original)
 	r.mutex.Unlock()
 	if p, isValid := packet.Parse(bytes.Clone(syn)); isValid {
 		p.RewriteTCP(mapping.Translated.Source, mapping.Translated.Destination, false)
@@ -51,6 +59,7 @@ func (r *Rewriter) AddMapping(mapping Mapping, syn []byte) {
 func (r *Rewriter) RemoveMapping(mapping Mapping) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	delete(r.mappings, mapping.Original)
 	delete(r.translations, mapping.Original)
 	delete(r.translations, mapping.Translated.reverse())
 }
@@ -78,7 +87,7 @@ func (r *Rewriter) Run(handleUnmapped func(packet.Packet)) error {
 		if translated, found := r.findTranslation(p); found {
 			p.RewriteTCP(translated.Source, translated.Destination, r.device.hasPartialChecksum(frame))
 			_, _ = r.device.File.Write(frame[:size]) // TCP retransmits a lost packet.
-		} else if isValid {
+		} else if isValid && !r.handleProbeResponse(p) {
 			handleUnmapped(p)
 		}
 	}

@@ -3,11 +3,14 @@ package system
 import (
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/vishvananda/netlink"
+	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"lirra.example/lirra/internal/sender/tun"
@@ -19,11 +22,12 @@ const (
 	devicePath = "/dev/net/tun"
 	// deviceMTU lets every datagram pass unfragmented.
 	deviceMTU = 65535
-	// deviceQueueLength holds the resets of many flows that end at once. A lost reset is not retransmitted.
+	// deviceQueueLength holds the resets of many flows that end at once.
 	deviceQueueLength = 16384
 )
 
-// createDevice waits for the supervisor of a killed sender to release the name.
+// createDevice waits for the supervisor of a killed sender to release the device. The device outlives a crash,
+// because the kernel would delete the NAT entries of containers' connections with it, which their resets need.
 func createDevice() (rewrite.Device, error) {
 	const privilegeHint = "it needs root or CAP_NET_ADMIN"
 	fd, err := unix.Open(devicePath, unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
@@ -31,8 +35,8 @@ func createDevice() (rewrite.Device, error) {
 		return rewrite.Device{}, fmt.Errorf("open %s (%s): %w", devicePath, privilegeHint, err)
 	}
 	request, _ := unix.NewIfreq(deviceName) // It fails only for a long name.
-	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR | unix.IFF_TUN_EXCL)
-	for deadline := time.Now().Add(4 * supervisorLinger); ; time.Sleep(supervisorLinger / 10) {
+	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI | unix.IFF_VNET_HDR)
+	for deadline := time.Now().Add(supervisorExitTimeout); ; time.Sleep(supervisorLinger / 10) {
 		if err = unix.IoctlIfreq(fd, unix.TUNSETIFF, request); !errors.Is(err, unix.EBUSY) || time.Now().After(deadline) {
 			break
 		}
@@ -44,28 +48,48 @@ func createDevice() (rewrite.Device, error) {
 		}
 		return rewrite.Device{}, fmt.Errorf("create the device %s (%s): %w", deviceName, privilegeHint, err)
 	}
+	_ = unix.IoctlSetInt(fd, unix.TUNSETPERSIST, 1)
+	for _, family := range []string{"ipv4", "ipv6"} {
+		// After a crash, applications then get an error instead of a timeout.
+		_ = os.WriteFile("/proc/sys/net/"+family+"/conf/"+deviceName+"/ignore_routes_with_linkdown", []byte("1"), 0)
+	}
 	// With offloads, one read and one write move up to 64 KiB. Without them the device is only slower.
 	_ = unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, unix.TUN_F_CSUM|unix.TUN_F_TSO4|unix.TUN_F_TSO6)
 	return rewrite.Device{File: os.NewFile(uintptr(fd), devicePath), Framing: rewrite.FramingVirtio}, nil
 }
 
-// configureDevice assigns the addresses and the default routes, unless the IPv4 route exists. It omits IPv6 where that is disabled.
+func removeDevice(device rewrite.Device) error {
+	_ = unix.IoctlSetInt(int(device.File.Fd()), unix.TUNSETPERSIST, 0) // It fails if another program has deleted the device.
+	return device.File.Close()
+}
+
+// configureDevice restores the settings, addresses and default routes that are missing. It omits IPv6 where that is disabled.
+// Applications would take a repeated assignment for a change of network.
 func configureDevice() error {
 	link, err := netlink.LinkByName(deviceName)
 	if err != nil {
 		return fmt.Errorf("find the device %s, which only a restart creates: %w", deviceName, err)
 	}
-	filter := &netlink.Route{Table: routingTable, LinkIndex: link.Attrs().Index}
-	if routes, _ := netlink.RouteListFiltered(unix.AF_INET, filter, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_OIF); len(routes) > 0 {
-		return nil // Applications would take a repeated assignment for a change of network.
+	if settings := link.Attrs(); settings.MTU != deviceMTU || settings.TxQLen != deviceQueueLength || settings.Flags&net.FlagUp == 0 {
+		err = errors.Join(netlink.LinkSetMTU(link, deviceMTU), netlink.LinkSetTxQLen(link, deviceQueueLength), netlink.LinkSetUp(link))
 	}
-	addAddress := func(prefix netip.Prefix) error {
-		return errors.Join(netlink.AddrReplace(link, &netlink.Addr{IPNet: convertPrefix(prefix), Flags: unix.IFA_F_NODAD}),
-			netlink.RouteReplace(&netlink.Route{Table: routingTable, LinkIndex: link.Attrs().Index, Dst: getDefaultPrefix(prefix.Addr()), Priority: deviceMetric}))
-	}
-	if err := errors.Join(netlink.LinkSetMTU(link, deviceMTU), netlink.LinkSetTxQLen(link, deviceQueueLength), netlink.LinkSetUp(link), addAddress(tun.IPv4Prefix)); err != nil {
+	if err = errors.Join(err, assignPrefix(link, tun.IPv4Prefix)); err != nil {
 		return fmt.Errorf("configure the device %s: %w", deviceName, err)
 	}
-	_ = addAddress(tun.IPv6Prefix)
+	_ = assignPrefix(link, tun.IPv6Prefix)
 	return nil
+}
+
+// assignPrefix gives link the address of prefix and its family's default route, unless it has them.
+func assignPrefix(link netlink.Link, prefix netip.Prefix) (err error) {
+	address := netlink.Addr{IPNet: convertPrefix(prefix), Flags: unix.IFA_F_NODAD}
+	family := nl.GetIPFamily(address.IP)
+	if addresses, _ := netlink.AddrList(link, family); !slices.ContainsFunc(addresses, address.Equal) {
+		err = netlink.AddrReplace(link, &address)
+	}
+	route := &netlink.Route{Table: routingTable, LinkIndex: link.Attrs().Index, Dst: getDefaultPrefix(prefix.Addr()), Priority: deviceMetric}
+	if routes, _ := netlink.RouteListFiltered(family, route, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_OIF); len(routes) == 0 {
+		err = errors.Join(err, netlink.RouteReplace(route))
+	}
+	return err
 }

@@ -6,19 +6,24 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
+	"github.com/vishvananda/netlink"
 	"golang.org/x/sys/unix"
+
+	"lirra.example/lirra/internal/sender/tun"
 )
 
 // register is the one that all expressions use.
 const register = 1
 
 var (
-	firewallTable   = &nftables.Table{Name: "lirra", Family: nftables.TableFamilyINet}
-	bypassMarkBytes = binary.NativeEndian.AppendUint32(nil, bypassMark)
+	firewallTable = &nftables.Table{Name: "lirra", Family: nftables.TableFamilyINet}
+	accept        = expressions{&expr.Verdict{Kind: expr.VerdictAccept}}
+	reject        = expressions{&expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}}
 )
 
 type expressions = []expr.Any
@@ -47,42 +52,134 @@ func matchDestination(prefix netip.Prefix) expressions {
 		&expr.Bitwise{SourceRegister: register, DestRegister: register, Len: size, Mask: subnet.Mask, Xor: make([]byte, size)}))
 }
 
-// installFirewall replaces the table atomically. Routes alone do not stop a socket that is bound to an interface.
-func installFirewall(local []netip.Prefix) error {
-	batch := startTableRemoval()
-	batch.AddTable(firewallTable)
-	chain := batch.AddChain(&nftables.Chain{Table: firewallTable, Name: "output", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookOutput, Priority: nftables.ChainPriorityFilter})
-	addRule := func(match expressions, actions ...expr.Any) {
-		batch.AddRule(&nftables.Rule{Table: firewallTable, Chain: chain, Exprs: append(match, actions...)})
-	}
-	accept, reject := &expr.Verdict{Kind: expr.VerdictAccept}, &expr.Reject{Type: unix.NFT_REJECT_ICMPX_UNREACH, Code: unix.NFT_REJECT_ICMPX_ADMIN_PROHIBITED}
-	addRule(matchMeta(expr.MetaKeyMARK, bypassMarkBytes...), accept)
-	for _, name := range []string{deviceName, "lo"} {
-		addRule(matchMeta(expr.MetaKeyOIFNAME, []byte(name+"\x00")...), accept)
-	}
-	for _, port := range resolverPorts {
-		addRule(matchPort(unix.IPPROTO_UDP, port), reject)
-		addRule(matchPort(unix.IPPROTO_TCP, port), reject)
-	}
-	for _, prefix := range local {
-		addRule(matchDestination(prefix), accept)
-	}
-	addRule(nil, reject)
+func matchInterface(key expr.MetaKey, name string) expressions {
+	return matchMeta(key, []byte(name+"\x00")...)
+}
 
-	// A strict reverse path filter would expect the relays' packets on the TUN device, unless they have the mark too.
-	if hasStrictReversePathFilter() {
-		if err := os.WriteFile("/proc/sys/net/ipv4/conf/all/src_valid_mark", []byte("1"), 0); err != nil {
-			return fmt.Errorf("rp_filter=1 requires src_valid_mark=1: %w", err)
-		}
-		chain = batch.AddChain(&nftables.Chain{Table: firewallTable, Name: "prerouting", Type: nftables.ChainTypeFilter, Hooknum: nftables.ChainHookPrerouting, Priority: nftables.ChainPriorityRaw})
-		isLocal := matchValue(binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL), &expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true})
-		addRule(matchMeta(expr.MetaKeyIIFNAME, []byte(deviceName+"\x00")...), accept)
-		addRule(isLocal, &expr.Immediate{Register: register, Data: bypassMarkBytes}, &expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: register})
+func matchMark(mark uint32) expressions {
+	return matchMeta(expr.MetaKeyMARK, binary.NativeEndian.AppendUint32(nil, mark)...)
+}
+
+func setMark(mark uint32) expressions {
+	return expressions{
+		&expr.Immediate{Register: register, Data: binary.NativeEndian.AppendUint32(nil, mark)},
+		&expr.Meta{Key: expr.MetaKeyMARK, SourceRegister: true, Register: register},
+	}
+}
+
+// firewallConfig holds the state of the machine that the rules depend on.
+type firewallConfig struct {
+	localPrefixes              []netip.Prefix
+	bridgeNames                []string
+	hasStrictReversePathFilter bool
+	// linkLocalResolver is zero unless the machine has a link-local DNS server.
+	linkLocalResolver tun.ResolverPorts
+}
+
+// firewall is the nftables table. Routes alone do not stop a socket that is bound to an interface, and can be removed.
+type firewall struct {
+	installed firewallConfig
+	// generation is that of the kernel's ruleset after the installation. Every transaction of any program increments it.
+	generation uint32
+}
+
+// installRules replaces the table's rules atomically, unless neither they nor config can have changed.
+func (f *firewall) installRules(config firewallConfig) error {
+	batch := new(nftables.Conn)
+	generation, err := batch.GetGen()
+	if err != nil {
+		return fmt.Errorf("read the nftables ruleset: %w", err)
+	}
+	if generation.ID == f.generation && reflect.DeepEqual(config, f.installed) {
+		return nil
+	}
+	batch.FlushTable(batch.AddTable(firewallTable))
+	addFilterChains(batch, config)
+	addReversePathChains(batch, config)
+	if config.linkLocalResolver != (tun.ResolverPorts{}) {
+		addResolverChain(batch, config.linkLocalResolver)
 	}
 	if err := batch.Flush(); err != nil {
 		return fmt.Errorf("install the nftables table %s: %w", firewallTable.Name, err)
 	}
+	if config.hasStrictReversePathFilter {
+		if err := os.WriteFile("/proc/sys/net/ipv4/conf/all/src_valid_mark", []byte("1"), 0); err != nil {
+			return fmt.Errorf("rp_filter=1 requires src_valid_mark=1: %w", err)
+		}
+	}
+	f.installed, f.generation = config, generation.ID+1
 	return nil
+}
+
+// addChain returns the function that appends a rule to the new chain.
+func addChain(batch *nftables.Conn, name string, chainType nftables.ChainType, hook *nftables.ChainHook, priority *nftables.ChainPriority) func(...expressions) {
+	chain := batch.AddChain(&nftables.Chain{Table: firewallTable, Name: name, Type: chainType, Hooknum: hook, Priority: priority})
+	return func(parts ...expressions) {
+		batch.AddRule(&nftables.Rule{Table: firewallTable, Chain: chain, Exprs: slices.Concat(parts...)})
+	}
+}
+
+// addFilterChains rejects what the machine itself, or a container or host behind it, would send outside the tunnel.
+func addFilterChains(batch *nftables.Conn, config firewallConfig) {
+	addOutputRule := addChain(batch, "output", nftables.ChainTypeFilter, nftables.ChainHookOutput, nftables.ChainPriorityFilter)
+	addOutputRule(matchMark(bypassMark), accept)
+	addOutputRule(matchInterface(expr.MetaKeyOIFNAME, "lo"), accept)
+	addForwardRule := addChain(batch, "forward", nftables.ChainTypeFilter, nftables.ChainHookForward, nftables.ChainPriorityFilter)
+	addForwardRule(matchInterface(expr.MetaKeyIIFNAME, deviceName), accept)
+	// With br_netfilter, the frames that a bridge switches pass this hook although the machine does not route them.
+	for _, name := range config.bridgeNames {
+		addForwardRule(matchInterface(expr.MetaKeyIIFNAME, name), matchInterface(expr.MetaKeyOIFNAME, name), accept)
+	}
+	for _, addRule := range []func(...expressions){addOutputRule, addForwardRule} {
+		addRule(matchInterface(expr.MetaKeyOIFNAME, deviceName), accept)
+		for _, port := range resolverPorts {
+			addRule(matchPort(unix.IPPROTO_UDP, port), reject)
+			addRule(matchPort(unix.IPPROTO_TCP, port), reject)
+		}
+		for _, prefix := range config.localPrefixes {
+			addRule(matchDestination(prefix), accept)
+		}
+		addRule(reject)
+	}
+}
+
+// addReversePathChains marks inbound packets while reverse path filters run. Those would otherwise
+// expect the relays' packets on the TUN device, and the local DNS server's answers on the local network.
+func addReversePathChains(batch *nftables.Conn, config firewallConfig) {
+	isLocal := matchValue(binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL), &expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true})
+	addRule := addChain(batch, "prerouting", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityRaw)
+	addRule(matchInterface(expr.MetaKeyIIFNAME, deviceName), setMark(tunnelMark))
+	addRule(matchMark(0), isLocal, setMark(bypassMark))
+	addRule = addChain(batch, "prerouting_end", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityLast)
+	addRule(matchMark(tunnelMark), setMark(0))
+	if !config.hasStrictReversePathFilter { // The kernel's own filter runs after this hook.
+		addRule(matchMark(bypassMark), setMark(0))
+	}
+}
+
+// addResolverChain redirects the queries for a link-local DNS server to ports at their own source address.
+// Their sockets are bound to the server's interface, so no route takes them to the TUN device.
+func addResolverChain(batch *nftables.Conn, ports tun.ResolverPorts) {
+	const portRegister = register + 1
+	addRule := addChain(batch, "resolver", nftables.ChainTypeNAT, nftables.ChainHookOutput, nftables.ChainPriorityNATDest)
+	addRule(matchMark(bypassMark), accept)
+	for protocol, port := range map[byte]uint16{unix.IPPROTO_UDP: ports.UDP, unix.IPPROTO_TCP: ports.TCP} {
+		addRule(matchDestination(linkLocalPrefix), matchPort(protocol, tun.DNSPort), expressions{
+			&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 8, Len: 16},
+			&expr.Immediate{Register: portRegister, Data: binary.BigEndian.AppendUint16(nil, port)},
+			&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV6, RegAddrMin: register, RegProtoMin: portRegister},
+		})
+	}
+}
+
+func listBridgeNames() (names []string) {
+	links, _ := netlink.LinkList() // On an error, fewer frames bypass the filter.
+	for _, link := range links {
+		if link.Type() == "bridge" {
+			names = append(names, link.Attrs().Name)
+		}
+	}
+	return names
 }
 
 func hasStrictReversePathFilter() bool {

@@ -6,8 +6,8 @@ import (
 	"net/netip"
 	"os"
 	"os/exec"
+	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"lirra.example/lirra/internal/sender/tun"
@@ -18,17 +18,23 @@ const resolvedPath = "/run/systemd/resolve/resolv.conf"
 // resolverPaths list the machine's DNS servers, and those behind the usual local caches.
 var resolverPaths = []string{"/etc/resolv.conf", resolvedPath, "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"}
 
-func isSystemResolver(ip netip.Addr) bool {
-	return slices.ContainsFunc(resolverPaths, func(path string) bool { return isListedIn(path, ip) })
+// nameServerPattern matches a line that the C library takes for a server.
+var nameServerPattern = regexp.MustCompile(`(?m)^[ \t]*nameserver[ \t]+([[:xdigit:].:]+)`)
+
+// listSystemResolvers returns the servers without their zones.
+func listSystemResolvers() (servers []netip.Addr) {
+	for _, path := range resolverPaths {
+		content, _ := os.ReadFile(path)
+		for _, match := range nameServerPattern.FindAllSubmatch(content, -1) {
+			if ip, err := netip.ParseAddr(string(match[1])); err == nil {
+				servers = append(servers, ip.Unmap())
+			}
+		}
+	}
+	return servers
 }
 
-func isListedIn(path string, ip netip.Addr) bool {
-	content, _ := os.ReadFile(path)
-	return slices.ContainsFunc(strings.Fields(string(content)), func(field string) bool {
-		listed, err := netip.ParseAddr(field)
-		return err == nil && listed.WithZone("") == ip
-	})
-}
+func isSystemResolver(ip netip.Addr) bool { return slices.Contains(listSystemResolvers(), ip) }
 
 // configureResolved makes the device the DNS route of systemd-resolved, whose queries are bound to the
 // other interfaces and therefore rejected. The setting vanishes with the device. No file is changed.

@@ -16,6 +16,8 @@ import (
 const (
 	routingTable = 27753
 	bypassMark   = 0x6c69
+	// tunnelMark selects routingTable for any destination.
+	tunnelMark = 0x6c6a
 	// In routingTable, an unreachable route remains when the device's route vanishes.
 	deviceMetric      = 1
 	unreachableMetric = 2
@@ -33,11 +35,14 @@ const (
 
 var (
 	// resolverPorts are those of DNS, and of DNS over TLS or QUIC. They use the tunnel even in a local network.
-	resolverPorts = []uint16{53, 853}
+	resolverPorts   = []uint16{53, 853}
+	linkLocalPrefix = netip.MustParsePrefix("fe80::/10")
+	// dummyAddress, of RFC 7600, is in no local network.
+	dummyAddress = netip.MustParseAddr("192.0.0.8")
 	// privatePrefixes bypass the tunnel where the machine has a route to them other than the default one.
 	privatePrefixes = []netip.Prefix{
 		netip.MustParsePrefix("10.0.0.0/8"), netip.MustParsePrefix("172.16.0.0/12"), netip.MustParsePrefix("192.168.0.0/16"), tun.SharedAddressSpace,
-		netip.MustParsePrefix("169.254.0.0/16"), netip.MustParsePrefix("fc00::/7"), netip.MustParsePrefix("fe80::/10"),
+		netip.MustParsePrefix("169.254.0.0/16"), netip.MustParsePrefix("fc00::/7"), linkLocalPrefix,
 	}
 	// groupPrefixes are the local multicast and broadcast addresses, for which the default route selects the interface.
 	groupPrefixes = []netip.Prefix{
@@ -48,16 +53,42 @@ var (
 // listLocalPrefixes returns the destinations that bypass the tunnel, which include the subnets of all interfaces.
 func listLocalPrefixes() []netip.Prefix {
 	prefixes := slices.Concat(privatePrefixes, groupPrefixes)
-	addresses, _ := net.InterfaceAddrs() // On an error, fewer destinations bypass the tunnel.
-	for _, address := range addresses {
-		prefix, err := netip.ParsePrefix(address.String())
-		isCovered := slices.ContainsFunc(prefixes, func(other netip.Prefix) bool { return other.Contains(prefix.Addr()) })
+	for _, prefix := range listOwnSubnets() {
+		isCovered := slices.ContainsFunc(prefixes, func(other netip.Prefix) bool { return other.Bits() <= prefix.Bits() && other.Contains(prefix.Addr()) })
 		// A DHCP server must not be able to declare a large part of the internet local.
-		if err == nil && !isCovered && prefix.Addr().IsGlobalUnicast() && prefix.Bits() >= prefix.Addr().BitLen()/2 {
+		if !isCovered && prefix.Addr().IsGlobalUnicast() && prefix.Bits() >= prefix.Addr().BitLen()/2 {
 			prefixes = append(prefixes, prefix.Masked())
 		}
 	}
 	return prefixes
+}
+
+// listOwnSubnets returns the prefix of each address, and the on-link routes that contain it: an address from DHCPv6 is a /128.
+// On an error it returns fewer.
+func listOwnSubnets() (subnets []netip.Prefix) {
+	addresses, _ := netlink.AddrList(nil, unix.AF_UNSPEC)
+	routes, _ := netlink.RouteList(nil, unix.AF_INET6)
+	addSubnet := func(subnet *net.IPNet) {
+		if prefix, err := netip.ParsePrefix(subnet.String()); err == nil {
+			subnets = append(subnets, prefix)
+		}
+	}
+	for _, address := range addresses {
+		for _, route := range routes {
+			if route.LinkIndex == address.LinkIndex && route.Gw == nil && route.Dst != nil && route.Dst.Contains(address.IP) {
+				addSubnet(route.Dst)
+			}
+		}
+		addSubnet(address.IPNet)
+	}
+	return subnets
+}
+
+// isRoutedToDevice reports whether the TUN device gets the packets of an unprotected socket for ip.
+func isRoutedToDevice(ip netip.Addr) bool {
+	link, err := netlink.LinkByName(deviceName)
+	routes, _ := netlink.RouteGet(ip.AsSlice())
+	return err == nil && len(routes) > 0 && routes[0].LinkIndex == link.Attrs().Index
 }
 
 func convertPrefix(prefix netip.Prefix) *net.IPNet {
@@ -85,6 +116,7 @@ func buildRules(family int, local []netip.Prefix) (rules []*netlink.Rule) {
 	addRule(endPriority, unix.RT_TABLE_UNSPEC).Type = unix.FR_ACT_NOP
 	bypass := addRule(bypassPriority, unix.RT_TABLE_UNSPEC)
 	bypass.Mark, bypass.Goto = bypassMark, endPriority
+	addRule(resolverPriority, routingTable).Mark = tunnelMark
 	for _, port := range resolverPorts {
 		addRule(resolverPriority, routingTable).Dport = netlink.NewRulePortRange(port, port)
 	}

@@ -1,14 +1,19 @@
 package system
 
 import (
-	"bytes"
+	"encoding/binary"
+	"errors"
+	"net"
 	"net/netip"
 	"os"
+	"slices"
 
+	"github.com/vishvananda/netlink"
 	"github.com/vishvananda/netlink/nl"
 	"golang.org/x/sys/unix"
 
 	"lirra.example/lirra/internal/sender/tun"
+	"lirra.example/lirra/internal/sender/tun/rewrite"
 )
 
 // ProtectSocket lets the packets of fd bypass the tunnel.
@@ -18,30 +23,117 @@ func ProtectSocket(fd uintptr) error {
 
 // The layout of inet_diag_sockid, which starts at socketIDOffset of an inet_diag_msg.
 const (
-	socketIDOffset      = 4
-	socketIDSize        = 48
-	sourceAddressOffset = 4
+	socketIDOffset           = 4
+	socketIDSize             = 48
+	sourceAddressOffset      = 4
+	destinationAddressOffset = 20
 )
 
-// abortConnections fails the applications' connections that no reset has reached, because the sender and its
-// supervisor died together. Without CONFIG_INET_DIAG_DESTROY they fail at their next transmission.
-// netlink.SocketDestroy lacks IPv6.
-func abortConnections() {
-	for family, source := range map[byte]netip.Addr{unix.AF_INET: tun.IPv4Prefix.Addr(), unix.AF_INET6: tun.IPv6Prefix.Addr()} {
-		mappedSource := tun.IPv4Prefix.Addr().As16()
-		sockets, _ := sendSocketRequest(nl.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP, family, make([]byte, socketIDSize))
-		for _, socket := range sockets {
-			id := socket[socketIDOffset:][:socketIDSize]
-			if bytes.HasPrefix(id[sourceAddressOffset:], source.AsSlice()) || bytes.HasPrefix(id[sourceAddressOffset:], mappedSource[:]) {
-				_, _ = sendSocketRequest(nl.SOCK_DESTROY, unix.NLM_F_ACK, family, id)
+// diagnosedSocket is a socket of this network namespace.
+type diagnosedSocket struct {
+	rewrite.Endpoints
+	family byte
+	id     []byte
+}
+
+func listSockets(protocol byte) (sockets []diagnosedSocket, err error) {
+	for family, addressSize := range map[byte]int{unix.AF_INET: net.IPv4len, unix.AF_INET6: net.IPv6len} {
+		messages, dumpError := sendSocketRequest(nl.SOCK_DIAG_BY_FAMILY, unix.NLM_F_DUMP, family, protocol, make([]byte, socketIDSize))
+		err = errors.Join(err, dumpError)
+		for _, message := range messages {
+			id := message[socketIDOffset:][:socketIDSize]
+			decodeAddress := func(addressOffset, portOffset int) netip.AddrPort {
+				ip, _ := netip.AddrFromSlice(id[addressOffset:][:addressSize])
+				return netip.AddrPortFrom(ip.Unmap(), binary.BigEndian.Uint16(id[portOffset:]))
+			}
+			endpoints := rewrite.Endpoints{Source: decodeAddress(sourceAddressOffset, 0), Destination: decodeAddress(destinationAddressOffset, 2)}
+			sockets = append(sockets, diagnosedSocket{endpoints, family, id})
+		}
+	}
+	return sockets, err
+}
+
+// trackedFlow is an entry of connection tracking, which alone knows the sockets of containers.
+type trackedFlow struct {
+	// Endpoints are those after any NAT, as the device sees them.
+	rewrite.Endpoints
+	hasTranslatedSource bool
+}
+
+func listTrackedFlows(protocol byte) (flows []trackedFlow, err error) {
+	for family := range familyAddresses {
+		entries, dumpError := netlink.ConntrackTableList(netlink.ConntrackTable, netlink.InetFamily(family))
+		err = errors.Join(err, dumpError)
+		for _, entry := range entries {
+			if entry.Forward.Protocol == protocol {
+				endpoints := rewrite.Endpoints{Source: convertAddress(entry.Reverse.DstIP, entry.Reverse.DstPort), Destination: convertAddress(entry.Reverse.SrcIP, entry.Reverse.SrcPort)}
+				flows = append(flows, trackedFlow{endpoints, endpoints.Source != convertAddress(entry.Forward.SrcIP, entry.Forward.SrcPort)})
 			}
 		}
 	}
+	return flows, err
 }
 
-// sendSocketRequest sends an inet_diag_req_v2 for TCP sockets in any state.
-func sendSocketRequest(command, flags int, family byte, socketID []byte) ([][]byte, error) {
+// findClosedUDPSockets returns those of sources that are addresses of this machine, and whose port neither a socket nor a NAT has.
+func findClosedUDPSockets(sources []netip.AddrPort) []netip.AddrPort {
+	ownAddresses, isPortOpen := tun.ListOwnAddresses(), map[uint16]bool{}
+	mayBeOpen := func(source netip.AddrPort) bool {
+		return isPortOpen[source.Port()] || !slices.Contains(ownAddresses, source.Addr())
+	}
+	sockets, err := listSockets(unix.IPPROTO_UDP)
+	for _, socket := range sockets {
+		isPortOpen[socket.Source.Port()] = true
+	}
+	if sources = slices.DeleteFunc(sources, mayBeOpen); err != nil || len(sources) == 0 {
+		return nil
+	}
+	flows, err := listTrackedFlows(unix.IPPROTO_UDP)
+	if err != nil {
+		return nil
+	}
+	for _, flow := range flows {
+		if flow.hasTranslatedSource {
+			isPortOpen[flow.Source.Port()] = true
+		}
+	}
+	return slices.DeleteFunc(sources, mayBeOpen)
+}
+
+// abortConnections fails the applications' connections that no reset has reached, because the sender and its supervisor
+// died together. It needs the tunnel's routes, and nothing else may read device. netlink.SocketDestroy lacks IPv6.
+func abortConnections(device rewrite.Device) {
+	isCarried := func(endpoints rewrite.Endpoints) bool {
+		source, destination := endpoints.Source.Addr(), endpoints.Destination.Addr()
+		return source == tun.IPv4Prefix.Addr() || source == tun.IPv6Prefix.Addr() || !destination.IsUnspecified() && isRoutedToDevice(destination)
+	}
+	var remaining []rewrite.Endpoints
+	sockets, _ := listSockets(unix.IPPROTO_TCP)
+	for _, socket := range sockets {
+		if !isCarried(socket.Endpoints) {
+			continue
+		}
+		// The request fails without CONFIG_INET_DIAG_DESTROY.
+		if _, err := sendSocketRequest(nl.SOCK_DESTROY, unix.NLM_F_ACK, socket.family, unix.IPPROTO_TCP, socket.id); err != nil {
+			remaining = append(remaining, socket.Endpoints)
+		}
+	}
+	flows, _ := listTrackedFlows(unix.IPPROTO_TCP)
+	for _, flow := range flows {
+		if isCarried(flow.Endpoints) {
+			remaining = append(remaining, flow.Endpoints)
+		}
+	}
+	rewrite.ResetConnections(device, remaining)
+}
+
+func convertAddress(ip net.IP, port uint16) netip.AddrPort {
+	converted, _ := netip.AddrFromSlice(ip)
+	return netip.AddrPortFrom(converted.Unmap(), port)
+}
+
+// sendSocketRequest sends an inet_diag_req_v2 for sockets in any state.
+func sendSocketRequest(command, flags int, family, protocol byte, socketID []byte) ([][]byte, error) {
 	request := nl.NewNetlinkRequest(command, flags)
-	request.AddRawData(append([]byte{family, unix.IPPROTO_TCP, 0, 0, 0xff, 0xff, 0xff, 0xff}, socketID...))
+	request.AddRawData(append([]byte{family, protocol, 0, 0, 0xff, 0xff, 0xff, 0xff}, socketID...))
 	return request.Execute(unix.NETLINK_INET_DIAG, 0)
 }

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
-	"net/netip"
+	"os"
+	"os/signal"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"lirra.example/lirra/internal/sender/client"
@@ -25,13 +28,20 @@ type Tunnel struct {
 	device rewrite.Device
 	logger *slog.Logger
 	// wasBlocked means that a crashed sender's rules existed, which only an explicit stop may remove.
-	wasBlocked, isStarted bool
+	wasBlocked  bool
+	stopSignals chan os.Signal
 	// repairError is the result of the last repair, or nil before the first.
 	repairError atomic.Pointer[error]
 	// stop ends the tasks.
 	lifetime context.Context
 	stop     context.CancelFunc
 	tasks    sync.WaitGroup
+
+	// mutex guards the fields below it.
+	mutex    sync.Mutex
+	firewall firewall
+	// stack is nil until it has started.
+	stack *tun.Stack
 }
 
 // OpenTunnel creates the device and blocks the traffic outside it, except that of
@@ -41,32 +51,42 @@ func OpenTunnel(logger *slog.Logger) (*Tunnel, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &Tunnel{device: device, logger: logger, wasBlocked: hasFirewall()}
+	t := &Tunnel{device: device, logger: logger, wasBlocked: hasFirewall(), stopSignals: make(chan os.Signal, 1)}
 	t.lifetime, t.stop = context.WithCancel(context.Background())
-	local := listLocalPrefixes()
-	if err = configureDevice(); err == nil {
-		err = errors.Join(installFirewall(local), installRoutes(local))
-	}
-	if err != nil {
+	// A repeated signal must not end the process while it still blocks the traffic.
+	signal.Notify(t.stopSignals, syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+	if err := t.installRules(); err != nil {
 		return nil, errors.Join(err, t.Close(false))
 	}
-	abortConnections()
+	if t.wasBlocked {
+		abortConnections(device)
+	}
 	configureResolved(logger)
-	t.tasks.Go(func() { t.repairRules(local) })
+	t.tasks.Go(t.repairRules)
 	return t, nil
 }
 
-func (t *Tunnel) repairRules(installed []netip.Prefix) {
+// installRules adds what is missing from the device, the firewall and the routes.
+func (t *Tunnel) installRules() (err error) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	config := firewallConfig{localPrefixes: listLocalPrefixes(), bridgeNames: listBridgeNames(), hasStrictReversePathFilter: hasStrictReversePathFilter()}
+	if t.stack != nil && slices.ContainsFunc(listSystemResolvers(), linkLocalPrefix.Contains) {
+		config.linkLocalResolver, err = t.stack.ListenForLinkLocalQueries()
+	}
+	return errors.Join(err, configureDevice(), t.firewall.installRules(config), installRoutes(config.localPrefixes))
+}
+
+func (t *Tunnel) repairRules() {
 	for ticks := time.Tick(repairInterval); ; {
 		select {
 		case <-t.lifetime.Done():
 			return
 		case <-ticks:
 		}
-		local := listLocalPrefixes()
-		err := errors.Join(configureDevice(), installRoutes(local))
-		if !slices.Equal(local, installed) || !hasFirewall() {
-			installed, err = local, errors.Join(err, installFirewall(local))
+		err := t.installRules()
+		if err == nil && !isRoutedToDevice(dummyAddress) {
+			err = fmt.Errorf("a routing rule with a priority below %d takes the traffic past %s: see 'ip rule'", bypassPriority, deviceName)
 		}
 		if err != nil && t.GetError() == nil {
 			t.logger.Warn("cannot update the tunnel's rules", "error", err)
@@ -81,25 +101,32 @@ func (t *Tunnel) GetError() error { return *cmp.Or(t.repairError.Load(), new(err
 // StartStack carries the device's traffic through opener until Close.
 func (t *Tunnel) StartStack(opener *client.Opener, server *proxy.Server) error {
 	translator := newSupervisor(t.device, t.logger)
-	stack, err := tun.StartStack(t.lifetime, tun.Config{Device: t.device, Translator: translator, Opener: opener, Server: server, IsSystemResolver: isSystemResolver})
-	if t.isStarted = err == nil; t.isStarted {
-		t.tasks.Go(func() { translator.run(t.lifetime, stack.HandlePacket) })
+	stack, err := tun.StartStack(t.lifetime, tun.Config{
+		Device: t.device, Translator: translator, Opener: opener, Server: server, IsSystemResolver: isSystemResolver, FindClosedUDPSockets: findClosedUDPSockets,
+	})
+	if err != nil {
+		return err
 	}
-	return err
+	t.tasks.Go(func() { translator.run(t.lifetime, stack.HandlePacket) })
+	t.mutex.Lock()
+	t.stack = stack
+	t.mutex.Unlock()
+	_ = t.installRules() // repairRules reports an error that persists.
+	return nil
 }
 
 // Close removes the device. Close the sender first, so that its resets reach the applications. Traffic stays
 // blocked unless isRequested, which means that the user stopped the sender, or the first start has failed.
 func (t *Tunnel) Close(isRequested bool) (err error) {
+	defer signal.Stop(t.stopSignals)
 	t.stop()
 	t.tasks.Wait()
-	abortConnections()
-	if isRequested || !t.isStarted && !t.wasBlocked {
+	if isRequested || t.stack == nil && !t.wasBlocked {
 		err = errors.Join(removeRoutes(), removeFirewall())
 	} else {
 		t.logger.Warn("traffic stays blocked until the sender runs again, or until 'lirra sender restore-network'")
 	}
-	return errors.Join(err, t.device.File.Close())
+	return errors.Join(err, removeDevice(t.device))
 }
 
 // RestoreNetwork removes what a crashed sender has left. It fails while a sender has the device.
@@ -107,6 +134,9 @@ func RestoreNetwork() error {
 	device, err := createDevice()
 	if err != nil {
 		return err
+	}
+	if hasFirewall() && errors.Join(configureDevice(), installRoutes(listLocalPrefixes())) == nil {
+		abortConnections(device)
 	}
 	return (&Tunnel{device: device, stop: func() {}}).Close(true)
 }
