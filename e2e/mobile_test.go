@@ -55,6 +55,8 @@ func runMobileApplication(t *testing.T, gatewayIP string) {
 	requireText(t, sender.GetStatusJSON(), `"connected":true`)
 
 	response, err := http.Get("http://origin.test:8000/stall")
+	// The resets of the sender's own sockets are lost, as in a device queue that many of them overflow.
+	phone.runScript(dropResetsScript)
 	requireSuccess(t, errors.Join(err, sender.Stop()))
 	if _, err := io.ReadAll(response.Body); !errors.Is(err, syscall.ECONNRESET) || sender.IsConnected() {
 		t.Errorf("after Stop, read ended with %v, expected a reset", err)

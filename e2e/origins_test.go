@@ -25,14 +25,18 @@ func skipWithoutPrograms(t *testing.T, programs ...string) {
 	}
 }
 
-// serveUDP sends the result of answer, unless it is nil, to the source of each datagram.
-func (h *host) serveUDP(address string, answer func(request []byte, source netip.AddrPort) []byte) {
-	var socket net.PacketConn
+func (h *host) listenUDP(address string) (socket net.PacketConn) {
 	requireSuccess(h.t, h.callInNamespace(func() (err error) {
 		socket, err = net.ListenPacket("udp", address)
 		return err
 	}))
 	h.t.Cleanup(func() { _ = socket.Close() })
+	return socket
+}
+
+// serveUDP sends the result of answer, unless it is nil, to the source of each datagram.
+func (h *host) serveUDP(address string, answer func(request []byte, source netip.AddrPort) []byte) {
+	socket := h.listenUDP(address)
 	go func() {
 		buffer := make([]byte, 1<<16)
 		for size, source, err := socket.ReadFrom(buffer); err == nil; size, source, err = socket.ReadFrom(buffer) {

@@ -1,0 +1,108 @@
+//go:build linux
+
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/miekg/dns"
+)
+
+// startZoneServer answers over UDP and TCP with the matching records, or else with the SOA records. It ignores names below silent.test.
+func (h publicHost) startZoneServer(zone ...string) {
+	handler := dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+		response, question := new(dns.Msg).SetReply(query), query.Question[0]
+		response.RecursionAvailable = true
+		for _, line := range zone {
+			if record, _ := dns.NewRR(line); record.Header().Name == question.Name && record.Header().Rrtype == question.Qtype {
+				response.Answer = append(response.Answer, record)
+			} else if record.Header().Rrtype == dns.TypeSOA {
+				response.Ns = append(response.Ns, record)
+			}
+		}
+		if !dns.IsSubDomain("silent.test.", question.Name) {
+			_ = writer.WriteMsg(response)
+		}
+	})
+	socket, listener := h.listenUDP(h.getAddress(53).String()), h.listenTCP(h.getAddress(53).String())
+	go func() { _ = dns.ActivateAndServe(listener, nil, handler) }()
+	go func() { _ = dns.ActivateAndServe(nil, socket, handler) }()
+}
+
+// newZoneDeployment gives the gateways a name server with zone, in which ORIGIN stands for the origin's address.
+func newZoneDeployment(t *testing.T, zone string, regions ...string) *tunDeployment {
+	d := newTUNDeployment(t)
+	server := d.addPublicHost()
+	server.startZoneServer(strings.Split(strings.ReplaceAll(zone, "ORIGIN", d.origin.ip.String()), "\n")...)
+	d.nameServer = server.ip
+	for _, region := range regions {
+		d.addGateway(region, "")
+	}
+	d.startPublicRelays(4 * len(regions))
+	return d
+}
+
+func TestTUNAnswersForALinkLocalNameServer(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	d.user.writeFile("resolv.conf", "nameserver fe80::1%wan\n")
+	checkLeaks, sender := d.startLeakCapture(), d.startTunnel("")
+	for _, script := range []string{"getent ahostsv4 origin.test", "dig +short +tcp origin.test"} {
+		requireText(t, d.user.runScript("%s", script), d.origin.ip.String())
+	}
+	port := d.user.runScript(`nft list table inet lirra | grep 'udp dport 53 dnat' | grep -oE '[0-9]+$'`)
+	requireText(t, d.user.runScript("dig +short -p %s @2001:db8:2::2 origin.test", port), d.origin.ip.String())
+	d.router.requireFailure("dig +time=1 +tries=1 -p " + port + " @2001:db8:2::2 origin.test")
+	d.user.setNameServer(d.user.ip.Prev())
+	checkLeaks(sender.stopGracefully)
+}
+
+func TestTUNDoesNotAnswerForACommentedNameServer(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	server := d.addPublicHost()
+	d.user.writeFile("resolv.conf", fmt.Sprintf("#nameserver %s\nnameserver %s # not %[1]s\n", server.ip, d.user.ip.Prev()))
+	d.startTunnel("")
+	// The gateway's policy denies the server, so any answer would be the gateway's.
+	d.user.requireFailure(fmt.Sprintf("dig +time=1 +tries=1 @%s origin.test", server.ip))
+	requireText(t, d.user.runScript("dig +short origin.test"), d.origin.ip.String())
+}
+
+func TestTUNRoutesFollowEveryKindOfAnswer(t *testing.T) {
+	t.Parallel()
+	for name, script := range map[string]string{"hint": "dig routed.test HTTPS", "tcp": "dig +tcp @ORIGIN routed.test"} {
+		t.Run(name, func(t *testing.T) {
+			d := newZoneDeployment(t, "routed.test. A ORIGIN\nrouted.test. HTTPS 1 . ipv4hint=ORIGIN", "eu", "us")
+			listener := d.origin.listenTCP(":53")
+			go func() {
+				_ = dns.ActivateAndServe(listener, nil, dns.HandlerFunc(func(writer dns.ResponseWriter, query *dns.Msg) {
+					_ = writer.WriteMsg(new(dns.Msg).SetRcode(query, dns.RcodeNotAuth))
+				}))
+			}()
+			d.startTunnel("--region eu --route routed.test=us")
+			d.user.runScript("%s", strings.ReplaceAll(script, "ORIGIN", d.origin.ip.String()))
+			requireText(t, d.user.runScript("curl -fsS %s:8000", d.origin.ip), d.gateways[1].ip.String())
+			requireText(t, d.user.runScript("dig +tcp +keepopen @%s other.test routed.test", d.origin.ip), "NOTAUTH", "NOERROR")
+		})
+	}
+}
+
+func TestTUNAnswersBeforeUnansweredQueriesTimeOut(t *testing.T) {
+	d := newZoneDeployment(t, "origin.test. A ORIGIN", "eu")
+	d.startTunnel("")
+	for network, silentCount := range map[string]int{"tcp": 3, "udp": 300} {
+		socket, err := d.user.dialAddress(t.Context(), network, d.user.ip.Prev().String()+":53")
+		requireSuccess(t, err)
+		defer socket.Close()
+		conn := &dns.Conn{Conn: socket}
+		for range silentCount {
+			requireSuccess(t, conn.WriteMsg(new(dns.Msg).SetQuestion(network+".silent.test.", dns.TypeA)))
+		}
+		requireSuccess(t, conn.WriteMsg(new(dns.Msg).SetQuestion("origin.test.", dns.TypeA)))
+		requireSuccess(t, conn.SetDeadline(time.Now().Add(stepTimeout)))
+		response, err := conn.ReadMsg()
+		requireSuccess(t, err)
+		requireText(t, response.String(), d.origin.ip.String())
+	}
+}
