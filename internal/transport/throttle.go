@@ -22,14 +22,10 @@ const (
 	growthGain = 0.4
 )
 
-// loopThrottle paces the data of all sessions while their event loop, or a link that they
-// share, is the bottleneck. The backlog then waits in the flows, and not in front of
-// the acknowledgments, where it would make every sender probe and replace its relays.
+// loopThrottle paces the data of all sessions while their event loop is the bottleneck. The backlog then waits in
+// the flows, and not in front of the acknowledgments, where it would make every sender probe and replace its relays.
 type loopThrottle struct {
-	pacer congestion.Pacer
-	// linkPacer applies the limit of link, and pacer that for the input lag.
-	linkPacer   congestion.Pacer
-	link        congestion.GatewayLink
+	pacer       congestion.Pacer
 	sentBytes   int64
 	sentRate    wire.Rate
 	previousLag time.Duration
@@ -39,21 +35,12 @@ type loopThrottle struct {
 
 func (t *loopThrottle) charge(now machine.Time, packetCount int) {
 	t.sentBytes += int64(packetCount * congestion.PacketSize)
-	t.getPacer().Charge(now, packetCount*congestion.PacketSize)
-}
-
-// getPacer returns the pacer with the lower limit.
-func (t *loopThrottle) getPacer() *congestion.Pacer {
-	if linkRate := t.linkPacer.GetRate(); t.pacer.GetRate() == 0 || linkRate != 0 && linkRate < t.pacer.GetRate() {
-		return &t.linkPacer
-	}
-	return &t.pacer
+	t.pacer.Charge(now, packetCount*congestion.PacketSize)
 }
 
 // update adapts the rate after a tick of length elapsed. The lag after a pause falls by itself, and does not start the throttle.
 func (t *loopThrottle) update(elapsed, lag time.Duration, sessionCount int) {
 	t.sentRate += (wire.ComputeRate(t.sentBytes, elapsed) - t.sentRate) / 2
-	t.linkPacer.SetRate(t.link.UpdateLimit(t.sentRate))
 	if t.lowLagDuration += elapsed; lag > lagThreshold {
 		t.lowLagDuration = 0
 	}
@@ -82,5 +69,5 @@ func (t *loopThrottle) computeNextRate(rate wire.Rate, load, growth float64) wir
 	return rate.Scale(1 + min(max(change, -maxThrottleDecrease), throttleStep))
 }
 
-// IsThrottled reports whether input lag or the gateway's link limits the rate of the sessions' data.
-func (r *Resources) IsThrottled() bool { return r.throttle.getPacer().GetRate() != 0 }
+// IsThrottled reports whether input lag limits the rate of the sessions' data.
+func (r *Resources) IsThrottled() bool { return r.throttle.pacer.GetRate() != 0 }

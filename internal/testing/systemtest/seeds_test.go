@@ -14,7 +14,7 @@ var regressionSeeds = map[string][]uint64{
 	"TestDegradedGatewayWithBlackholes":             {2910, 2989, 109210, 311942, 5018227, 9015720, 9016689},
 	"TestDegradedGatewayWithLocalOutages":           {1081, 2952, 5303, 102658, 5009453},
 	"TestDegradedGatewayWithLowSizeThresholds":      {179, 180, 1542, 2087, 10057, 105352, 311480, 5011892, 5012083, 5015606, 5015616},
-	"TestDownloadsDoNotOverflowTheGatewayLink":      {13, 51, 115},
+	"TestDownloadsSurviveSaturatedGatewayLink":      {13, 51, 115},
 	"TestHostileUserDoesNotDelayOthers":             {7000050},
 	"TestLongRoundTripBreaksNoFlowAndEvictsNoRelay": {310267},
 	"TestPauseOfBusiestRelay":                       {3009891},
