@@ -150,9 +150,6 @@ func (a *AccessLink) GetBulkQueueLimit(now machine.Time, maxLimit time.Duration)
 // GetOverflowTime returns when the link's queue last overflowed, or zero.
 func (a *AccessLink) GetOverflowTime() machine.Time { return a.overflowAt }
 
-// HasOtherTraffic reports whether the link has a queue that the session has not caused.
-func (a *AccessLink) HasOtherTraffic() bool { return a.isShared }
-
 // GetPauseEnd returns the time until which bulk data must wait for a measurement.
 func (a *AccessLink) GetPauseEnd() machine.Time { return a.measurement.getPauseEnd() }
 
