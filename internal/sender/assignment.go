@@ -2,6 +2,8 @@ package sender
 
 import (
 	"cmp"
+	"errors"
+	"net/http"
 	"slices"
 	"time"
 
@@ -29,6 +31,8 @@ type assignment struct {
 	isPending bool
 	requestAt machine.Time
 	lastError error
+	// limitedUntil is the end of the last lookup that had waited for the user's rate limit.
+	limitedUntil machine.Time
 	// connectAt is when the search turned to a gateway, which gets half of the connect timeout before the next request.
 	connectAt machine.Time
 }
@@ -36,6 +40,20 @@ type assignment struct {
 func (a *assignment) avoid(gateway wire.GatewayID) {
 	a.avoided = append(slices.DeleteFunc(a.avoided, func(other wire.GatewayID) bool { return other == gateway }), gateway)
 	a.avoided = a.avoided[max(len(a.avoided)-discovery.MaxAvoidedCount, 0):]
+}
+
+// hasStatus reports whether a directory refused the last lookup with the HTTP status code.
+func (a *assignment) hasStatus(code int) bool {
+	refusal, isRefusal := errors.AsType[*discovery.StatusError](a.lastError)
+	return isRefusal && refusal.Code == code
+}
+
+// getLimitEnd returns when the exit last waited for the user's rate limit at the directories, or zero.
+func (a *assignment) getLimitEnd(now machine.Time) machine.Time {
+	if a.hasStatus(http.StatusTooManyRequests) {
+		return now
+	}
+	return a.limitedUntil
 }
 
 // addJitter returns duration plus up to a half of it.
@@ -48,7 +66,7 @@ func (e *exit) lookUp(request discovery.LookupRequest, done func(machine.Time, d
 	s := e.sender
 	request.Preference, request.Avoided, request.NeedsLandmarks = *e.getPreference(), slices.Clone(e.assignment.avoided), e.region == "" && s.needsLandmarks()
 	s.config.Directory.Lookup(request, func(now machine.Time, response discovery.LookupResponse, err error) {
-		e.assignment.lastError = err
+		e.assignment.limitedUntil, e.assignment.lastError = e.assignment.getLimitEnd(now), err
 		s.estimateRTTWithoutUDP(now, err)
 		s.startMeasurement(now, response.Landmarks)
 		if a := &e.assignment; err == nil && (request.Gateway == 0 || e.searchStart == 0) {
@@ -79,7 +97,7 @@ func (e *exit) handleAssignment(now machine.Time, response discovery.LookupRespo
 		e.isRedirected = false
 		return
 	}
-	assigned := s.connect(now, response.Gateway)
+	assigned := e.connectGateway(now, response.Gateway)
 	if assigned == nil {
 		a.avoid(response.Gateway) // SetManifest repeats the request.
 		return
@@ -96,10 +114,20 @@ func (e *exit) handleAssignment(now machine.Time, response discovery.LookupRespo
 	}
 }
 
-// retryAssignments ends the backoff of every search.
+// checkManifest applies while the only listed gateway has failed. A directory's answer announces a newer manifest, which may list another.
+func (e *exit) checkManifest(now machine.Time) {
+	if a := &e.assignment; now >= a.requestAt && !a.isPending && !e.isLinkSilent(now) {
+		a.requestAt = now.Add(e.sender.addJitter(maxAssignmentInterval))
+		e.requestAssignment()
+	}
+}
+
+// retryAssignments ends the backoff of every search, and the wait of every exit without a standby.
 func (s *Sender) retryAssignments() {
 	for _, e := range s.exits {
-		e.assignment.requestAt = 0
+		if e.assignment.requestAt = 0; !e.admitsGateway(s.config.Manifest.FindGateway(e.assignment.standby.Gateway)) {
+			e.assignment.refreshAt = 0
+		}
 	}
 }
 
@@ -108,7 +136,7 @@ func (e *exit) connectStandby(now machine.Time) {
 	if a.standby.Gateway == e.active.gateway.ID || len(a.standby.Candidates) == 0 {
 		return
 	}
-	if e.next = e.sender.connect(now, a.standby.Gateway); e.next != nil {
+	if e.next = e.connectGateway(now, a.standby.Gateway); e.next != nil {
 		e.next.window.AttachProvisionally(now, a.standby.Candidates, now.Sub(a.standbyAt))
 		a.connectAt = cmp.Or(e.searchStart, now)
 	}
@@ -117,8 +145,22 @@ func (e *exit) connectStandby(now machine.Time) {
 func (e *exit) refreshStandby(now machine.Time) {
 	if a := &e.assignment; now >= a.refreshAt && a.standbyAt != 0 && len(e.sender.config.Manifest.Gateways) > 1 {
 		a.refreshAt = now.Add(standbyLifetime)
-		e.active.window.StartLookup(now)
+		if e.sender.findExit(e.active.gateway.ID) == e {
+			e.active.window.StartLookup(now)
+		} else if !a.isPending {
+			e.requestAssignment() // The window's lookups renew only the standby of the first exit that shares it.
+		}
 	}
+}
+
+// findExit returns the first exit whose active gateway is id, or nil.
+func (s *Sender) findExit(id wire.GatewayID) *exit {
+	for _, e := range s.exits {
+		if e.active != nil && e.active.gateway.ID == id {
+			return e
+		}
+	}
+	return nil
 }
 
 // windowDirectory is the directory of all windows. The lookups of an active gateway also renew its exit's standby.
@@ -129,13 +171,11 @@ type windowDirectory struct {
 
 // Lookup implements discovery.Directory.
 func (d windowDirectory) Lookup(request discovery.LookupRequest, done func(machine.Time, discovery.LookupResponse, error)) {
-	for _, e := range d.sender.exits {
-		if e.active != nil && e.active.gateway.ID == request.Gateway {
-			e.lookUp(request, done)
-			return
-		}
+	if e := d.sender.findExit(request.Gateway); e != nil {
+		e.lookUp(request, done)
+	} else {
+		d.Directory.Lookup(request, done)
 	}
-	d.Directory.Lookup(request, done)
 }
 
 // handleRedirect applies a MessageRedirect of source.

@@ -2,7 +2,6 @@ package sender
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 	"slices"
 	"strings"
@@ -31,8 +30,10 @@ type exit struct {
 	searchStart machine.Time
 	// isRedirected is set from the request of a working active gateway until the end of the search.
 	isRedirected bool
-	assignment   assignment
-	opens        openQueue
+	// wasFailing is the state of the active gateway when it was last not suspended.
+	wasFailing bool
+	assignment assignment
+	opens      openQueue
 }
 
 func (s *Sender) findOrCreateExit(region string) *exit {
@@ -72,7 +73,11 @@ func (e *exit) advance(now machine.Time) machine.Time {
 	if e.region == "" && e.sender.proximity.isFirstMeasurement() {
 		target = nil
 	}
-	deadline := e.opens.dispatch(now, target, e.getRefusal(), e.sender.getConnectTimeout(now))
+	connectTimeout := e.sender.getConnectTimeout(now)
+	if limitEnd := e.assignment.getLimitEnd(now); limitEnd != 0 && now < limitEnd.Add(connectTimeout) {
+		connectTimeout = maxPendingTimeout
+	}
+	deadline := e.opens.dispatch(now, target, e.getRefusal(), connectTimeout)
 	if e.searchStart != 0 || e.active != nil && !e.active.isSuspended && !e.active.isDelivering() {
 		deadline = min(deadline, now.Add(searchCheckInterval))
 	}
@@ -81,12 +86,15 @@ func (e *exit) advance(now machine.Time) machine.Time {
 
 func (e *exit) selectGateway(now machine.Time) {
 	gateways := e.sender.config.Manifest.Gateways
+	e.dropForeignGateways()
 	if e.active == nil && len(gateways) == 1 && e.region == "" {
 		e.active = e.sender.connect(now, gateways[0].ID)
 	}
 	if e.active == nil {
 		if e.hasGateways() {
 			e.searchGateway(now)
+		} else {
+			e.endSearch()
 		}
 		return
 	}
@@ -97,15 +105,25 @@ func (e *exit) selectGateway(now machine.Time) {
 	// A gateway that only paused keeps the users who had nothing to open.
 	isUrgent := e.active.isLeaving() || e.active.session == nil || !e.active.isDelivering() && e.opens.isWaiting()
 	hasFailed := e.active.hasFailed(now, 0) && (isUrgent || e.active.hasFailed(now, e.active.getIdleFailoverDelay(now)))
+	if !e.active.isSuspended {
+		e.wasFailing = hasFailed && !e.active.isDelivering()
+	}
 	switch {
-	case e.active.isSuspended || len(gateways) == 1 && !e.isRedirected && !e.active.isDraining && !e.active.isUnlisted:
+	case e.active.isSuspended:
 		e.endSearch()
+	case len(gateways) == 1 && !e.isRedirected && !e.active.isDraining && !e.active.isUnlisted:
+		if e.endSearch(); hasFailed && e.opens.isWaiting() {
+			e.checkManifest(now)
+		}
 	case e.next.isReady() && (e.isRedirected || isUrgent):
 		e.promoteNext(now)
 	case hasFailed:
 		if e.next == nil {
 			e.assignment.avoid(e.active.gateway.ID)
 			e.connectStandby(now)
+		}
+		if e.next == nil || e.next.hasFailed(now, 0) {
+			e.next = cmp.Or(e.findReadyConnection(), e.next)
 		}
 		e.searchGateway(now)
 	case e.isRedirected && (e.next == nil || !e.next.hasFailed(now, 0)), e.searchStart != 0 && !e.active.isDelivering(), e.active.isSlowToConnect(now):
@@ -115,6 +133,38 @@ func (e *exit) selectGateway(now machine.Time) {
 	}
 }
 
+func (e *exit) admitsGateway(entry *identity.GatewayEntry) bool {
+	return entry != nil && (e.region == "" || strings.EqualFold(entry.Region, e.region))
+}
+
+// connectGateway returns the connection to a gateway, or nil unless the manifest lists it in the exit's region.
+func (e *exit) connectGateway(now machine.Time, id wire.GatewayID) *gatewayConnection {
+	if !e.admitsGateway(e.sender.config.Manifest.FindGateway(id)) {
+		return nil
+	}
+	return e.sender.connect(now, id)
+}
+
+// dropForeignGateways stops using the gateways that a new manifest has moved to another region. Their open flows continue.
+func (e *exit) dropForeignGateways() {
+	if e.next != nil && !e.admitsGateway(e.next.gateway) {
+		e.next = nil
+	}
+	if e.active != nil && !e.admitsGateway(e.active.gateway) {
+		e.active, e.next = e.next, nil
+	}
+}
+
+// findReadyConnection returns another gateway that still carries earlier flows or serves another exit, or nil.
+func (e *exit) findReadyConnection() *gatewayConnection {
+	for _, connection := range e.sender.connections {
+		if connection != e.active && connection.isReady() && e.admitsGateway(connection.gateway) {
+			return connection
+		}
+	}
+	return nil
+}
+
 func (e *exit) hasGateways() bool {
 	return placement.SelectCell(placement.ListCells(e.sender.config.Manifest), 0, *e.getPreference()).Gateway != 0
 }
@@ -122,27 +172,36 @@ func (e *exit) hasGateways() bool {
 // searchGateway asks a directory for an assignment when one is due, unless the user's own link may be down.
 func (e *exit) searchGateway(now machine.Time) {
 	e.searchStart = cmp.Or(e.searchStart, now)
-	var silence time.Duration
-	if e.active != nil {
-		silence = e.active.window.GetReconnectDuration(now)
-	}
-	if e.next != nil && silence > 0 {
+	if silence := e.getSilence(now); e.next != nil && silence > 0 {
 		e.next.window.ExpectRelays(now.Add(-silence))
 	}
-	isLinkSilent := silence > 0 && silence < minPendingTimeout && now.Sub(e.sender.lastSignalAt) > silence
 	a := &e.assignment
 	isDue := now >= max(a.requestAt, a.connectAt.Add(e.sender.getConnectTimeout(now)/2))
 	if e.next.isReady() {
 		// The standby's window needs a whole batch, and the exit another standby.
 		isDue = now >= a.requestAt && a.standby.Gateway == e.next.gateway.ID
 	}
-	if !isDue || a.isPending || isLinkSilent {
+	if !isDue || a.isPending || e.isLinkSilent(now) {
 		return
 	}
 	if e.next != nil && e.next.hasFailed(now, 0) {
 		a.avoid(e.next.gateway.ID)
 	}
 	e.requestAssignment()
+}
+
+// getSilence returns for how long no relay has delivered to the active gateway.
+func (e *exit) getSilence(now machine.Time) time.Duration {
+	if e.active == nil {
+		return 0
+	}
+	return e.active.window.GetReconnectDuration(now)
+}
+
+// isLinkSilent reports whether an outage of the user's own link may explain a short silence.
+func (e *exit) isLinkSilent(now machine.Time) bool {
+	silence := e.getSilence(now)
+	return silence > 0 && silence < minPendingTimeout && now.Sub(e.sender.lastSignalAt) > silence
 }
 
 func (e *exit) endSearch() {
@@ -156,9 +215,11 @@ func (e *exit) promoteNext(now machine.Time) {
 	if !e.active.isDelivering() {
 		e.opens.withdrawUnanswered(now)
 	}
+	previous := e.active
 	e.active = e.next
-	if e.assignment.standby.Gateway == e.active.gateway.ID {
-		e.assignment.standby = discovery.Batch{}
+	if a := &e.assignment; a.standby.Gateway == e.active.gateway.ID {
+		// The previous gateway may only have paused, and is the standby until a directory names another.
+		a.standby, a.standbyAt = discovery.Batch{Gateway: previous.gateway.ID, Candidates: previous.window.ListPublicCandidates()}, now
 		e.active.window.StartLookup(now)
 	}
 	e.endSearch()
@@ -166,8 +227,8 @@ func (e *exit) promoteNext(now machine.Time) {
 
 // getRefusal returns the reason for which the exit refuses flows at once, or ReasonNone.
 func (e *exit) getRefusal() wire.Reason {
-	switch refusal, _ := errors.AsType[*discovery.StatusError](e.assignment.lastError); {
-	case refusal != nil && refusal.Code == http.StatusForbidden && (e.active == nil || e.active.session == nil):
+	switch {
+	case e.assignment.hasStatus(http.StatusForbidden) && (e.active == nil || e.active.session == nil):
 		return wire.ReasonUnauthorized
 	case e.active == nil && e.searchStart == 0:
 		return wire.ReasonGatewayUnreachable

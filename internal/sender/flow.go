@@ -12,7 +12,10 @@ import (
 // failover replaces while the open is unanswered, so callers must not retain it before HandleFlowOpened.
 type Flow struct {
 	*transport.Flow
-	sender    *Sender
+	sender *Sender
+	opens  *openQueue
+	// session carries the current attempt until its answer, and is nil before and after.
+	session   *transport.SenderSession
 	target    wire.Target
 	observer  transport.FlowObserver
 	createdAt machine.Time
@@ -43,7 +46,19 @@ func (f *Flow) isMovable() bool { return !f.isPinned }
 func (f *Flow) startAttempt() {
 	attempt := &openAttempt{handle: f}
 	attempt.flow = transport.NewFlow(f.createdAt, f.target, attempt, &f.sender.counters.Transport)
-	f.Flow = attempt.flow
+	f.Flow, f.session = attempt.flow, nil
+}
+
+// hasLostSession reports whether the attempt ended with reason because its gateway has closed or forgotten the session.
+func (f *Flow) hasLostSession(reason wire.Reason) bool {
+	return f.session != nil && f.session.GetCloseReason() == reason && reason != wire.ReasonGatewayUnreachable && !f.sender.isClosed
+}
+
+// startSecondAttempt replaces a movable attempt. The caller makes the flow pending.
+func (f *Flow) startSecondAttempt() {
+	f.sender.counters.MovedOpens++
+	f.isPinned = true
+	f.startAttempt()
 }
 
 // openAttempt passes the events of one transport flow to the handle's observer.
@@ -54,7 +69,7 @@ type openAttempt struct {
 
 // HandleFlowOpened implements transport.FlowObserver.
 func (a *openAttempt) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
-	a.handle.isPinned = true
+	a.handle.isPinned, a.handle.session = true, nil
 	a.handle.observer.HandleFlowOpened(now, flow)
 }
 
@@ -68,6 +83,11 @@ func (a *openAttempt) HandleFlowAccepted(now machine.Time) {
 // HandleFlowClosed implements transport.FlowObserver.
 func (a *openAttempt) HandleFlowClosed(now machine.Time, result transport.FlowResult) {
 	sender := a.handle.sender
+	if f := a.handle; f.isMovable() && f.hasLostSession(result.Reason) {
+		f.startSecondAttempt()
+		f.opens.insertPending(f)
+		sender.host.Wake()
+	}
 	if a.flow != a.handle.Flow {
 		sender.counters.Transport.RefusedFlows-- // A withdrawn attempt is not a refusal.
 		return

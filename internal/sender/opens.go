@@ -2,6 +2,7 @@ package sender
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -9,8 +10,8 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// minPendingTimeout is the least time for which an open waits for a gateway. A slow link may double it.
-const minPendingTimeout = 9 * time.Second
+// An open waits for a gateway for minPendingTimeout, and longer on a slow link or at a directory's rate limit.
+const minPendingTimeout, maxPendingTimeout = 9 * time.Second, 18 * time.Second
 
 // openQueue holds the opens of one exit that may still change gateways.
 type openQueue struct {
@@ -28,7 +29,7 @@ func (q *openQueue) dispatch(now machine.Time, connection *gatewayConnection, re
 	for range len(q.pending) {
 		flow, reason := q.pending[0], refusal
 		if reason == wire.ReasonNone && !connection.isDelivering() {
-			deadline := flow.createdAt.Add(min(max(minPendingTimeout, connectTimeout), 2*minPendingTimeout))
+			deadline := flow.createdAt.Add(min(max(minPendingTimeout, connectTimeout), maxPendingTimeout))
 			if now < deadline && len(q.pending) <= transport.MaxFlowCount {
 				return deadline
 			}
@@ -37,13 +38,20 @@ func (q *openQueue) dispatch(now machine.Time, connection *gatewayConnection, re
 		q.pending[0] = nil
 		q.pending = q.pending[1:]
 		if reason == wire.ReasonNone {
-			q.transmitted = append(q.transmitted, flow)
+			q.transmitted, flow.session = append(q.transmitted, flow), connection.session
 			connection.session.AddFlow(now, flow.Flow)
 		} else {
+			flow.sender.unservedOpenCount++
 			flow.Fail(now, reason)
 		}
 	}
 	return machine.Never
+}
+
+// insertPending keeps pending in the order of the timeouts.
+func (q *openQueue) insertPending(flow *Flow) {
+	index := sort.Search(len(q.pending), func(index int) bool { return q.pending[index].createdAt > flow.createdAt })
+	q.pending = slices.Insert(q.pending, index, flow)
 }
 
 // isWaiting reports whether an open would gain from another gateway.
@@ -56,9 +64,7 @@ func (q *openQueue) withdrawUnanswered(now machine.Time) {
 	withdrawn := slices.DeleteFunc(q.transmitted, func(flow *Flow) bool { return !flow.isMovable() })
 	for _, flow := range withdrawn {
 		previous := flow.Flow
-		flow.sender.counters.MovedOpens++
-		flow.isPinned = true
-		flow.startAttempt()
+		flow.startSecondAttempt()
 		previous.Abort(now)
 	}
 	q.pending, q.transmitted = append(withdrawn, q.pending...), nil

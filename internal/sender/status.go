@@ -42,7 +42,7 @@ type DestinationStatus struct {
 	Evictions []window.Eviction    `json:"evictions"`
 }
 
-// BrokenFlow records an accepted flow that ended with an error.
+// BrokenFlow records a flow that lost bytes or ended with an error. DeliveredOffset counts only its upload.
 type BrokenFlow struct {
 	Time            machine.Time `json:"time_unix_ns"`
 	Reason          string       `json:"reason"`
@@ -61,6 +61,9 @@ type Counters struct {
 func (s *Sender) GetSessionLookupCount() uint64 {
 	return s.counters.Window.SessionLookups + s.counters.Window.Offers
 }
+
+// GetUnservedOpenCount returns how many opens were refused because no gateway could take them.
+func (s *Sender) GetUnservedOpenCount() uint64 { return s.unservedOpenCount }
 
 // GetStatus returns a snapshot of the sender.
 func (s *Sender) GetStatus(now machine.Time) Status {
@@ -83,6 +86,8 @@ func (s *Sender) GetStatus(now machine.Time) Status {
 		status.LastError = "no directory has assigned a gateway yet"
 	case home.isDelivering():
 		status.Connected, status.Gateway, status.Region, status.RTT = true, home.gateway.Name, home.gateway.Region, home.session.GetMinRTT()
+	case home.isSuspended && e.wasFailing:
+		status.LastError = "no relay delivered when the sender last tried; it tries again at the next flow"
 	case home.isSuspended:
 		status.LastError = "idle: relays are attached again at the next flow"
 	case home.refusal != wire.ReasonNone:

@@ -69,7 +69,7 @@ func addSender(t cmdline.Table, status *daemon.SenderStatus) {
 		addDestination(t, destination)
 	}
 	if len(status.BrokenFlows) > 0 {
-		t.AddHeader("FLOW BROKEN AT", "DELIVERED BYTES", "REASON")
+		t.AddHeader("FLOW BROKEN AT", "UPLOAD BYTES DELIVERED", "REASON")
 	}
 	for _, flow := range status.BrokenFlows[max(0, len(status.BrokenFlows)-maxEventRowCount):] {
 		t.AddRow(formatTime(flow.Time), flow.DeliveredOffset, flow.Reason)

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 
 	"lirra.example/lirra/internal/app/lifecycle"
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/sender/proxy"
 	"lirra.example/lirra/internal/wire"
@@ -41,9 +43,19 @@ func (c *SenderConfig) ConnectStreams(ctx context.Context, node lifecycle.NodeCo
 	if !errors.Is(err, proxy.ErrNotShared) {
 		return err
 	}
-	started, err := c.startClient(ctx, node, client.Config{})
+	routes, err := sender.NormalizeRoutes(c.Routes)
 	if err != nil {
 		return err
 	}
-	return errors.Join(proxy.RelayStreams(ctx, started.Opener, target, input, output), started.Close())
+	// The sender needs a gateway only in the region of target.
+	own := *c
+	own.Routes, own.Region = nil, cmp.Or(sender.FindRoute(routes, target.Host), c.Region)
+	started, err := own.startClient(ctx, node, client.Config{})
+	if err != nil {
+		return err
+	}
+	if err = started.WaitUntilConnected(ctx); err == nil {
+		err = proxy.RelayStreams(ctx, started.Opener, target, input, output)
+	}
+	return errors.Join(err, started.Close())
 }

@@ -23,6 +23,7 @@ import (
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/fallback"
 	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/wire"
 )
 
 // Config holds the parameters of a Client.
@@ -59,10 +60,13 @@ func (c Config) newDialer() net.Dialer {
 type Client struct {
 	*Opener
 	store      *identity.ManifestStore
+	fetcher    discovery.ManifestFetcher
 	expiryTime time.Time
-	stop       context.CancelFunc
-	running    sync.WaitGroup
-	done       chan struct{}
+	// startRevision is that of the manifest with which the sender started.
+	startRevision uint64
+	stop          context.CancelFunc
+	running       sync.WaitGroup
+	done          chan struct{}
 	// loopError is valid once done is closed.
 	loopError error
 	// manifestError is the failure of the first download. It applies while store is empty.
@@ -110,7 +114,8 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	wrapper := fallback.NewSenderWrapper(senderConfig.Ports, loop, senderConfig.Logger)
 	client := &Client{Opener: &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: senderConfig.Logger}, stop: stop, done: make(chan struct{})}
 	client.store, client.expiryTime = store, invitation.Credential.Certificate.ExpiryTime.Time()
-	client.manifestError = manifestError
+	client.manifestError, client.fetcher = manifestError, fetcher
+	client.startRevision = senderConfig.Manifest.GetRevision()
 	wrapper.SetMachine(client.sender)
 	senderConfig.Ports.SetMachine(wrapper)
 	endpoint.Start(senderConfig.Ports)
@@ -123,11 +128,11 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 	})
 	client.running.Go(func() {
 		// Flows that are refused for lack of a gateway may mean that the manifest is outdated.
-		var refusedCount uint64
+		var unservedCount uint64
 		isFailing := func() bool {
-			status, previousCount := client.GetStatus(), refusedCount
-			refusedCount = status.Counters.Transport.RefusedFlows
-			return !status.Connected && refusedCount > previousCount
+			previousCount := unservedCount
+			loop.Call(func(machine.Time) { unservedCount = client.sender.GetUnservedOpenCount() })
+			return unservedCount > previousCount
 		}
 		fetcher.Poll(lifetime, isFailing, client.logger)
 	})
@@ -153,6 +158,36 @@ func (c *Client) GetStatus() sender.Status {
 		status.LastError = fmt.Sprint("cannot download the manifest, retrying: ", c.manifestError)
 	}
 	return status
+}
+
+// WaitUntilConnected returns nil once a gateway delivers for the flows without a route, and otherwise a *FlowError or
+// ctx's error. A program that has only one flow calls it first, because a start can outlast the timeout of an open.
+func (c *Client) WaitUntilConnected(ctx context.Context) error {
+	const pollInterval, fetchTimeout = 2 * time.Millisecond, 9 * time.Second
+	startTime, revision := netio.Now(), c.startRevision
+	for ticks := time.Tick(pollInterval); ; {
+		isPending, refusal := false, wire.ReasonShutdown
+		c.loop.Call(func(now machine.Time) { isPending, refusal = c.sender.CheckStart(now, startTime) })
+		if !isPending && refusal == wire.ReasonGatewayUnreachable {
+			// A stored manifest may be outdated, and the sender's own download would end with the program.
+			fetchContext, cancel := context.WithTimeout(ctx, fetchTimeout)
+			_ = c.fetcher.Fetch(fetchContext)
+			if cancel(); c.store.Get().GetRevision() > revision {
+				c.loop.Call(func(machine.Time) { c.sender.SetManifest(c.store.Get()) })
+				isPending, startTime, revision = true, netio.Now(), c.store.Get().GetRevision()
+			}
+		}
+		if !isPending && refusal == wire.ReasonNone {
+			return nil
+		} else if !isPending {
+			return &FlowError{Reason: refusal}
+		}
+		select {
+		case <-ticks:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 // Done is closed when the sender has stopped, after Close or a fatal error.

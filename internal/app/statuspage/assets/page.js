@@ -72,7 +72,7 @@ function describeSender({ sender, listen_address }) {
     },
     tables: [
       ...destinations.flatMap(createWindowTables),
-      ...createEventTable("Broken flows", ["Delivered", "Reason"], sender.broken_flows, flow => [formatSize(flow.delivered_offset), flow.reason]),
+      ...createEventTable("Broken flows", ["Upload delivered", "Reason"], sender.broken_flows, flow => [formatSize(flow.delivered_offset), flow.reason]),
     ],
   };
 }

@@ -61,6 +61,12 @@ func lookUpOrigin(_ context.Context, question dns.Question) dns.Answer {
 
 // StartNetwork runs a directory, a gateway and relays until the test ends, and returns an invitation.
 func StartNetwork(t testing.TB) string {
+	invitation, _ := StartChangeableNetwork(t)
+	return invitation
+}
+
+// StartChangeableNetwork is StartNetwork with a function that changes the directory's manifest.
+func StartChangeableNetwork(t testing.TB) (invitation string, changeManifest func(func(*identity.Manifest))) {
 	loop, store := RequireValue(netio.NewLoop(netio.LoopConfig{})), RequireValue(identity.OpenManifestStore("", nil))
 	listen := func() *netio.Endpoint { return RequireValue(loop.ListenUDP(LoopbackAddress, netio.ListenConfig{})) }
 	endpoint, probeEndpoint := listen(), listen()
@@ -70,6 +76,11 @@ func StartNetwork(t testing.TB) string {
 		ExchangeKey: nodeKey.Exchange.Public, SigningKey: nodeKey.Signing.Public().(ed25519.PublicKey),
 	}}}
 	RequireValue(0, store.Update(RequireValue(identity.SignManifest(manifest, rootKey))))
+	changeManifest = func(change func(*identity.Manifest)) {
+		manifest.Serial++
+		change(&manifest)
+		RequireValue(0, store.Update(RequireValue(identity.SignManifest(manifest, rootKey))))
+	}
 	logger := slog.New(slog.DiscardHandler)
 	replica := RequireValue(directory.Listen(directory.Config{Key: nodeKey, Store: store, Address: LoopbackAddress, Logger: logger}))
 	manifest.Serial++
@@ -104,7 +115,7 @@ func StartNetwork(t testing.TB) string {
 	running.Go(func() { RequireValue(0, replica.Run(t.Context())) })
 	running.Go(func() { publisher.Run(t.Context()) })
 	WaitUntil(t, func() bool { return replica.GetStatus().Total.RelayCount == relayCount })
-	return identity.Invitation{Network: store.Get().GetNetwork(), Credential: RequireValue(identity.IssueCredential(rootKey, 1, rand.Reader))}.Encode()
+	return identity.Invitation{Network: store.Get().GetNetwork(), Credential: RequireValue(identity.IssueCredential(rootKey, 1, rand.Reader))}.Encode(), changeManifest
 }
 
 // StartClient runs a network and one of its users until the test ends.

@@ -1,0 +1,9 @@
+# proxy-9, proxy-19: `lirra connect` gave up during its own start
+
+Found by the proxy tester. Without a running sender, 8 of 64 parallel commands failed at the directory's rate limit (proxy-9), and all at a round trip of 2.6 s (proxy-19).
+
+**Cause.** The command opened its flow at once, so the lookup, attach and handshake counted against the timeout of the open.
+
+**Fix.** It first waits for its session: 9 s or 12 round trips, not counting the time at the rate limit. It connects only to its target's region. A running sender's opens wait 18 s instead of 9 s at that limit.
+
+**Tests.** `TestStartWaitsForASlowLinkOrTheRateLimit`.
