@@ -134,7 +134,7 @@ func (c *gatewayConnection) HandleMessage(now machine.Time, message wire.Message
 		c.sender.handleRedirect(c, wire.RedirectCause(message.Value))
 	}
 	if message.Kind == wire.MessageGrantCredits {
-		c.session.AddOpenCredits(message.Value)
+		c.session.AddOpenCredits(message)
 	}
 	c.window.HandleMessage(now, message)
 }
