@@ -60,7 +60,7 @@ func (d *datagramState) findBatchAfter(offset wire.Offset) int {
 func (f *Flow) readDatagrams(now machine.Time) {
 	send, state := &f.send, f.datagrams
 	f.expireDatagrams(now)
-	for end := send.buffer.GetEnd(); send.isReadable && f.isAccepted && f.session.getSendRoom(readAheadShare) > firstReadSize && send.buffer.GetEnd()-end < stream.DatagramWindow; {
+	for end := send.buffer.GetEnd(); send.isReadable && f.isAccepted && f.session.hasDatagramSendRoom() && send.buffer.GetEnd()-end < stream.DatagramWindow; {
 		_, err := send.buffer.Fill(f.session.Resources.pool, firstReadSize, f.socket)
 		send.isReadable = err == nil && (send.buffer.HasMore() || send.isPeerClosed)
 		send.isExhausted = err != nil && !errors.Is(err, machine.ErrWouldBlock)
@@ -122,10 +122,10 @@ func (f *Flow) releaseDatagrams(now machine.Time) {
 
 func (f *Flow) handleDatagramSegment(now machine.Time, segment wire.Segment) {
 	buffer, pool := &f.receive.buffer, f.session.Resources.pool
-	if !f.session.hasReceiveRoom(blockedShare) {
+	if !f.session.hasDatagramReceiveRoom(blockedShare) {
 		buffer.SkipTo(pool, segment.Offset-min(segment.Offset, udpframe.MaxEncodedSize))
 	}
-	if f.socket != nil && !f.receive.isFinWritten && f.session.hasReceiveRoom(reorderingShare) {
+	if f.socket != nil && !f.receive.isFinWritten && f.session.hasDatagramReceiveRoom(reorderingShare) {
 		if err := buffer.InsertDatagrams(pool, segment.Offset, segment.Data, f.socket); err != nil && !errors.Is(err, machine.ErrWouldBlock) {
 			f.Fail(now, wire.ReasonConnectionReset)
 		}

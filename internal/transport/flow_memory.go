@@ -9,8 +9,9 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// Each direction of a user's buffers may grow while it is below a share of the memory that is still free. The
-// total thus stays below the limit, and some remains for every further user (journal/flow-buffers.md).
+// Each direction of a user's buffers may grow while it is below a share of the memory that is still free, so the total stays
+// below the limit (journal/flow-buffers.md). Buffers behind blocked readers may never drain, so no accepted flow depends on
+// that memory: it can always send from a small buffer, and write arriving bytes directly to its socket.
 const (
 	// The free memory counts as at most these sizes.
 	maxGatewayUserBytes = 64 << 20
@@ -19,8 +20,10 @@ const (
 	// The flows that wait for memory together read the session's bytes of readRoundDuration in one round.
 	readRoundDuration = 500 * time.Millisecond
 	minReadSize       = 256
-	// memoryRetryInterval is the wait for memory that other sessions free, which causes no event.
-	memoryRetryInterval = 50 * time.Millisecond
+
+	// The last 1/reserveDivisor of the memory stores nothing for a blocked reader, and other streams count only 1/reserveShareDivisor of it as free.
+	reserveDivisor      = 4
+	reserveShareDivisor = 8
 )
 
 // memoryShare is a fraction of the free memory, in units of 1/reorderingShare.
@@ -46,9 +49,27 @@ type MemoryAccount struct{ sendBytes, receiveBytes atomic.Int64 }
 func (s *Session) SetMemoryAccount(account *MemoryAccount) { s.memory = account }
 
 func (s *Session) getShareBytes(share memoryShare) int64 {
-	limit := s.traits.maxUserBytes
+	freeBytes := s.Resources.getFreeBytes()
+	unreservedBytes := freeBytes - s.Resources.memoryLimit/reserveDivisor
+	if share == pauseShare || share == suspendShare || share == blockedShare {
+		return s.computeShareBytes(unreservedBytes, share)
+	}
+	return s.computeShareBytes(max(unreservedBytes, freeBytes/reserveShareDivisor), share)
+}
+
+func (s *Session) computeShareBytes(freeBytes int64, share memoryShare) int64 {
 	// A read or a segment may straddle a chunk boundary.
-	return min(s.Resources.getFreeBytes(), limit)*int64(share)/int64(reorderingShare) - 2*stream.ChunkSize
+	return min(freeBytes, s.traits.maxUserBytes)*int64(share)/int64(reorderingShare) - 2*stream.ChunkSize
+}
+
+// hasDatagramSendRoom counts the whole reserve as free, because datagrams expire.
+func (s *Session) hasDatagramSendRoom() bool {
+	return s.memory.sendBytes.Load()+firstReadSize < s.computeShareBytes(s.Resources.getFreeBytes(), readAheadShare)
+}
+
+// hasDatagramReceiveRoom is hasDatagramSendRoom for the other direction.
+func (s *Session) hasDatagramReceiveRoom(share memoryShare) bool {
+	return s.memory.receiveBytes.Load() < s.computeShareBytes(s.Resources.getFreeBytes(), share)
 }
 
 // getSendRoom returns how many further bytes the send buffers may take under share.
@@ -60,9 +81,14 @@ func (s *Session) hasReceiveRoom(share memoryShare) bool {
 	return s.memory.receiveBytes.Load() < s.getShareBytes(share)
 }
 
-// hasMemoryForFlow reports whether a new flow would get its first turn without a long wait.
+// hasChunkForTurn ignores the share while the loop has memory to spare, because suspended flows may hold all of it.
+func (s *Session) hasChunkForTurn() bool {
+	return s.getSendRoom(readTurnShare) > 0 || !s.Resources.IsMemoryLow()
+}
+
+// hasMemoryForFlow is false for a user who has used up a share while the loop's memory is low.
 func (s *Session) hasMemoryForFlow() bool {
-	return s.memoryQueue.IsEmpty() && s.hasReceiveRoom(blockedShare)
+	return !s.Resources.IsMemoryLow() || s.getSendRoom(readTurnShare) > 0 && s.hasReceiveRoom(reorderingShare)
 }
 
 // updateHeldBytes follows every change of the flow's buffers.
@@ -96,17 +122,16 @@ func (f *Flow) acquireReadLimit() int {
 
 // serveMemoryQueue gives the waiting flows turns, which are so short that each flow progresses often.
 func (s *Session) serveMemoryQueue(now machine.Time) {
-	// Suspended flows may hold the whole share, which must not stop the others while the loop has memory to spare.
-	for !s.memoryQueue.IsEmpty() && (s.getSendRoom(readTurnShare) > 0 || !s.Resources.IsMemoryLow()) {
+	for !s.memoryQueue.IsEmpty() {
 		turnSize := max(s.GetDeliveryRate().GetByteCount(readRoundDuration)/s.GetWaitingFlowCount(), minReadSize)
 		if flow := s.memoryQueue.pop(); flow.isLive() && flow.getReadDemand() > 0 {
-			chunkRoom := stream.ChunkSize - flow.send.buffer.GetEnd()%stream.ChunkSize
-			flow.fillSendBuffer(now, min(flow.getReadDemand(), turnSize, int(chunkRoom)))
+			room := int(stream.ChunkSize - flow.send.buffer.GetEnd()%stream.ChunkSize)
+			if !s.hasChunkForTurn() {
+				room = flow.send.buffer.AcquireSmallBuffer(s.Resources.pool)
+			}
+			flow.fillSendBuffer(now, min(flow.getReadDemand(), turnSize, room))
 			flow.requestProcessing()
 		}
-	}
-	if !s.memoryQueue.IsEmpty() {
-		s.pollAt = min(s.pollAt, now.Add(memoryRetryInterval))
 	}
 }
 

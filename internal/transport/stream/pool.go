@@ -7,11 +7,16 @@ import "slices"
 const (
 	// ChunkSize is the unit of buffer allocation in bytes.
 	ChunkSize = 16 << 10
+	// SmallBufferSize is the capacity of a SendBuffer that gets no chunk. Its bytes fit one segment.
+	SmallBufferSize = 1 << 10
 	// maxVectorLength is the kernel's limit on buffers in one vectored call.
 	maxVectorLength = 1024
 )
 
 type chunk [ChunkSize]byte
+
+// smallBuffer starts with the first unreleased byte of its SendBuffer.
+type smallBuffer [SmallBufferSize]byte
 
 // freeList is a LIFO cache, so the most recently used memory is reused first.
 type freeList[T any] struct {
@@ -59,9 +64,10 @@ func (a *allocator[T]) free(item *T) {
 // Pool supplies memory and scratch space to the buffers of one event loop. It
 // has no limit: callers compare GetUsedBytes with their own.
 type Pool struct {
-	chunks     allocator[chunk]
-	symbols    allocator[paddedSymbol]
-	symbolSets allocator[RepairSymbols]
+	chunks       allocator[chunk]
+	smallBuffers allocator[smallBuffer]
+	symbols      allocator[paddedSymbol]
+	symbolSets   allocator[RepairSymbols]
 	// rings is indexed by the base-2 logarithm of the ring's length.
 	rings  [32]freeList[[]*chunk]
 	ranges freeList[[]Range]
@@ -77,9 +83,13 @@ func (p *Pool) GetUsedBytes() int64 {
 	return p.chunks.usedCount*ChunkSize + p.symbols.usedCount*SymbolSize
 }
 
+// GetSmallBufferBytes returns the size of the small buffers in use.
+func (p *Pool) GetSmallBufferBytes() int64 { return p.smallBuffers.usedCount * SmallBufferSize }
+
 // Trim releases the free memory that has not been used since the previous Trim.
 func (p *Pool) Trim() {
 	p.chunks.trim()
+	p.smallBuffers.trim()
 	p.symbols.trim()
 	p.symbolSets.trim()
 	p.ranges.trim()

@@ -12,6 +12,8 @@ import (
 type SendBuffer struct {
 	table chunkTable
 	end   wire.Offset
+	// small, unless nil, holds all bytes instead of table.
+	small *smallBuffer
 }
 
 // GetStart returns the offset of the first byte that has not been released.
@@ -37,11 +39,15 @@ func (b *SendBuffer) Fill(pool *Pool, limit int, socket machine.Socket) (int, er
 	if limit == 0 && b.table.hasLookahead {
 		return 0, nil
 	}
+	b.ensureRoom(pool, limit)
 	start := b.end
 	if b.table.hasLookahead {
 		b.Append(pool, b.table.lookahead[:])
 	}
 	vector, offset, end := pool.vector, b.end, start+wire.Offset(limit)
+	if b.small != nil {
+		vector, offset = append(vector, b.small[offset-b.table.start:end-b.table.start]), end
+	}
 	for offset < end && len(vector) < maxVectorLength-1 {
 		slice := b.table.reserveSlice(pool, offset, end)
 		vector, offset = append(vector, slice), offset+wire.Offset(len(slice))
@@ -52,6 +58,9 @@ func (b *SendBuffer) Fill(pool *Pool, limit int, socket machine.Socket) (int, er
 	b.end += wire.Offset(max(count, 0))
 	b.end, b.table.hasLookahead = min(b.end, offset), b.end > offset
 	b.table.truncate(pool, b.end, offset)
+	if b.end == b.table.start {
+		b.freeSmallBuffer(pool)
+	}
 	if b.end == start {
 		return 0, err
 	}
@@ -64,22 +73,65 @@ func (b *SendBuffer) CopyTo(destination []byte, offset wire.Offset) {
 		panic(fmt.Sprintf("stream: %d bytes at offset %d are outside the send buffer [%d, %d)",
 			len(destination), offset, b.table.start, b.end))
 	}
-	b.table.read(destination, offset)
+	if b.small == nil {
+		b.table.read(destination, offset)
+	} else if len(destination) > 0 {
+		copy(destination, b.small[offset-b.table.start:])
+	}
 }
 
 // Release discards the bytes below upTo, which is clamped to the buffer.
 func (b *SendBuffer) Release(pool *Pool, upTo wire.Offset) {
+	if upTo >= b.end {
+		b.freeSmallBuffer(pool)
+	} else if b.small != nil && upTo > b.table.start {
+		copy(b.small[:], b.small[upTo-b.table.start:])
+	}
 	b.table.release(pool, min(upTo, b.end), b.end)
 }
 
 // Clear discards every byte. GetStart then equals GetEnd, which is unchanged.
 func (b *SendBuffer) Clear(pool *Pool) { b.Release(pool, b.end) }
 
-// GetHeldBytes returns the size of the buffer's chunks.
-func (b *SendBuffer) GetHeldBytes() int { return int(b.table.chunkCount) * ChunkSize }
+// GetHeldBytes returns the size of the buffer's storage.
+func (b *SendBuffer) GetHeldBytes() int {
+	if b.small != nil {
+		return SmallBufferSize
+	}
+	return int(b.table.chunkCount) * ChunkSize
+}
 
 // Append adds data after the last byte.
 func (b *SendBuffer) Append(pool *Pool, data []byte) {
-	b.table.write(pool, b.end, data)
+	if b.ensureRoom(pool, len(data)); b.small != nil {
+		copy(b.small[b.end-b.table.start:], data)
+	} else {
+		b.table.write(pool, b.end, data)
+	}
 	b.end += wire.Offset(len(data))
+}
+
+// AcquireSmallBuffer lets an empty buffer store bytes without a chunk, and returns how many.
+// A Fill with a positive limit must follow. It returns zero if the buffer is not empty.
+func (b *SendBuffer) AcquireSmallBuffer(pool *Pool) int {
+	if b.end > b.table.start {
+		return 0
+	}
+	b.small = pool.smallBuffers.allocate()
+	return SmallBufferSize
+}
+
+// ensureRoom moves the bytes to chunks unless addedSize further ones fit the small buffer.
+func (b *SendBuffer) ensureRoom(pool *Pool, addedSize int) {
+	if size := int(b.end - b.table.start); b.small != nil && size+addedSize > SmallBufferSize {
+		b.table.write(pool, b.table.start, b.small[:size])
+		b.freeSmallBuffer(pool)
+	}
+}
+
+func (b *SendBuffer) freeSmallBuffer(pool *Pool) {
+	if b.small != nil {
+		pool.smallBuffers.free(b.small)
+		b.small = nil
+	}
 }
