@@ -25,6 +25,9 @@ const (
 // attachmentLimit bounds the handshakes, and the resets, that one attachment of one relay causes.
 var attachmentLimit = machine.RateLimit{PerSecond: 1, Burst: 3}
 
+// relayHandshakeLimit applies on each shard, because a relay chooses its attachment IDs.
+var relayHandshakeLimit = machine.RateLimit{PerSecond: 200, Burst: 400}
+
 // returnPath leads back to a sender that has no session.
 type returnPath struct {
 	relay netip.AddrPort
@@ -61,9 +64,12 @@ func newHandshakeQueue() handshakeQueue {
 
 func (q *handshakeQueue) admit(now machine.Time, relay netip.AddrPort, route wire.Route) bool {
 	route.Session = 0
-	key := returnPath{relay, route}
+	return q.takeToken(now, returnPath{relay, route}, attachmentLimit)
+}
+
+func (q *handshakeQueue) takeToken(now machine.Time, key returnPath, limit machine.RateLimit) bool {
 	bucket := q.limits[key]
-	if !bucket.Take(now, attachmentLimit, 1) {
+	if !bucket.Take(now, limit, 1) {
 		return false
 	}
 	if len(q.limits) == maxLimitCount {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/transport/congestion"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -13,17 +12,21 @@ const (
 	// A turn transfers the bytes of limiterQuantum or one segment, and the turns of all waiting sockets at most those of limiterRound.
 	limiterQuantum = 20 * time.Millisecond
 	limiterRound   = time.Second
+	// maxDatagramBurst is the time for which a user's outgoing datagrams may take their half of the rate in advance.
+	maxDatagramBurst = 500 * time.Millisecond
 )
 
-// rateLimiter applies a user's rate limit to the origin sockets of one session. It charges
-// the bytes transferred. Flow control passes the backpressure on to the origin and the sender.
+// rateLimiter applies a user's rate limit to the stream sockets or the datagram sockets of one session.
+// It charges the bytes transferred. Flow control passes the backpressure on to the origin and the sender.
 type rateLimiter struct {
 	shard *shard
-	// pacer is shared by the user's sessions, and serves them in the order of their charges.
-	pacer   *congestion.Pacer
-	readyAt machine.Time
-	waiting []*limitedDirection
-	timer   machine.Timer[*rateLimiter]
+	// The user's pacer serves all of the user's limiters in the order of their charges.
+	user *user
+	// allowanceBytes may be transferred before the next wait for the pacer. It gives limiters with turns of different sizes equal rates.
+	allowanceBytes int
+	readyAt        machine.Time
+	waiting        []*limitedDirection
+	timer          machine.Timer[*rateLimiter]
 }
 
 // limitedDirection is the reading or the writing of a limitedSocket.
@@ -39,18 +42,24 @@ type limitedSocket struct {
 	machine.Socket
 	limiter          *rateLimiter
 	reading, writing limitedDirection
+	network          wire.Network
 }
 
 // limitRate returns socket, subject to the user's rate limit if there is one.
-func (s *session) limitRate(socket machine.Socket) machine.Socket {
+func (s *session) limitRate(socket machine.Socket, network wire.Network) machine.Socket {
 	if s.user.pacer.GetRate() == 0 {
 		return socket
 	}
-	if s.limiter == nil {
-		s.limiter = &rateLimiter{shard: s.shard, pacer: &s.user.pacer}
-		s.limiter.timer.Owner = s.limiter
+	limiter := &s.limiter
+	if network == wire.NetworkUDP {
+		// Datagrams would expire while they wait for the turns of many streams.
+		limiter = &s.datagramLimiter
 	}
-	return &limitedSocket{socket, s.limiter, limitedDirection{event: machine.Readable}, limitedDirection{event: machine.Writable}}
+	if *limiter == nil {
+		*limiter = &rateLimiter{shard: s.shard, user: s.user}
+		(*limiter).timer.Owner = *limiter
+	}
+	return &limitedSocket{socket, *limiter, limitedDirection{event: machine.Readable}, limitedDirection{event: machine.Writable}, network}
 }
 
 func (s *limitedSocket) SetHandler(handler machine.SocketHandler) {
@@ -63,25 +72,53 @@ func (s *limitedSocket) Read(buffers [][]byte) (int, error) {
 }
 
 func (s *limitedSocket) Write(buffers [][]byte) (int, error) {
+	if s.network == wire.NetworkUDP {
+		return s.writeDatagrams(buffers)
+	}
 	return s.limiter.transfer(&s.writing, buffers, s.Socket.Write)
 }
 
-func (l *rateLimiter) getTurnBytes() int {
-	rate := l.pacer.GetRate()
-	return min(max(rate.GetByteCount(limiterQuantum), wire.MaxSegmentSize), 1+rate.GetByteCount(limiterRound)/(1+len(l.waiting)))
+// writeDatagrams passes or drops all of buffers, because a flow offers each datagram only once.
+// Datagrams may take half of the user's rate, and whatever else is unused.
+func (s *limitedSocket) writeDatagrams(buffers [][]byte) (int, error) {
+	now, user, size := s.limiter.shard.now, s.limiter.user, 0
+	for _, buffer := range buffers {
+		size += len(buffer)
+	}
+	isRateUsed := user.pacer.GetBacklog(now) > 2*limiterQuantum
+	if isRateUsed && user.datagramPacer.GetBacklog(now) > maxDatagramBurst || size > max(user.pacer.GetRate().GetByteCount(limiterRound), 2*wire.MaxSegmentSize) {
+		return 0, machine.ErrWouldBlock
+	}
+	count, err := s.Socket.Write(buffers)
+	if user.pacer.Reserve(now, count); isRateUsed {
+		user.datagramPacer.Reserve(now, count)
+	}
+	return count, err
+}
+
+// getTurnBytes divides a round among the user's waiting limiters, and this limiter's part among directionCount turns.
+func (l *rateLimiter) getTurnBytes(directionCount int) int {
+	rate, limiterCount := l.user.pacer.GetRate(), int(l.user.waitingLimiterCount.Load())
+	if len(l.waiting) == 0 {
+		limiterCount++
+	}
+	return min(max(rate.GetByteCount(limiterQuantum), wire.MaxSegmentSize), 1+rate.GetByteCount(limiterRound)/(limiterCount*directionCount))
 }
 
 func (l *rateLimiter) transfer(direction *limitedDirection, buffers [][]byte, call func([][]byte) (int, error)) (int, error) {
 	now, limit := l.shard.now, direction.turnBytes
 	if limit == 0 && now >= l.readyAt && len(l.waiting) == 0 {
-		limit = l.getTurnBytes()
+		limit = l.getTurnBytes(1)
 	}
 	if direction.turnBytes = 0; limit == 0 {
 		l.enqueue(direction)
 		return 0, machine.ErrWouldBlock
 	}
 	count, err := call(truncateBuffers(buffers, limit))
-	l.readyAt = now.Add(l.pacer.Reserve(now, count) - 2*limiterQuantum)
+	backlog := l.user.pacer.Reserve(now, count)
+	if l.allowanceBytes -= count; l.allowanceBytes <= 0 {
+		l.allowanceBytes, l.readyAt = l.allowanceBytes+l.getTurnBytes(1), now.Add(backlog-2*limiterQuantum)
+	}
 	if count == limit {
 		// The caller waits for an event, which the socket may never send.
 		l.enqueue(direction)
@@ -101,7 +138,9 @@ func truncateBuffers(buffers [][]byte, limit int) [][]byte {
 
 func (l *rateLimiter) enqueue(direction *limitedDirection) {
 	if !direction.isWaiting {
-		direction.isWaiting, l.waiting = true, append(l.waiting, direction)
+		if direction.isWaiting, l.waiting = true, append(l.waiting, direction); len(l.waiting) == 1 {
+			l.user.waitingLimiterCount.Add(1)
+		}
 		l.shard.throttled.Schedule(&l.timer, l.readyAt)
 	}
 }
@@ -110,8 +149,10 @@ func (l *rateLimiter) enqueue(direction *limitedDirection) {
 func (l *rateLimiter) resume(now machine.Time) {
 	if now >= l.readyAt {
 		direction := l.waiting[0]
-		l.waiting = slices.Delete(l.waiting, 0, 1)
-		direction.isWaiting, direction.turnBytes = false, l.getTurnBytes()
+		if l.waiting = slices.Delete(l.waiting, 0, 1); len(l.waiting) == 0 {
+			l.user.waitingLimiterCount.Add(-1)
+		}
+		direction.isWaiting, direction.turnBytes = false, l.getTurnBytes(1+len(l.waiting))
 		direction.handler.HandleSocketEvents(now, direction.event)
 	}
 	if len(l.waiting) > 0 {

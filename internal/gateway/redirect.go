@@ -31,7 +31,7 @@ func (g *Gateway) getLimitShare() float64 {
 }
 
 func (g *Gateway) updateHeadroom(now machine.Time, status Status) {
-	limitShare := max(g.getLimitShare(), float64(status.BufferedBytes)/float64(g.config.Limits.MemoryBytes))
+	limitShare := max(g.getLimitShare(), status.memoryUsage)
 	g.registry.SetUsage(now, status.activeSessionCount, placement.Usage{Pressure: g.overload.getPressure(), LimitShare: limitShare, IsImpaired: status.Impaired})
 }
 

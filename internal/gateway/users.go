@@ -29,8 +29,12 @@ type user struct {
 	flowCount, busySessionCount atomic.Int64
 	activity                    userActivity
 	memory                      transport.MemoryAccount
-	// pacer enforces Limits.UserRate.
-	pacer congestion.Pacer
+	// pacer enforces Limits.UserRate, and datagramPacer the half of it that outgoing datagrams may take from streams.
+	pacer, datagramPacer congestion.Pacer
+	waitingLimiterCount  atomic.Int64
+	// requests is guarded by requestMutex.
+	requestMutex sync.Mutex
+	requests     requestBuckets
 	// sessions and leftAt are guarded by the table's mutex.
 	sessions []*session
 	leftAt   machine.Time
@@ -40,6 +44,8 @@ type userTable struct {
 	mutex    sync.Mutex
 	users    map[wire.UserID]*user
 	expireAt machine.Time
+	// connectedCount counts the users who have a session.
+	connectedCount atomic.Int64
 }
 
 func (t *userTable) addSession(added *session, rate wire.Rate) *user {
@@ -49,6 +55,7 @@ func (t *userTable) addSession(added *session, rate wire.Rate) *user {
 	if entry == nil {
 		entry = &user{User: relaystate.User{ID: added.userID}}
 		entry.pacer.SetRate(rate)
+		entry.datagramPacer.SetRate((rate + 1) / 2)
 		t.users[added.userID] = entry
 	}
 	if len(entry.sessions) == maxUserSessionCount {
@@ -57,13 +64,18 @@ func (t *userTable) addSession(added *session, rate wire.Rate) *user {
 		entry.sessions = slices.Delete(entry.sessions, index, index+1)
 		oldest.shard.host.Post(func(now machine.Time) { oldest.Close(now, wire.ReasonUserLimit, true) })
 	}
-	entry.sessions = append(entry.sessions, added)
+	if entry.sessions = append(entry.sessions, added); len(entry.sessions) == 1 {
+		t.connectedCount.Add(1)
+	}
 	return entry
 }
 
 func (t *userTable) removeSession(now machine.Time, removed *session) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if slices.Equal(removed.user.sessions, []*session{removed}) {
+		t.connectedCount.Add(-1)
+	}
 	removed.user.sessions = slices.DeleteFunc(removed.user.sessions, func(other *session) bool { return other == removed })
 	removed.user.leftAt = now
 }
@@ -92,4 +104,24 @@ func (s *session) countUserFlows(change int64) {
 // exceedsSessionLimit reports whether a flow of s would exceed MaxBusySessionCount.
 func (s *session) exceedsSessionLimit() bool {
 	return s.admittedFlowCount.Load() == 0 && s.user.busySessionCount.Load() >= MaxBusySessionCount
+}
+
+// unconfirmedSessions holds a shard's sessions that await their first packet, the oldest first.
+type unconfirmedSessions map[wire.UserID][]*session
+
+// addSession ends the user's oldest session beyond maxUserSessionCount. Refusing
+// the newest instead would let a relay exclude a user by replaying old handshakes.
+func (u unconfirmedSessions) addSession(now machine.Time, added *session) {
+	if u[added.userID] = append(u[added.userID], added); len(u[added.userID]) > maxUserSessionCount {
+		oldest := u[added.userID][0]
+		u.removeSession(oldest)
+		oldest.Close(now, wire.ReasonUserLimit, false)
+	}
+}
+
+func (u unconfirmedSessions) removeSession(removed *session) {
+	id := removed.userID
+	if u[id] = slices.DeleteFunc(u[id], func(other *session) bool { return other == removed }); len(u[id]) == 0 {
+		delete(u, id)
+	}
 }
