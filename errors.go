@@ -59,6 +59,7 @@ const (
 	ReasonHostUnreachable    = wire.ReasonHostUnreachable
 	ReasonNetworkUnreachable = wire.ReasonNetworkUnreachable
 	ReasonNameNotResolved    = wire.ReasonNameNotResolved
+	ReasonResolverFailed     = wire.ReasonResolverFailed
 	ReasonConnectTimeout     = wire.ReasonConnectTimeout
 	ReasonEgressDenied       = wire.ReasonEgressDenied
 	ReasonOverloaded         = wire.ReasonOverloaded

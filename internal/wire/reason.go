@@ -25,6 +25,7 @@ const (
 	ReasonVersionMismatch
 	ReasonProtocolViolation
 	ReasonShutdown
+	ReasonResolverFailed
 )
 
 func (r Reason) String() string {
@@ -32,5 +33,5 @@ func (r Reason) String() string {
 		"host unreachable", "network unreachable", "name not resolved", "connect timeout",
 		"denied by the egress policy", "overloaded", "user limit reached", "gateway draining", "stalled",
 		"gateway unreachable", "session lost", "credential rejected", "protocol version mismatch",
-		"protocol violation", "shutdown")
+		"protocol violation", "shutdown", "name server failure")
 }

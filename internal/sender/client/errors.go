@@ -50,6 +50,8 @@ func (e *FlowError) Unwrap() error {
 		direct.Err = syscall.EACCES
 	case reason == wire.ReasonNameNotResolved:
 		direct.Err = &net.DNSError{Err: "no such host", IsNotFound: true}
+	case reason == wire.ReasonResolverFailed:
+		direct.Err = &net.DNSError{Err: reason.String(), IsTemporary: true}
 	}
 	return direct
 }
