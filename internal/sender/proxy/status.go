@@ -21,7 +21,7 @@ func classifyFailure(err error) (socksCode, int) {
 		return socksNetworkUnreachable, http.StatusBadGateway
 	case wire.ReasonGatewayUnreachable:
 		return socksNetworkUnreachable, http.StatusServiceUnavailable
-	case wire.ReasonHostUnreachable, wire.ReasonNameNotResolved:
+	case wire.ReasonHostUnreachable, wire.ReasonNameNotResolved, wire.ReasonResolverFailed:
 		return socksHostUnreachable, http.StatusBadGateway
 	case wire.ReasonConnectionRefused:
 		return socksConnectionRefused, http.StatusBadGateway
