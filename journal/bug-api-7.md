@@ -9,3 +9,5 @@ Found by the API tester. `DialContext` returned `session lost` after 0.5 s, with
 **Tests.** `TestUnansweredOpenSurvivesAQuickGatewayRestart`.
 
 **Failed attempt.** Moving it after every end of a session. In `TestRandomFaults`, seed 26, an open that had waited in a paused gateway then connected twice from that gateway.
+
+**Changed check.** The system tests allowed one connect per gateway, which forbade the promised move to a restarted one: four seeds of `TestRandomFaults` failed. They now allow one per gateway process and two in all.

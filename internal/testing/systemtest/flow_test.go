@@ -48,7 +48,7 @@ type flow struct {
 	isEarly bool
 	// gateway serves the flow. dialingGateways adds those from which its open was withdrawn.
 	gateway         *deployment.Gateway
-	dialingGateways []*deployment.Gateway
+	dialingGateways []*simulation.Process
 
 	startTime, endTime machine.Time
 	openDuration       time.Duration

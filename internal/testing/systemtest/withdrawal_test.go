@@ -8,12 +8,13 @@ import (
 	"lirra.example/lirra/internal/testing/simulation"
 )
 
-// recordConnect allows one connect per gateway. An unanswered open that has moved belongs to the sender's current gateway.
+// recordConnect allows one connect per gateway process, and two in all. An unanswered open that has moved belongs to the sender's current gateway.
 func (f *flow) recordConnect(source *deployment.Gateway) {
 	n := f.network
-	n.require(!slices.Contains(f.dialingGateways, source), "second connect: %v", f)
-	f.dialingGateways = append(f.dialingGateways, source)
-	if f.gateway != nil && (f.client.socket != nil || f.user.getStatus().Gateway != n.deployment.Manifest.FindGateway(source.ID).Name) {
+	n.require(!slices.Contains(f.dialingGateways, source.Process) && len(f.dialingGateways) < 2, "second connect: %v", f)
+	n.require(source != f.gateway || f.client.socket == nil, "a restarted gateway connected an open flow again: %v", f)
+	f.dialingGateways = append(f.dialingGateways, source.Process)
+	if f.gateway != nil && source != f.gateway && (f.client.socket != nil || f.user.getStatus().Gateway != n.deployment.Manifest.FindGateway(source.ID).Name) {
 		return
 	}
 	if f.gateway = source; f.origin.socket != nil {
