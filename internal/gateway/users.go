@@ -28,6 +28,7 @@ type user struct {
 	relaystate.User
 	flowCount, busySessionCount atomic.Int64
 	activity                    userActivity
+	backlog                     backlogVote
 	memory                      transport.MemoryAccount
 	// pacer enforces Limits.UserRate, and datagramPacer the half of it that outgoing datagrams may take from streams.
 	pacer, datagramPacer congestion.Pacer
