@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"errors"
 	"net"
 	"slices"
 	"syscall"
@@ -53,6 +54,23 @@ func TestTUNRepeatsALostReset(t *testing.T) {
 				requireReadError(t, applications[index:index+1], syscall.ECONNRESET)
 			}
 		})
+	}
+}
+
+func TestTUNStopEndsPendingConnects(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	sender := d.startTunnel("")
+	// The filter hides the SYN from the sender, as the time after its stack has stopped does.
+	d.user.runScript("nft 'table ip loss { chain rules { type filter hook postrouting priority 0; tcp dport 80 drop; }; }'")
+	result := make(chan error, 1)
+	go func() {
+		_, err := d.user.dialAddress(t.Context(), "tcp", d.origin.getAddress(80).String())
+		result <- err
+	}()
+	d.user.waitForOutput("ss -Htn state syn-sent", d.origin.getAddress(80).String())
+	sender.stopGracefully()
+	if err := <-result; !errors.Is(err, syscall.ECONNABORTED) {
+		t.Fatalf("connect returned %v, expected %v", err, syscall.ECONNABORTED)
 	}
 }
 

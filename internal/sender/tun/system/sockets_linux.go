@@ -99,24 +99,32 @@ func findClosedUDPSockets(sources []netip.AddrPort) []netip.AddrPort {
 	return slices.DeleteFunc(sources, mayBeOpen)
 }
 
-// abortConnections fails the applications' connections that no reset has reached, because the sender and its supervisor
-// died together. It needs the tunnel's routes, and nothing else may read device. netlink.SocketDestroy lacks IPv6.
-func abortConnections(device rewrite.Device) {
-	isCarried := func(endpoints rewrite.Endpoints) bool {
-		source, destination := endpoints.Source.Addr(), endpoints.Destination.Addr()
-		return source == tun.IPv4Prefix.Addr() || source == tun.IPv6Prefix.Addr() || !destination.IsUnspecified() && isRoutedToDevice(destination)
-	}
-	var remaining []rewrite.Endpoints
+func hasDeviceSource(endpoints rewrite.Endpoints) bool {
+	return endpoints.Source.Addr() == tun.IPv4Prefix.Addr() || endpoints.Source.Addr() == tun.IPv6Prefix.Addr()
+}
+
+// destroySockets fails the selected TCP sockets. It returns those that remain, which
+// are all of them without CONFIG_INET_DIAG_DESTROY. netlink.SocketDestroy lacks IPv6.
+func destroySockets(isSelected func(rewrite.Endpoints) bool) (remaining []rewrite.Endpoints) {
 	sockets, _ := listSockets(unix.IPPROTO_TCP)
 	for _, socket := range sockets {
-		if !isCarried(socket.Endpoints) {
+		if !isSelected(socket.Endpoints) {
 			continue
 		}
-		// The request fails without CONFIG_INET_DIAG_DESTROY.
 		if _, err := sendSocketRequest(nl.SOCK_DESTROY, unix.NLM_F_ACK, socket.family, unix.IPPROTO_TCP, socket.id); err != nil {
 			remaining = append(remaining, socket.Endpoints)
 		}
 	}
+	return remaining
+}
+
+// abortConnections fails the applications' connections that no reset has reached, because the sender
+// and its supervisor died together. It needs the tunnel's routes, and nothing else may read device.
+func abortConnections(device rewrite.Device) {
+	isCarried := func(endpoints rewrite.Endpoints) bool {
+		return hasDeviceSource(endpoints) || endpoints.Destination.Port() != 0 && isRoutedToDevice(endpoints.Destination.Addr())
+	}
+	remaining := destroySockets(isCarried)
 	flows, _ := listTrackedFlows(unix.IPPROTO_TCP)
 	for _, flow := range flows {
 		if isCarried(flow.Endpoints) {

@@ -126,7 +126,10 @@ func (t *Tunnel) Close(isRequested bool) (err error) {
 	} else {
 		t.logger.Warn("traffic stays blocked until the sender runs again, or until 'lirra sender restore-network'")
 	}
-	return errors.Join(err, removeDevice(t.device))
+	err = errors.Join(err, removeDevice(t.device))
+	// A connect that began during the stop would keep repeating its SYN from the vanished address.
+	destroySockets(hasDeviceSource)
+	return err
 }
 
 // RestoreNetwork removes what a crashed sender has left. It fails while a sender has the device.
