@@ -40,8 +40,8 @@ type lossMeter struct {
 	attachments []*meteredAttachment
 	// lossySamples has one bit per sample, newest lowest.
 	lossySamples uint8
-	// hasNewLoss is set by a sample that lacks several full-size datagrams.
-	hasNewLoss bool
+	// hasNewLoss is set by a sample that lacks several full-size datagrams, and hasNewUploadLoss if the relay lacks them.
+	hasNewLoss, hasNewUploadLoss bool
 }
 
 func (m *lossMeter) findAttachment(relay netip.AddrPort) *meteredAttachment {
@@ -109,6 +109,7 @@ func (m *lossMeter) addSample(a *meteredAttachment, reportedBytes uint64) {
 	}
 	a.sampledBytes, a.reportedBytes = a.sampledBytes+own, reportedBytes
 	m.hasNewLoss = m.hasNewLoss || larger-min(own, reported) >= minSampleBytes
+	m.hasNewUploadLoss = m.hasNewUploadLoss || own >= reported+minSampleBytes
 	if a.discardsSample {
 		a.discardsSample = false
 	} else if m.lossySamples <<= 1; larger-min(own, reported) >= max(larger/lossDivisor, wire.MaxDatagramSize/2) {

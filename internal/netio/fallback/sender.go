@@ -2,10 +2,12 @@ package fallback
 
 import (
 	"bytes"
+	"cmp"
 	"log/slog"
 	"net/netip"
 	"time"
 
+	"lirra.example/lirra/internal/lru"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -24,13 +26,28 @@ const (
 	maxProbeInterval = 16 * time.Second
 )
 
+// requestTimer measures for how long requests have been sent without an answer over UDP.
+type requestTimer struct {
+	lastSendTime machine.Time
+	duration     time.Duration
+}
+
+var expiredTimer = requestTimer{duration: 2 * activationDelay}
+
+func (t *requestTimer) countRequest(now machine.Time) {
+	t.duration += min(now.Sub(t.lastSendTime), maxCountedInterval)
+	t.lastSendTime = now
+}
+
+func (t *requestTimer) isExpired() bool { return t.duration > activationDelay }
+
 // Dialer opens TCP connections. *netio.Loop implements it.
 type Dialer interface {
 	DialTCP(address netip.AddrPort, source netip.Addr, timeout time.Duration, done func(now machine.Time, socket machine.Socket, err error)) (cancel func())
 }
 
 // SenderWrapper is a sender's machine.Host and its UDP endpoint's machine.Machine.
-// While no relay answers over UDP, it dials each relay that the sender addresses.
+// It dials a relay that leaves its requests unanswered over UDP, and while all relays do, each that the sender addresses.
 // A connection with an attachment carries all of that relay's datagrams, because an
 // attachment has one address. It ends once that relay answers a probe over UDP.
 type SenderWrapper struct {
@@ -38,8 +55,9 @@ type SenderWrapper struct {
 	dialer Dialer
 	logger *slog.Logger
 
-	lastSendTime       machine.Time
-	unansweredDuration time.Duration
+	// unanswered covers the requests to all relays. One relay's answers say nothing about the path to another.
+	unanswered        requestTimer
+	unansweredByRelay *lru.Cache[netip.AddrPort, requestTimer]
 	// isReported is set from the first established connection until the next UDP answer.
 	isReported bool
 	// Until hasReceivedUDP, requests to directories count too. On a slow link TCP is then active from the first attach on.
@@ -52,7 +70,7 @@ type SenderWrapper struct {
 
 // NewSenderWrapper wraps host. Create the sender on the wrapper, then call SetMachine.
 func NewSenderWrapper(host machine.Host, dialer Dialer, logger *slog.Logger) *SenderWrapper {
-	w := &SenderWrapper{dialer: dialer, logger: logger}
+	w := &SenderWrapper{dialer: dialer, logger: logger, unansweredByRelay: lru.New[netip.AddrPort, requestTimer](maxSenderConnectionCount)}
 	w.carrier = carrier{Host: host, recordInput: w.recordInput}
 	return w
 }
@@ -66,24 +84,33 @@ func (w *SenderWrapper) recordInput(relay netip.AddrPort, datagram []byte) {
 // HandleDatagram implements machine.Machine.
 func (w *SenderWrapper) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
 	if !w.hasReceivedUDP {
-		w.hasReceivedUDP, w.unansweredDuration = true, 0
+		w.hasReceivedUDP, w.unanswered.duration = true, 0
 	}
 	if w.now = now; isCarried(datagram) {
 		w.recordInput(source, datagram)
 	}
-	if isCarried(datagram) && w.size.acceptsAnswer(now, datagram) && !w.prefersTCP() {
-		if w.isReported {
-			w.logger.Info("a relay answers over UDP again; returning to UDP")
-			for _, current := range w.connections {
-				current.probeTime, current.probeInterval = now, 0
-			}
-		}
-		w.unansweredDuration, w.lastSendTime, w.isReported = 0, now, false
-		if existing := w.byPeer[source]; existing != nil && (!existing.isAttached || hasToken(datagram, existing.token)) {
-			w.removeConnections(func(current *connection) bool { return current == existing })
-		}
+	if isCarried(datagram) && w.size.acceptsAnswer(now, source, datagram) && !w.prefersTCP() {
+		w.handleUDPAnswer(source, datagram)
 	}
 	w.inner.HandleDatagram(now, source, datagram)
+}
+
+func (w *SenderWrapper) handleUDPAnswer(relay netip.AddrPort, answer []byte) {
+	if w.isReported {
+		w.logger.Info("a relay answers over UDP again; returning to UDP")
+		for _, current := range w.connections {
+			current.probeTime, current.probeInterval = w.now, 0
+		}
+	}
+	w.unanswered, w.isReported = requestTimer{lastSendTime: w.now}, false
+	w.unansweredByRelay.Put(relay, requestTimer{})
+	w.removeConnections(func(current *connection) bool {
+		if current.peer == relay {
+			return !current.isAttached || hasToken(answer, current.token)
+		}
+		// Behind an established socket, the relay may already have moved the attachment.
+		return current.socket == nil && !w.isUnanswered(current.peer) && w.size.isVerified(current.peer)
+	})
 }
 
 // Advance implements machine.Machine.
@@ -100,7 +127,7 @@ func (w *SenderWrapper) probeUDP(current *connection) {
 	if w.now >= current.probeTime && !w.prefersTCP() {
 		current.probeInterval = min(max(2*current.probeInterval, minProbeInterval), maxProbeInterval)
 		current.probeTime = w.now.Add(current.probeInterval)
-		w.Host.Send(current.peer, w.size.padRequest(buildReceiptRequest(current.token)))
+		w.Host.Send(current.peer, w.size.padRequest(current.peer, buildReceiptRequest(current.token)))
 	}
 }
 
@@ -108,7 +135,7 @@ func (w *SenderWrapper) probeUDP(current *connection) {
 func (w *SenderWrapper) Send(destination netip.AddrPort, datagram []byte) {
 	if !isCarried(datagram) {
 		if !w.hasReceivedUDP {
-			w.countUnansweredRequest()
+			w.unanswered.countRequest(w.now)
 		}
 		w.Host.Send(destination, datagram)
 		return
@@ -132,8 +159,9 @@ func (w *SenderWrapper) Send(destination netip.AddrPort, datagram []byte) {
 		w.probeUDP(current)
 	case datagramType.IsForwarded():
 		w.Host.Send(destination, datagram)
-	case datagramType != wire.TypeAttach || !w.prefersTCP():
-		w.Host.Send(destination, w.size.prepareSignal(datagram))
+	// A relay may be reachable only over UDP. If not, its connection takes over the attachment.
+	case datagramType != wire.TypeAttach || !w.prefersTCP() || current == nil || current.socket == nil:
+		w.Host.Send(destination, w.size.prepareSignal(destination, datagram))
 	}
 }
 
@@ -144,15 +172,23 @@ func (w *SenderWrapper) recordDetach(relay netip.AddrPort, detach []byte) {
 	}
 }
 
-func (w *SenderWrapper) countUnansweredRequest() {
-	w.unansweredDuration += min(w.now.Sub(w.lastSendTime), maxCountedInterval)
-	w.lastSendTime = w.now
+func (w *SenderWrapper) countUnansweredRequest(relay netip.AddrPort) {
+	w.unanswered.countRequest(w.now)
+	timer, _ := w.unansweredByRelay.Get(relay)
+	timer.lastSendTime = cmp.Or(timer.lastSendTime, w.now)
+	timer.countRequest(w.now)
+	w.unansweredByRelay.Put(relay, timer)
+}
+
+func (w *SenderWrapper) isUnanswered(relay netip.AddrPort) bool {
+	timer, _ := w.unansweredByRelay.Get(relay)
+	return timer.isExpired()
 }
 
 // recordRequest keeps request for dialOverdueRelays if the relay is, or must now be, reached over TCP.
 func (w *SenderWrapper) recordRequest(relay netip.AddrPort, request []byte) {
-	if w.size.expectsAnswer(request) && !w.prefersTCP() {
-		w.countUnansweredRequest()
+	if w.size.expectsAnswer(relay, request) && !w.prefersTCP() {
+		w.countUnansweredRequest(relay)
 	}
 	current := w.byPeer[relay]
 	switch {
@@ -160,7 +196,7 @@ func (w *SenderWrapper) recordRequest(relay netip.AddrPort, request []byte) {
 		if current.request == nil {
 			current.dialTime = w.now.Add(dialInterval)
 		}
-	case w.unansweredDuration <= activationDelay && !w.prefersTCP() || current == nil && len(w.connections) == maxSenderConnectionCount:
+	case !w.unanswered.isExpired() && !w.isUnanswered(relay) && !w.prefersTCP() || current == nil && len(w.connections) == maxSenderConnectionCount:
 		return
 	case current == nil:
 		current = w.addConnection(w.now, relay)
@@ -197,7 +233,7 @@ func (w *SenderWrapper) dialRelay(current *connection) {
 		if w.Wake(); err != nil {
 			return
 		}
-		if !w.isReported && !w.prefersTCP() && w.unansweredDuration > activationDelay {
+		if !w.isReported && !w.prefersTCP() && w.unanswered.isExpired() {
 			w.isReported = true
 			w.logger.Warn("no relay answers over UDP; using TCP")
 		}

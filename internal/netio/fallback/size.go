@@ -1,6 +1,9 @@
 package fallback
 
 import (
+	"cmp"
+	"net/netip"
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -8,9 +11,13 @@ import (
 )
 
 const (
-	// A recheck sends recheckRequestCount padded requests, and starts a move to TCP unless a full-size datagram arrives within recheckTimeout.
+	// A recheck has recheckRoundCount rounds of recheckRequestCount padded requests, recheckTimeout apart.
+	// The move to TCP starts with the second, or after one answer with the third. At a long round trip, later answers still cancel it.
+	recheckRoundCount   = 3
 	recheckRequestCount = 2
 	recheckTimeout      = 500 * time.Millisecond
+	// minWitnessCount relays verify the path to all others, because one can pad the answer to a request that it never got.
+	minWitnessCount = 2
 	// A relay that leaves the window within activityTimeout of forwarding a datagram may have lost only the large ones.
 	activityTimeout = 3 * time.Second
 )
@@ -18,43 +25,51 @@ const (
 var recheckLimit = machine.RateLimit{PerSecond: 1.0 / 30, Burst: 2}
 
 // sizeCheck keeps a sender from attaching over UDP on a path that drops full-size datagrams, where it
-// would blame every relay. Until one has arrived, it pads requests, and relays pad their answers alike.
+// would blame every relay. Until the path is verified, it pads requests, and relays pad their answers alike.
 type sizeCheck struct {
-	isVerified bool
+	// witnesses are the relays that have sent a full-size answer since the last recheck began.
+	witnesses []netip.AddrPort
 	// arrivalTime is that of the last full-size datagram.
 	arrivalTime machine.Time
-	// isSuspect asks for a recheck. recheckDeadline is zero unless one is in progress.
-	isSuspect       bool
+	// isSuspect asks for a recheck unless full-size datagrams arrive, and isUplinkSuspect in any case.
+	isSuspect, isUplinkSuspect bool
+	// recheckDeadline is zero unless a recheck is in progress.
 	recheckDeadline machine.Time
+	recheckRound    int
 	rechecks        machine.TokenBucket
 	buffer          []byte
 }
 
-// acceptsAnswer reports whether a relay's datagram over UDP shows that UDP works.
-func (c *sizeCheck) acceptsAnswer(now machine.Time, datagram []byte) bool {
+func (c *sizeCheck) isVerified(relay netip.AddrPort) bool {
+	return len(c.witnesses) == minWitnessCount || slices.Contains(c.witnesses, relay)
+}
+
+// acceptsAnswer reports whether a relay's datagram over UDP shows that UDP works in both directions, which a forwarded one does not.
+func (c *sizeCheck) acceptsAnswer(now machine.Time, relay netip.AddrPort, datagram []byte) bool {
+	datagramType := wire.Type(datagram[0])
 	if len(datagram) == wire.MaxDatagramSize {
-		c.isVerified, c.arrivalTime = true, now
+		if c.arrivalTime = now; !datagramType.IsForwarded() && !c.isVerified(relay) {
+			c.witnesses = append(c.witnesses, relay)
+		}
 	}
-	// While unverified, every Attach that can succeed is padded.
-	c.isVerified = c.isVerified || wire.Type(datagram[0]) == wire.TypeAttached
-	return c.isVerified
+	return !datagramType.IsForwarded() && c.isVerified(relay) || datagramType == wire.TypeAttached
 }
 
 // expectsAnswer reports whether acceptsAnswer would accept the outcome of request.
-func (c *sizeCheck) expectsAnswer(request []byte) bool {
-	return c.isVerified || wire.Type(request[0]) == wire.TypeAttach
+func (c *sizeCheck) expectsAnswer(relay netip.AddrPort, request []byte) bool {
+	return c.isVerified(relay) || wire.Type(request[0]) == wire.TypeAttach
 }
 
 // prepareSignal returns signal as it must leave over UDP. Of the two Attaches of an attachment, only the second is padded.
-func (c *sizeCheck) prepareSignal(datagram []byte) []byte {
+func (c *sizeCheck) prepareSignal(relay netip.AddrPort, datagram []byte) []byte {
 	if signal, _ := wire.ParseSignal(datagram); signal.Type == wire.TypeAttach && signal.Cookie != 0 {
-		return c.padRequest(datagram)
+		return c.padRequest(relay, datagram)
 	}
 	return datagram
 }
 
-func (c *sizeCheck) padRequest(request []byte) []byte {
-	if c.isVerified {
+func (c *sizeCheck) padRequest(relay netip.AddrPort, request []byte) []byte {
+	if c.isVerified(relay) {
 		return request
 	}
 	c.buffer = wire.AppendPadding(append(c.buffer[:0], request...), wire.MaxDatagramSize)
@@ -64,19 +79,30 @@ func (c *sizeCheck) padRequest(request []byte) []byte {
 // advanceRecheck finds a path MTU that has fallen, and returns its deadline.
 func (w *SenderWrapper) advanceRecheck(now machine.Time) machine.Time {
 	c := &w.size
-	if c.isSuspect && c.isVerified && now.Sub(c.arrivalTime) > recheckTimeout && c.rechecks.Take(now, recheckLimit, 1) {
-		c.isVerified, c.recheckDeadline = false, now.Add(recheckTimeout)
-		for _, a := range w.loss.attachments[:min(len(w.loss.attachments), recheckRequestCount)] {
-			w.Host.Send(a.relay, c.padRequest(buildReceiptRequest(a.token)))
+	isSuspect := c.isUplinkSuspect || c.isSuspect && now.Sub(c.arrivalTime) > recheckTimeout
+	if c.isSuspect, c.isUplinkSuspect = false, false; isSuspect && len(c.witnesses) > 0 && c.recheckDeadline == 0 && c.rechecks.Take(now, recheckLimit, 1) {
+		c.witnesses, c.recheckRound, c.recheckDeadline = nil, 0, now
+	}
+	if c.recheckDeadline != 0 && now >= c.recheckDeadline {
+		w.runRecheckRound(now)
+	}
+	return cmp.Or(c.recheckDeadline, machine.Never)
+}
+
+func (w *SenderWrapper) runRecheckRound(now machine.Time) {
+	c := &w.size
+	unverified := slices.DeleteFunc(slices.Clone(w.loss.attachments), func(a *meteredAttachment) bool { return c.isVerified(a.relay) })
+	for index := range min(len(unverified), recheckRequestCount) {
+		a := unverified[(c.recheckRound*recheckRequestCount+index)%len(unverified)]
+		w.Host.Send(a.relay, c.padRequest(a.relay, buildReceiptRequest(a.token)))
+	}
+	if c.recheckRound++; len(unverified) > 0 && c.recheckRound == 2+len(c.witnesses) {
+		w.unanswered = expiredTimer
+		for _, a := range unverified {
+			w.Send(a.relay, buildReceiptRequest(a.token))
 		}
 	}
-	if c.isSuspect = false; c.isVerified || c.recheckDeadline == 0 {
-		return machine.Never
+	if c.recheckDeadline = now.Add(recheckTimeout); len(unverified) == 0 || c.recheckRound == recheckRoundCount {
+		c.recheckDeadline = 0
 	}
-	if now < c.recheckDeadline {
-		return c.recheckDeadline
-	}
-	c.recheckDeadline, w.unansweredDuration = 0, 2*activationDelay
-	w.requestAllReceipts()
-	return machine.Never
 }
