@@ -2,8 +2,10 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"net"
+	"net/netip"
 	"os"
 	"strings"
 	"syscall"
@@ -15,7 +17,9 @@ import (
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/daemon"
 	"lirra.example/lirra/internal/app/lifecycle"
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/sender/proxy"
 	"lirra.example/lirra/internal/sender/tun/system"
 	"lirra.example/lirra/internal/wire"
 )
@@ -33,6 +37,26 @@ func addClientFlags(flags *pflag.FlagSet, settings *daemon.SenderConfig) {
 	flags.Var(cmdline.NewAddressValue(&settings.UDPAddress, "[::]:0"), "udp-listen", "local UDP address for relays")
 }
 
+// checkInvitation is not the flag's parser, whose error would print that secret.
+func checkInvitation(invitation string) (err error) {
+	if invitation != "" {
+		_, err = identity.ParseInvitation(invitation)
+	}
+	return err
+}
+
+func checkSenderSettings(settings *daemon.SenderConfig, proxyAddress netip.AddrPort) error {
+	if err := settings.Proxy.Validate(proxyAddress); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	for _, forward := range settings.Forwards {
+		if err := proxy.ValidateForwardAddress(forward.Address); err != nil {
+			return fmt.Errorf("--forward: %w", err)
+		}
+	}
+	return checkInvitation(settings.Invitation)
+}
+
 // addFastOpenFlag is off by default for the reason that sender.Config.FastOpen gives.
 func addFastOpenFlag(flags *pflag.FlagSet, target *bool) {
 	config.AddBoolean(flags, target, "fast-open", false, "report success before the origin accepts, which saves a round trip; a failed connect is then a reset")
@@ -44,8 +68,11 @@ func newSenderCommand(p *cmdline.Program) *cobra.Command {
 		Example: "  lirra sender --invitation lirra-invitation-2-...\n  curl --proxy socks5h://127.0.0.1:1080 https://example.com/",
 	}
 	settings := &daemon.SenderConfig{}
-	p.BindNode(command, settings, defaultProxyAddress, proxyAddressUsage)
+	node := p.BindNode(command, settings, defaultProxyAddress, proxyAddressUsage)
 	command.Args = cmdline.RejectArguments
+	command.PreRunE = func(*cobra.Command, []string) error {
+		return p.RejectSetting(checkSenderSettings(settings, node.ListenAddress))
+	}
 	flags := command.Flags()
 	addClientFlags(flags, settings)
 	flags.Var(config.NewList(&settings.Forwards, "[IP:]PORT=HOST:PORT", parseForward), "forward", "connect a loopback port to an origin; repeatable")
@@ -75,6 +102,7 @@ func newConnectCommand(p *cmdline.Program) *cobra.Command {
 		Example:     "  ssh -o ProxyCommand='lirra connect %h %p' example.com",
 		Args:        cobra.RangeArgs(1, 2),
 		Annotations: map[string]string{cmdline.TableAnnotation: string(lifecycle.RoleSender)},
+		PreRunE:     func(*cobra.Command, []string) error { return p.RejectSetting(checkInvitation(settings.Invitation)) },
 		RunE: func(command *cobra.Command, arguments []string) error {
 			address := arguments[0]
 			if len(arguments) == 2 {
@@ -87,8 +115,11 @@ func newConnectCommand(p *cmdline.Program) *cobra.Command {
 			if !command.Flags().Changed("log-level") {
 				p.LogLevel = slog.LevelWarn // Standard error is the terminal of the ssh session.
 			}
+			if config.GetSource(command.Flags(), "udp-listen") != config.SourceCommandLine {
+				settings.UDPAddress = netip.AddrPortFrom(settings.UDPAddress.Addr(), 0) // The configured port is the sender's.
+			}
 			node.Logger = p.NewLogger(command)
-			err = settings.ConnectStreams(command.Context(), node, target, os.Stdin, connectOutput{os.Stdout, os.Stderr})
+			err = settings.ConnectStreams(command.Context(), node, target, os.Stdin, newConnectOutput(os.Stdout, os.Stderr))
 			if err != nil && command.Context().Err() != nil || errors.Is(err, syscall.EPIPE) {
 				return cmdline.ErrSilent // ssh ends every session by closing the pipes and sending SIGHUP.
 			}

@@ -3,6 +3,8 @@ package cli
 import (
 	"os"
 	"runtime"
+
+	"lirra.example/lirra/internal/netio"
 )
 
 // connectOutput is the standard output of `lirra connect`. Its Close gives
@@ -12,10 +14,24 @@ type connectOutput struct {
 	errorOutput *os.File
 }
 
-func (o connectOutput) Close() error {
+// newConnectOutput makes every end of a TCP socket other than Close a reset.
+func newConnectOutput(output, errorOutput *os.File) connectOutput {
+	o := connectOutput{output, errorOutput}
+	o.controlDescriptor(func(fd uintptr) { netio.SetResetOnClose(fd, true) })
+	return o
+}
+
+func (o connectOutput) controlDescriptor(control func(fd uintptr)) {
 	if rawConn, err := o.SyscallConn(); err == nil {
-		_ = rawConn.Control(shutDownWriting)
+		_ = rawConn.Control(control)
 	}
+}
+
+func (o connectOutput) Close() error {
+	o.controlDescriptor(func(fd uintptr) {
+		netio.SetResetOnClose(fd, false)
+		shutDownWriting(fd)
+	})
 	// On Windows, os.SameFile cannot tell two pipes apart.
 	info, err := o.Stat()
 	if errorInfo, _ := o.errorOutput.Stat(); err == nil && runtime.GOOS != "windows" && info.Mode()&os.ModeNamedPipe != 0 && os.SameFile(info, errorInfo) {

@@ -3,7 +3,9 @@
 package cli
 
 import (
+	"errors"
 	"io"
+	"net"
 	"os"
 	"syscall"
 	"testing"
@@ -19,11 +21,30 @@ func TestConnectOutputEndsWhileAnotherStreamSharesIt(t *testing.T) {
 	for name, fds := range map[string][2]int{"socket": sockets, "pipe": pipe} {
 		clienttest.RequireValue(0, syscall.SetNonblock(fds[0], true))
 		reader, duplicate := os.NewFile(uintptr(fds[0]), name), os.NewFile(uintptr(clienttest.RequireValue(syscall.Dup(fds[1]))), name)
-		clienttest.RequireValue(0, connectOutput{os.NewFile(uintptr(fds[1]), name), duplicate}.Close())
+		clienttest.RequireValue(0, newConnectOutput(os.NewFile(uintptr(fds[1]), name), duplicate).Close())
 		clienttest.RequireValue(0, reader.SetReadDeadline(time.Now().Add(clienttest.Timeout)))
 		if _, err := io.ReadAll(reader); err != nil {
 			t.Errorf("the reader of the %s got %v, expected EOF", name, err)
 		}
 		_, _ = reader.Close(), duplicate.Close()
+	}
+}
+
+func TestConnectOutputResetsATCPSocketUnlessItIsClosed(t *testing.T) {
+	for isComplete, expected := range map[bool]error{true: nil, false: syscall.ECONNRESET} {
+		readErrors := make(chan error, 1)
+		address := clienttest.StartOrigin(t, func(conn *net.TCPConn) {
+			_, err := io.ReadAll(conn)
+			readErrors <- err
+		})
+		conn := clienttest.RequireValue(net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(address)))
+		output := newConnectOutput(clienttest.RequireValue(conn.File()), os.Stderr)
+		if isComplete {
+			clienttest.RequireValue(0, output.Close())
+		}
+		_, _ = output.File.Close(), conn.Close()
+		if err := <-readErrors; !errors.Is(err, expected) {
+			t.Errorf("the reader got %v, expected %v", err, expected)
+		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lirra.example/lirra/internal/app/admin"
+	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/lifecycle"
 )
 
@@ -25,6 +26,7 @@ var allRoles = []lifecycle.Role{lifecycle.RoleSender, lifecycle.RoleRelay, lifec
 // NodeSelector selects running nodes by admin address, by state directory, or else at the default admin addresses.
 type NodeSelector struct {
 	features       Features
+	flags          *pflag.FlagSet
 	adminAddress   netip.AddrPort
 	stateDirectory string
 	// role is empty for all roles.
@@ -56,7 +58,7 @@ func (r NodeReport) MarshalJSON() ([]byte, error) {
 
 // NewNodeSelector returns a selector for the nodes of role, or of all roles if that is empty, and defines its flags.
 func (p *Program) NewNodeSelector(flags *pflag.FlagSet, role lifecycle.Role) *NodeSelector {
-	s := &NodeSelector{features: p.features, role: role}
+	s := &NodeSelector{features: p.features, flags: flags, role: role}
 	flags.Var(NewAddressValue(&s.adminAddress, ""), "admin", "the node's admin address, if it is not the default")
 	flags.StringVar(&s.stateDirectory, "state-dir", "", "state `DIRECTORY` of a node or of 'lirra up', instead of --admin")
 	return s
@@ -66,7 +68,7 @@ func (s *NodeSelector) matchesRole(role lifecycle.Role) bool { return s.role == 
 
 // listNodes returns the admin addresses to ask. isDefault means that a node need not exist at each.
 func (s *NodeSelector) listNodes() (nodes []NodeReport, isDefault bool, err error) {
-	if s.adminAddress.Port() != 0 {
+	if s.adminAddress.Port() != 0 && config.GetSource(s.flags, "admin") >= config.GetSource(s.flags, "state-dir") {
 		return []NodeReport{{Admin: s.adminAddress}}, false, nil
 	}
 	if s.stateDirectory != "" {

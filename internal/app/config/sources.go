@@ -20,7 +20,12 @@ func GetVariableName(flagName string) string {
 	return EnvironmentPrefix + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
-var foldVariableName = strings.NewReplacer("_", "", "-", "").Replace
+var separatorRemover = strings.NewReplacer("_", "", "-", "")
+
+// foldVariableName returns the same string for names that differ only in separators, case or a plural ending.
+func foldVariableName(name string) string {
+	return strings.TrimSuffix(strings.ToUpper(separatorRemover.Replace(name)), "S")
+}
 
 const explicitAnnotation = "explicit"
 
@@ -61,4 +66,31 @@ func setUnchangedFlag(flag *pflag.Flag, source string, texts []string) error {
 	}
 	flag.Changed = true
 	return nil
+}
+
+// Source is the origin of a flag's value. A greater one has precedence.
+type Source int
+
+// The sources.
+const (
+	SourceDefault Source = iota
+	SourceFile
+	SourceEnvironment
+	SourceCommandLine
+)
+
+// GetSource returns the source that has set the flag name.
+func GetSource(flags *pflag.FlagSet, name string) (source Source) {
+	if flags.Changed(name) {
+		if source = SourceFile; os.Getenv(GetVariableName(name)) != "" {
+			source = SourceEnvironment
+		}
+	}
+	// Visit omits the flags that setUnchangedFlag has set.
+	flags.Visit(func(flag *pflag.Flag) {
+		if flag.Name == name {
+			source = SourceCommandLine
+		}
+	})
+	return source
 }

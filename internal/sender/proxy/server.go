@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -67,7 +68,7 @@ type Counters struct {
 	AcceptedConnections    uint64 `json:"accepted_connections"`
 	MalformedRequests      uint64 `json:"malformed_requests"`
 	AuthenticationFailures uint64 `json:"authentication_failures"`
-	// DroppedDatagrams were malformed, fragmented or not from the association's client.
+	// DroppedDatagrams were malformed, fragmented, expired or not from the association's client.
 	DroppedDatagrams uint64 `json:"dropped_datagrams"`
 }
 
@@ -101,15 +102,23 @@ func NewServer(opener *client.Opener, config Config) *Server {
 	return server
 }
 
+// Validate returns why a proxy must not listen on address with c, or nil.
+func (c Config) Validate(address netip.AddrPort) error {
+	switch {
+	case c.Password == "" && !address.Addr().IsLoopback():
+		return fmt.Errorf("proxy address %s is not a loopback address, so it requires a password", address)
+	case c.Password == "" && c.Username != "":
+		return errors.New("the proxy has a username but no password")
+	case max(len(c.Username), len(c.Password)) > maxSOCKSFieldLength:
+		return fmt.Errorf("the proxy's username or password exceeds the SOCKS5 limit of %d bytes", maxSOCKSFieldLength)
+	}
+	return nil
+}
+
 // Listen serves SOCKS and HTTP proxy requests on address until Close.
 func Listen(address netip.AddrPort, opener *client.Opener, config Config) (*Server, error) {
-	switch {
-	case config.Password == "" && !address.Addr().IsLoopback():
-		return nil, fmt.Errorf("proxy address %s is not a loopback address, so it requires a password", address)
-	case config.Password == "" && config.Username != "":
-		return nil, errors.New("the proxy has a username but no password")
-	case max(len(config.Username), len(config.Password)) > maxSOCKSFieldLength:
-		return nil, fmt.Errorf("the proxy's username or password exceeds the SOCKS5 limit of %d bytes", maxSOCKSFieldLength)
+	if err := config.Validate(address); err != nil {
+		return nil, err
 	}
 	listener, err := ListenTCP(address)
 	if err != nil {
@@ -127,7 +136,10 @@ func ListenTCP(address netip.AddrPort) (*net.TCPListener, error) {
 	if address.Addr().Is4() {
 		network = "tcp4"
 	}
-	config := net.ListenConfig{Control: netio.ConfigureListener, KeepAliveConfig: netio.GetKeepaliveConfig()}
+	config := net.ListenConfig{KeepAliveConfig: netio.GetKeepaliveConfig(), Control: func(network, address string, rawConn syscall.RawConn) error {
+		// Connections inherit the linger time, which covers a kill just after their accept.
+		return errors.Join(netio.ConfigureListener(network, address, rawConn), rawConn.Control(func(fd uintptr) { netio.SetResetOnClose(fd, true) }))
+	}}
 	config.SetMultipathTCP(false) // The connections of an MPTCP listener would not inherit its receive buffer.
 	listener, err := config.Listen(context.Background(), network, address.String())
 	if err != nil {
@@ -160,10 +172,18 @@ func (s *Server) logRefusal(cause string) {
 	}
 }
 
+// ValidateForwardAddress returns an error unless address is a loopback address.
+func ValidateForwardAddress(address netip.AddrPort) error {
+	if !address.Addr().IsLoopback() {
+		return fmt.Errorf("%s is not a loopback address: a forwarded port has no password, so other machines must use the proxy", address)
+	}
+	return nil
+}
+
 // ListenForward connects every connection on the loopback address to target, and returns the bound address.
 func (s *Server) ListenForward(address netip.AddrPort, target wire.Target) (netip.AddrPort, error) {
-	if !address.Addr().IsLoopback() {
-		return address, fmt.Errorf("%s is not a loopback address: a forwarded port has no password, so other machines must use the proxy", address)
+	if err := ValidateForwardAddress(address); err != nil {
+		return address, err
 	}
 	listener, err := ListenTCP(address)
 	if err != nil {
