@@ -6,11 +6,13 @@ import (
 	"net/netip"
 	"strings"
 	"sync"
+	"time"
 	"unicode"
 
 	"golang.org/x/net/idna"
 
 	"lirra.example/lirra/internal/lru"
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -55,6 +57,8 @@ func NormalizeRoute(route Route) (Route, error) {
 		return Route{}, fmt.Errorf("the domain %q of a route is neither a DNS name nor an IP address", route.Domain)
 	case region == "":
 		return Route{}, errors.New("the region of a route is empty")
+	case strings.Contains(region, "=") && strings.ContainsAny(region, " \t\r\n;"):
+		return Route{}, fmt.Errorf("the region %q of a route contains another route: separate routes with commas", route.Region)
 	default:
 		return Route{domain, region}, nil
 	}
@@ -103,7 +107,12 @@ func FindRoute(routes []Route, host string) (region string) {
 // routedAddresses holds the regions of the addresses to which routed names have resolved.
 type routedAddresses struct {
 	mutex   sync.Mutex
-	regions *lru.Cache[string, string]
+	regions *lru.Cache[string, addressRoute]
+}
+
+type addressRoute struct {
+	region    string
+	expiresAt machine.Time
 }
 
 // FindRegion returns the region for the flows to host, or "" for the default one. It is safe for concurrent use.
@@ -112,20 +121,26 @@ func (s *Sender) FindRegion(host string) string {
 	defer s.routedAddresses.mutex.Unlock()
 	region := FindRoute(s.config.Routes, host)
 	if region == "" && s.routedAddresses.regions != nil {
-		region, _ = s.routedAddresses.regions.Get(host)
+		route, _ := s.routedAddresses.regions.Get(host)
+		region = route.region
 	}
 	return region
 }
 
-// RecordAddress extends the route of name, if it has one, to address. It is safe for concurrent use.
-func (s *Sender) RecordAddress(name string, address netip.Addr) {
-	const maxAddressCount = 1 << 16
+// RecordAddress extends the route of name, if it has one, to address. Applications keep addresses beyond their ttl,
+// so the route ends only when a name without one gets the address after that. It is safe for concurrent use.
+func (s *Sender) RecordAddress(now machine.Time, name string, address netip.Addr, ttl time.Duration) {
+	// Programs that cannot see the TTL commonly cache an answer for minTTL.
+	const maxAddressCount, minTTL = 1 << 16, time.Minute
 	s.routedAddresses.mutex.Lock()
 	defer s.routedAddresses.mutex.Unlock()
+	if s.routedAddresses.regions == nil {
+		s.routedAddresses.regions = lru.New[string, addressRoute](maxAddressCount)
+	}
+	previous, found := s.routedAddresses.regions.Get(address.String())
 	if region := FindRoute(s.config.Routes, name); region != "" {
-		if s.routedAddresses.regions == nil {
-			s.routedAddresses.regions = lru.New[string, string](maxAddressCount)
-		}
-		s.routedAddresses.regions.Put(address.String(), region)
+		s.routedAddresses.regions.Put(address.String(), addressRoute{region, max(previous.expiresAt, now.Add(max(ttl, minTTL)))})
+	} else if found && now >= previous.expiresAt {
+		s.routedAddresses.regions.Put(address.String(), addressRoute{})
 	}
 }

@@ -30,7 +30,7 @@ type Association struct {
 	// mutex guards the fields below it.
 	mutex sync.Mutex
 	flows map[string]*datagramFlow
-	// sourceRegions sends the datagrams for an address that has answered through the region in which it did.
+	// sourceRegions extends the route of a name to the address that has answered for it, unless that has its own.
 	sourceRegions *lru.Cache[string, string]
 }
 
@@ -69,15 +69,16 @@ func (a *Association) WriteFrame(frame udpframe.Frame) error {
 func (a *Association) findOrOpenFlow(host string) *datagramFlow {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	region, found := a.sourceRegions.Get(host)
-	if !found {
-		region = a.opener.FindRegion(host)
+	region := a.opener.FindRegion(host)
+	if region == "" {
+		region, _ = a.sourceRegions.Get(host)
 	}
 	if a.flows[region] == nil && a.lifetime.Err() == nil {
-		conn := a.opener.StartConn(wire.Target{Network: wire.NetworkUDP, Host: host}, nil)
-		a.flows[region] = &datagramFlow{conn: conn}
+		flow := &datagramFlow{conn: a.opener.startConn(wire.Target{Network: wire.NetworkUDP, Host: host}, region, nil, false), isOpening: true}
+		a.flows[region] = flow
 		a.receivers.Go(func() {
-			a.receiveFrames(region, conn)
+			flow.sendQueueAfterOpen(a.lifetime)
+			a.receiveFrames(region, flow.conn)
 			a.removeFlow(region)
 		})
 	}
@@ -99,7 +100,7 @@ func (a *Association) receiveFrames(region string, conn *Conn) {
 func (a *Association) recordSource(host, region string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if _, found := a.sourceRegions.Get(host); !found {
+	if _, found := a.sourceRegions.Get(host); !found && region != "" {
 		a.sourceRegions.Put(host, region)
 	}
 }
@@ -120,8 +121,8 @@ func (a *Association) Close() {
 	a.mutex.Lock()
 	for _, flow := range a.flows {
 		// The gateway answers the EOF with its own, which ends the flow cleanly.
-		_ = flow.conn.CloseWrite()
 		_ = flow.conn.SetDeadline(time.Now().Add(DiscardTimeout))
+		flow.closeWrite()
 	}
 	a.mutex.Unlock()
 	a.receivers.Wait()

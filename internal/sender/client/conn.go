@@ -40,10 +40,11 @@ type Conn struct {
 // StartConn opens a flow and returns its connection without waiting for the origin. earlyData, of at most
 // MaxEarlyDataSize bytes, is the start of the stream. For TCP, it and further writes travel without waiting too.
 func (o *Opener) StartConn(target wire.Target, earlyData []byte) *Conn {
-	return o.startConn(target, earlyData, target.Network == wire.NetworkTCP)
+	return o.startConn(target, "", earlyData, target.Network == wire.NetworkTCP)
 }
 
-func (o *Opener) startConn(target wire.Target, earlyData []byte, sendsEarly bool) *Conn {
+// startConn uses region, unless it is empty, instead of the route of target.
+func (o *Opener) startConn(target wire.Target, region string, earlyData []byte, sendsEarly bool) *Conn {
 	c := &Conn{opener: o, target: target, opened: make(chan struct{}), accepted: make(chan struct{}), closed: make(chan struct{})}
 	c.socket.conn = c
 	c.socket.PipeSocket, c.PipeConn = netio.NewPipe(o.loop.Post)
@@ -51,7 +52,7 @@ func (o *Opener) startConn(target wire.Target, earlyData []byte, sendsEarly bool
 		_, _ = c.Write(earlyData) // A new pipe neither fails nor blocks.
 	}
 	isPosted := o.loop.Post(func(now machine.Time) {
-		c.flow = o.openFlow(now, target, connObserver{c})
+		c.flow = o.sender.OpenInRegion(now, region, encodeTarget(target), connObserver{c})
 		if !o.deliveries.addConn(c) {
 			c.flow.Fail(now, wire.ReasonShutdown)
 		} else if sendsEarly {

@@ -1,11 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
 	"syscall"
+	"time"
 
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/wire"
@@ -14,12 +17,58 @@ import (
 
 // datagramFlow is a wire.NetworkUDP flow. It is safe for concurrent use.
 type datagramFlow struct {
-	conn       *Conn
+	conn *Conn
+	// writeMutex guards the fields below it.
 	writeMutex sync.Mutex
 	encoded    []byte
+	// While isOpening, frames wait in queue, because the transport counts their age only from the open.
+	isOpening   bool
+	queue       []queuedFrame
+	queuedBytes int
 }
 
-// writeFrame drops frame rather than wait for the flow to open.
+// MaxDatagramWait is the age at which a datagram that has not reached the transport is dropped.
+const MaxDatagramWait = 750 * time.Millisecond
+
+type queuedFrame struct {
+	encoded   []byte
+	writeTime time.Time
+}
+
+func (f *datagramFlow) dropExpiredFrames() {
+	for len(f.queue) > 0 && time.Since(f.queue[0].writeTime) > MaxDatagramWait {
+		f.queue, f.queuedBytes = f.queue[1:], f.queuedBytes-len(f.queue[0].encoded)
+	}
+}
+
+func (f *datagramFlow) sendQueueAfterOpen(ctx context.Context) {
+	err := f.conn.WaitUntilOpen(ctx)
+	if errors.Is(err, context.Canceled) {
+		// The last frames of a closed association get their whole time too.
+		ctx, cancel := context.WithTimeout(context.Background(), MaxDatagramWait)
+		defer cancel()
+		err = f.conn.WaitUntilOpen(ctx)
+	}
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	for f.dropExpiredFrames(); len(f.queue) > 0 && err == nil; f.queue = f.queue[1:] {
+		_, err = f.conn.Write(f.queue[0].encoded)
+	}
+	if f.isOpening, f.queue = false, nil; ctx.Err() != nil {
+		_ = f.conn.CloseWrite()
+	}
+}
+
+// closeWrite must follow the end of the ctx of sendQueueAfterOpen, which sends the EOF of a flow that is still opening.
+func (f *datagramFlow) closeWrite() {
+	f.writeMutex.Lock()
+	defer f.writeMutex.Unlock()
+	if !f.isOpening {
+		_ = f.conn.CloseWrite()
+	}
+}
+
+// writeFrame queues or drops frame rather than wait for the flow to open.
 func (f *datagramFlow) writeFrame(frame udpframe.Frame) (err error) {
 	if len(frame.Payload) > udpframe.MaxPayloadSize {
 		return syscall.EMSGSIZE
@@ -30,8 +79,12 @@ func (f *datagramFlow) writeFrame(frame udpframe.Frame) (err error) {
 	if f.encoded, err = frame.Append(f.encoded[:0]); err != nil {
 		return err
 	}
-	if !isClosed(f.conn.opened) && int(f.conn.GetWrittenOffset())+len(f.encoded) > MaxEarlyDataSize {
-		return syscall.ENOBUFS
+	if f.isOpening {
+		if f.dropExpiredFrames(); f.queuedBytes+len(f.encoded) > MaxEarlyDataSize {
+			return syscall.ENOBUFS
+		}
+		f.queue, f.queuedBytes = append(f.queue, queuedFrame{bytes.Clone(f.encoded), time.Now()}), f.queuedBytes+len(f.encoded)
+		return nil
 	}
 	// Like a UDP socket's, a write does not wait for the network, because the loop empties the pipe.
 	_, err = f.conn.Write(f.encoded)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"net/netip"
+	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
@@ -59,7 +60,7 @@ func (o *Opener) Dial(ctx context.Context, target wire.Target) (*Conn, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	conn := o.startConn(target, nil, false)
+	conn := o.startConn(target, "", nil, false)
 	if err := conn.WaitUntilOpen(ctx); err != nil {
 		conn.Abort()
 		return nil, err
@@ -73,7 +74,7 @@ func (o *Opener) HasRoutes() bool { return o.sender.HasRoutes() }
 // FindRegion returns the region for the flows to host, or "" for the default one.
 func (o *Opener) FindRegion(host string) string { return o.sender.FindRegion(host) }
 
-// RecordAddress extends the route of name, if it has one, to address.
-func (o *Opener) RecordAddress(name string, address netip.Addr) {
-	o.sender.RecordAddress(name, address)
+// RecordAddress extends the route of name, if it has one, to the address in a DNS answer.
+func (o *Opener) RecordAddress(name string, address netip.Addr, ttl time.Duration) {
+	o.sender.RecordAddress(netio.Now(), name, address, ttl)
 }

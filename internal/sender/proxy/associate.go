@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/udpframe"
@@ -18,6 +19,7 @@ import (
 
 const (
 	maxDatagramSize = 1 << 16
+	maxControlSize  = 64
 	// commonDatagramSize is the size up to which a reply is built without an allocation.
 	commonDatagramSize = 2048
 	// datagramPrefix is the reserved field and the fragment number of an unfragmented datagram.
@@ -49,6 +51,7 @@ func (s *Server) serveAssociation(control *applicationConn, request wire.Target)
 		return
 	}
 	defer socket.Close()
+	netio.EnableArrivalTimes(socket)
 	a := &association{server: s, socket: socket, request: request, clientIP: convertAddress(control.RemoteAddr()).Addr()}
 	flows, err := s.opener.Associate(s.lifetime, "", a.sendToClient)
 	if err != nil {
@@ -81,14 +84,17 @@ func parseSOCKSDatagram(datagram []byte) (udpframe.Frame, bool) {
 // sendFrames runs until the socket is closed, and then closes flows.
 func (a *association) sendFrames(flows *client.Association) {
 	defer flows.Close()
-	for datagram := make([]byte, maxDatagramSize); ; {
-		size, source, err := a.socket.ReadFromUDPAddrPort(datagram)
+	for datagram, control := make([]byte, maxDatagramSize), make([]byte, maxControlSize); ; {
+		size, controlSize, _, source, err := a.socket.ReadMsgUDPAddrPort(datagram, control)
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
 			continue
 		}
-		if frame, isValid := parseSOCKSDatagram(datagram[:size]); !isValid || !a.acceptSource(source, frame) || flows.WriteFrame(frame) != nil {
+		// A datagram waits in the socket while the sender is paused.
+		arrivalTime, isKnown := netio.ParseArrivalTime(control[:controlSize])
+		isExpired := isKnown && time.Since(arrivalTime) > client.MaxDatagramWait
+		if frame, isValid := parseSOCKSDatagram(datagram[:size]); !isValid || isExpired || !a.acceptSource(source, frame) || flows.WriteFrame(frame) != nil {
 			a.server.droppedDatagramCount.Add(1)
 		}
 	}

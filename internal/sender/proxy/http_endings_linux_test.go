@@ -9,22 +9,17 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/sender/client/clienttest"
+	"lirra.example/lirra/internal/wire/udpframe"
 )
-
-// fillConn writes until conn has taken nothing for 300 ms.
-func fillConn(conn net.Conn) {
-	for data, err := make([]byte, 32<<10), error(nil); err == nil; {
-		_ = conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
-		_, err = conn.Write(data)
-	}
-}
 
 func TestAbortedHTTPClientEndsItsFlow(t *testing.T) {
 	server, user := startProxy(t, Config{})
@@ -122,4 +117,40 @@ func TestApplicationThatAskedTheProxyToCloseGetsEOF(t *testing.T) {
 	if response, err := io.ReadAll(application); err != nil || string(response) != okResponse {
 		t.Errorf("received %q and error %v, expected the response and EOF", response, err)
 	}
+}
+
+// A killed sender closes its sockets without having set any option on those that it has just accepted.
+func TestAcceptedConnectionEndsWithResetByDefault(t *testing.T) {
+	listener := clienttest.RequireValue(ListenTCP(clienttest.LoopbackAddress))
+	defer listener.Close()
+	application := clienttest.RequireValue(net.Dial("tcp", listener.Addr().String()))
+	defer application.Close()
+	_ = clienttest.RequireValue(listener.Accept()).Close()
+	checkReset(t, application)
+}
+
+func TestDatagramThatWaitedInTheSocketIsDropped(t *testing.T) {
+	server, user := startProxy(t, Config{})
+	socket := clienttest.RequireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(clienttest.LoopbackAddress)))
+	defer socket.Close()
+	netio.EnableArrivalTimes(socket)
+	address := convertAddress(socket.LocalAddr())
+	// The kernel starts its timestamps asynchronously.
+	clienttest.WaitUntil(t, func() bool {
+		control := make([]byte, maxControlSize)
+		clienttest.RequireValue(socket.WriteToUDPAddrPort([]byte{0}, address))
+		readTime := time.Now()
+		_, controlSize, _, _, _ := socket.ReadMsgUDPAddrPort([]byte{0}, control)
+		arrivalTime, isKnown := netio.ParseArrivalTime(control[:controlSize])
+		return isKnown && arrivalTime.Before(readTime.Add(-time.Microsecond))
+	})
+	clienttest.RequireValue(socket.WriteToUDPAddrPort(appendSOCKSAddress([]byte(datagramPrefix), server.GetAddress()), address))
+	time.Sleep(client.MaxDatagramWait + 50*time.Millisecond)
+	flows := clienttest.RequireValue(user.Associate(t.Context(), "", func(udpframe.Frame) {}))
+	var reader sync.WaitGroup
+	reader.Go(func() { (&association{server: server, socket: socket, clientIP: address.Addr()}).sendFrames(flows) })
+	clienttest.WaitUntil(t, func() bool { return server.GetCounters().DroppedDatagrams == 1 })
+	_ = socket.Close()
+	reader.Wait()
+	clienttest.WaitUntil(t, func() bool { return user.GetStatus().Destinations[0].FlowCount == 0 })
 }

@@ -41,7 +41,7 @@ func (s *Server) serveHTTP(conn *applicationConn) {
 		}
 		request, refusal := session.readRequest()
 		s.handshakes.removeConn(conn.tcpConn)
-		if session.upstream != nil && (refusal != nil || request.Method == http.MethodConnect || request.origin != session.upstream.origin || session.upstream.latest.isLast) {
+		if session.upstream != nil && (refusal != nil || request.Method == http.MethodConnect || !session.upstream.canCarry(request)) {
 			if !session.upstream.detach() {
 				session.finish(errNotForwarded)
 				return
@@ -56,7 +56,7 @@ func (s *Server) serveHTTP(conn *applicationConn) {
 		unsentHead := request.Encode()
 		if refusal == nil && session.upstream == nil {
 			session.upstream, unsentHead, refusal = s.connectUpstream(conn, &request)
-			if refusal != nil && !request.origin.usesTLS && !isConnectFailure(refusal) {
+			if refusal != nil && (!request.origin.usesTLS || s.lifetime.Err() != nil) && !isConnectFailure(refusal) {
 				// The request went with the open and may have arrived, so no status may say that a retry is safe.
 				conn.waitUntilAcknowledged(s.lifetime)
 				conn.reset()
@@ -176,7 +176,7 @@ func (h *httpSession) finish(cause error) {
 	case errors.Is(cause, io.EOF), errors.Is(cause, errIdle):
 		u.finish(errors.Is(cause, errIdle))
 	case errors.Is(cause, errOriginWrite):
-		u.waitForEvent(u.latest.completed)
+		u.waitForResponse(failureFlushTimeout) // The application may be blocked in its write, and not read.
 		u.propagateFailure()
 	case errors.Is(cause, errNotForwarded):
 		u.resetAfterResponses()

@@ -7,9 +7,14 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"time"
 
+	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/sender/proxy/httpframe"
+	"lirra.example/lirra/internal/wire"
 )
+
+const idleCloseDelay = time.Second
 
 var (
 	errUnsolicited      = errors.New("the origin sent bytes that belong to no response")
@@ -39,25 +44,48 @@ func (u *upstream) runCopier() {
 // copyResponses never returns nil. It forwards no byte outside a response, whatever the two sides have said about closing:
 // the application could take it for the response to its next request, which may go to another origin.
 func (u *upstream) copyResponses(reader *bufio.Reader) error {
-	for {
+	for latest := (*exchange)(nil); ; {
 		if _, err := reader.Peek(1); err != nil {
-			return err
+			return u.deferIdleClose(latest, err)
 		} else if err := httpframe.SkipEmptyLines(reader); errors.Is(err, io.EOF) {
 			return errUnsolicited
 		} else if err != nil {
 			return err
 		}
 		select {
-		case exchange := <-u.pending:
-			if err := u.copyResponse(reader, exchange); err != nil {
+		case latest = <-u.pending:
+			if err := u.copyResponse(reader, latest); err != nil {
 				return err
 			}
-			close(exchange.completed)
-			u.completeMessage(exchange)
+			close(latest.completed)
+			u.completeMessage(latest)
 		default:
 			return errUnsolicited
 		}
 	}
+}
+
+// deferIdleClose returns cause, with which the origin's connection has ended after the exchange latest, which may be nil.
+// If it was idle and persistent, the application may be sending a request for any origin, so the
+// close waits for idleCloseDelay. A request in that time gets a new flow, and the result is that of detach.
+func (u *upstream) deferIdleClose(latest *exchange, cause error) error {
+	flowError, isFlowError := errors.AsType[*client.FlowError](cause)
+	isClosedByOrigin := errors.Is(cause, io.EOF) || isFlowError && flowError.Reason == wire.ReasonConnectionReset
+	if !isClosedByOrigin || latest == nil || latest.completeMessageCount.Load() < 2 || u.hasLastResponse || len(u.pending) > 0 {
+		return cause
+	}
+	u.hasClosedWhileIdle.Store(true)
+	select {
+	case <-u.requestsEnded:
+	case <-u.pending: // This request has already gone to the closed connection.
+		return cause
+	case <-u.server.lifetime.Done():
+	case <-time.After(idleCloseDelay):
+	}
+	if u.isDetaching.Load() && len(u.pending) == 0 {
+		return os.ErrDeadlineExceeded
+	}
+	return cause
 }
 
 // copyResponse copies the interim responses and the final one.

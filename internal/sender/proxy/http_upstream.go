@@ -43,8 +43,8 @@ type exchange struct {
 	method                string
 	isLast, offersUpgrade bool
 	bodyState             atomic.Int32
-	// hasCompleteMessage is set at the end of the request or the response, whichever is first.
-	hasCompleteMessage atomic.Bool
+	// completeMessageCount is 2 once both the request and the response have ended.
+	completeMessageCount atomic.Int32
 	// status is the final status, and is valid once answered is closed.
 	status              int
 	answered, completed chan struct{}
@@ -77,8 +77,11 @@ type upstream struct {
 	abandoned, irregular         <-chan struct{}
 	markAbandoned, markIrregular func()
 	// isDetaching means that the application waits for a response from elsewhere.
-	isDetaching         atomic.Bool
-	hasUnsolicitedBytes atomic.Bool
+	isDetaching                             atomic.Bool
+	hasUnsolicitedBytes, hasClosedWhileIdle atomic.Bool
+	// requestsEnded is closed once no further request will use this connection.
+	requestsEnded <-chan struct{}
+	endRequests   func()
 }
 
 // newEvent returns a channel, and a function that closes it at its first call.
@@ -110,7 +113,9 @@ func (s *Server) connectUpstream(application *applicationConn, request *proxyReq
 	}
 	u.abandoned, u.markAbandoned = newEvent()
 	u.irregular, u.markIrregular = newEvent()
+	u.requestsEnded, u.endRequests = newEvent()
 	u.sendEOF = sync.OnceValue(func() int64 {
+		u.endRequests()
 		requestEnd := flow.GetWrittenOffset()
 		_, _ = u.stream.CloseWrite(), flow.CloseWrite()
 		return requestEnd
@@ -173,7 +178,7 @@ func (u *upstream) addExchange(request proxyRequest) *exchange {
 // completeMessage records the end of a request or its response. After both of the application's last exchange,
 // the origin gets EOF: the application may wait for the origin's, having asked only the proxy to close.
 func (u *upstream) completeMessage(exchange *exchange) {
-	if exchange.hasCompleteMessage.Swap(true) && exchange.isLast {
+	if exchange.completeMessageCount.Add(1) == 2 && exchange.isLast {
 		u.sendEOF()
 	}
 }
@@ -185,6 +190,11 @@ func isClosed(channel <-chan struct{}) bool {
 	default:
 		return false
 	}
+}
+
+// canCarry reports whether request can follow the earlier ones on this connection.
+func (u *upstream) canCarry(request proxyRequest) bool {
+	return request.origin == u.origin && !u.latest.isLast && !u.hasClosedWhileIdle.Load()
 }
 
 func (u *upstream) isIdle() bool { return isClosed(u.latest.completed) || isClosed(u.stopped) }
@@ -223,6 +233,14 @@ func (u *upstream) waitForEvent(event <-chan struct{}) bool {
 	return isClosed(event)
 }
 
+func (u *upstream) waitForResponse(timeout time.Duration) {
+	select {
+	case <-u.latest.completed:
+	case <-u.stopped:
+	case <-time.After(timeout):
+	}
+}
+
 // waitForStatus returns the final status of the response, or zero if there is none.
 func (u *upstream) waitForStatus(exchange *exchange) int {
 	if !u.waitForEvent(exchange.answered) {
@@ -248,13 +266,10 @@ func (u *upstream) waitForDelivery() bool {
 // to the caller, if the application's connection can carry no further response.
 func (u *upstream) detach() bool {
 	u.isDetaching.Store(true)
+	u.endRequests()
 	select {
 	case <-u.irregular:
-		// The application may already have all of the response that it expects.
-		select {
-		case <-u.latest.completed:
-		case <-time.After(client.DiscardTimeout):
-		}
+		u.waitForResponse(client.DiscardTimeout) // The application may already have all that it expects.
 	case <-u.latest.completed:
 	case <-u.stopped:
 	case <-u.abandoned:
@@ -302,9 +317,9 @@ func (u *upstream) resetAfterResponses() {
 	u.abort()
 }
 
-// propagateFailure is resetAfterResponses for a broken flow, whose reset waits only client.DiscardTimeout.
+// propagateFailure is resetAfterResponses for a broken flow, whose reset waits only briefly.
 func (u *upstream) propagateFailure() {
-	ctx, cancel := context.WithTimeout(u.server.lifetime, client.DiscardTimeout)
+	ctx, cancel := context.WithTimeout(u.server.lifetime, failureFlushTimeout)
 	defer cancel()
 	u.application.waitUntilAcknowledged(ctx)
 	u.abort()

@@ -1,11 +1,16 @@
 package proxy
 
 import (
+	"bufio"
 	"bytes"
 	"context"
+	"crypto/rand"
 	"io"
 	"net"
+	"net/http"
+	"net/netip"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,5 +76,96 @@ func TestUnansweredOpenWithEarlyDataGetsNoRefusal(t *testing.T) {
 	// On a starved host the sender may notice the outage first. It then sends nothing, and refuses.
 	if expected := user.GetStatus().Counters.Transport.RefusedFlows; refusalCount != expected {
 		t.Errorf("%d clients got a refusal and EOF, expected %d", refusalCount, expected)
+	}
+}
+
+// writeUntilFailure sends the error of its last write to failures.
+func writeUntilFailure(output io.Writer, failures chan<- error) {
+	for data := make([]byte, 1000); ; time.Sleep(time.Millisecond) {
+		if _, err := output.Write(data); err != nil {
+			failures <- err
+			return
+		}
+	}
+}
+
+func TestFailureReachesAWriterThatDoesNotRead(t *testing.T) {
+	server, user := startProxy(t, Config{})
+	target := startTarget(t, func(origin *net.TCPConn) {
+		_ = origin.SetWriteDeadline(time.Now().Add(2 * time.Second))
+		_, _ = origin.Write(append([]byte("HTTP/1.1 200 OK\r\n\r\n"), make([]byte, 32<<20)...))
+		_ = origin.SetLinger(0)
+	})
+	path, failures := filepath.Join(t.TempDir(), "s"), make(chan error, 3)
+	server.ShareSession(clienttest.RequireValue(net.Listen("unix", path)), "")
+	reader, output := io.Pipe()
+	defer reader.Close()
+	go func() { failures <- RelayStreams(t.Context(), user.Opener, target, rand.Reader, output) }()
+	go func() { failures <- RelaySharedStreams(t.Context(), path, "", target, rand.Reader, output) }()
+	application := sendRequest(t, server, "PUT http://"+target.String()+" HTTP/1.1\r\nContent-Length: 1000000000\r\n\r\n")
+	_ = application.SetDeadline(time.Time{})
+	go writeUntilFailure(application, failures)
+	clienttest.WaitUntil(t, func() bool { return len(failures) == cap(failures) })
+	for range cap(failures) {
+		if <-failures == nil {
+			t.Error("a broken flow ended without an error")
+		}
+	}
+}
+
+func TestCloseDoesNotWaitForABlockedUpload(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	application, origin := startExchange(t, server, "PUT URL/ HTTP/1.1\r\nHost: h\r\nConnection: close\r\nContent-Length: 1000000000\r\n\r\n")
+	writeText(origin, okResponse)
+	checkBytes(t, application, okResponse)
+	fillConn(application)
+	closed := make(chan struct{})
+	go func() {
+		server.Close()
+		close(closed)
+	}()
+	clienttest.WaitUntil(t, func() bool { return isClosed(closed) })
+}
+
+func TestCloseGivesAWaitingRequestNoFalseStatus(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	url, originConns := startManualOrigin(t)
+	var conns []net.Conn
+	for range 50 {
+		conns = append(conns, sendRequest(t, server, "GET "+strings.Replace(url, "http", "https", 1)+requestEnding))
+		<-originConns
+	}
+	server.Close()
+	for _, conn := range conns {
+		checkResetWithoutBytes(t, conn)
+	}
+}
+
+func TestIdleOriginsCloseDoesNotDropTheNextRequest(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	serveOnce := func(conn *net.TCPConn) {
+		_, _ = http.ReadRequest(bufio.NewReader(conn))
+		_, _ = io.WriteString(conn, okResponse)
+	}
+	first, second := clienttest.StartOrigin(t, serveOnce), clienttest.StartOrigin(t, serveOnce)
+	// On a starved host, an attempt may outlast idleCloseDelay.
+	clienttest.WaitUntil(t, func() bool {
+		application := sendRequest(t, server, "")
+		for _, origin := range []netip.AddrPort{first, second, first} {
+			_, _ = io.WriteString(application, "POST http://"+origin.String()+requestEnding)
+			if _, err := io.ReadFull(application, []byte(okResponse)); err != nil {
+				return false
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		return true
+	})
+}
+
+// fillConn writes until conn has taken nothing for 300 ms.
+func fillConn(conn net.Conn) {
+	for data, err := make([]byte, 32<<10), error(nil); err == nil; {
+		_ = conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+		_, err = conn.Write(data)
 	}
 }

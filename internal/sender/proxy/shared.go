@@ -14,6 +14,8 @@ import (
 // ErrNotShared reports that no running sender takes the flow, and that no byte has been read or sent.
 var ErrNotShared = errors.New("no running sender has the same settings")
 
+var errSharedConnection = errors.New("the connection to the running sender has broken")
+
 // sharedRequest starts a connection to a running sender's local socket.
 type sharedRequest struct {
 	// Settings identifies the invitation and routes that the flow must use.
@@ -55,7 +57,7 @@ func (s *messageStream) decodeValue(value any) error {
 func (s *messageStream) receiveMessage() error {
 	s.unread = streamMessage{Data: s.buffer[:0]}
 	if s.decodeValue(&s.unread) != nil {
-		return errors.New("the connection to the running sender has broken")
+		return errSharedConnection
 	} else if s.unread.Failure != "" {
 		return errors.New(s.unread.Failure)
 	}
@@ -77,7 +79,10 @@ func (s *messageStream) Read(buffer []byte) (int, error) {
 }
 
 func (s *messageStream) Write(data []byte) (int, error) {
-	return len(data), s.encoder.Encode(streamMessage{Data: data})
+	if s.encoder.Encode(streamMessage{Data: data}) != nil {
+		return 0, errSharedConnection
+	}
+	return len(data), nil
 }
 
 func (s *messageStream) Close() error { return s.encoder.Encode(streamMessage{IsEOF: true}) }
@@ -108,6 +113,7 @@ func (s *Server) ShareSession(listener net.Listener, settings string) {
 			})
 			if err := copyStreams(ctx, localFlow{s.opener.StartConn(request.Target, nil), s.lifetime}, stream, stream); err != nil {
 				result.Failure = err.Error()
+				_ = conn.SetWriteDeadline(time.Now().Add(failureFlushTimeout)) // The peer may not be reading.
 			}
 			_ = stream.encoder.Encode(result) // The peer treats a missing result as a failure.
 		})

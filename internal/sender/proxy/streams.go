@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/sender/client"
@@ -13,6 +14,8 @@ import (
 
 const (
 	streamBufferSize = 256 << 10
+	// failureFlushTimeout is how long the failure of a flow waits for the reader of the bytes before it, as with a socket.
+	failureFlushTimeout = 500 * time.Millisecond
 	// interruptFlushTimeout is how long the reset of an interrupted flow waits for the bytes before it, as that of a socket does.
 	interruptFlushTimeout = 2 * time.Second
 )
@@ -57,12 +60,17 @@ type streamFlow interface {
 func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output io.WriteCloser) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
+	var hasInputEnded atomic.Bool
 	abort := sync.OnceFunc(conn.Abort)
 	defer abort()
 	context.AfterFunc(ctx, abort)
 	go func() {
 		// The signal that ends ctx may also have ended the input's producer, whose EOF then means nothing.
-		if _, err := io.CopyBuffer(conn, inputReader{input, fail}, make([]byte, streamBufferSize)); err == nil && ctx.Err() == nil {
+		if _, err := io.CopyBuffer(conn, inputReader{input, fail}, make([]byte, streamBufferSize)); err != nil {
+			// The bytes that have arrived precede the failure, unless their reader is blocked in its write to input.
+			time.AfterFunc(failureFlushTimeout, func() { fail(err) })
+		} else if ctx.Err() == nil {
+			hasInputEnded.Store(true)
 			_ = conn.CloseWrite()
 		}
 	}()
@@ -77,11 +85,16 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 	case <-ctx.Done():
 		err = ctx.Err()
 	}
-	if err == nil {
+	// A reader that has finished writing would take EOF as proof of delivery.
+	withholdsEOF := hasInputEnded.Load()
+	if err == nil && !withholdsEOF {
 		err = output.Close()
 	}
 	if err == nil {
 		err = conn.WaitForEnd(ctx)
+	}
+	if err == nil && withholdsEOF {
+		err = output.Close()
 	}
 	if err != nil && ctx.Err() != nil {
 		return context.Cause(ctx)
@@ -89,8 +102,7 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 	return err
 }
 
-// inputReader reports read errors to fail. A write error needs no report: the
-// flow's read side returns it too, after the bytes that have already arrived.
+// inputReader reports read errors to fail.
 type inputReader struct {
 	input io.Reader
 	fail  context.CancelCauseFunc

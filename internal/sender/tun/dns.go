@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/miekg/dns"
 	"golang.org/x/sync/semaphore"
@@ -134,7 +135,7 @@ func (r *resolver) queryGateway(question dns.Question) (response dns.Msg) {
 	for _, record := range response.Answer {
 		for _, ip := range listAddresses(record) {
 			if address, isValid := netip.AddrFromSlice(ip); isValid {
-				r.config.Opener.RecordAddress(question.Name, address.Unmap())
+				r.config.Opener.RecordAddress(question.Name, address.Unmap(), time.Duration(record.Header().Ttl)*time.Second)
 			}
 		}
 	}
