@@ -114,7 +114,7 @@ func (l *Log) flush(now time.Time) {
 	l.mutex.Unlock()
 	var writeError error
 	if len(records) > 0 && retention > 0 {
-		writeError = appendRecords(l.directory, records, retention)
+		writeError = appendRecords(l.directory, records, retention, l.maxBytes)
 	}
 	evictedStart, removeError := removeOldSegments(l.directory, now, retention, l.maxBytes)
 	l.mutex.Lock()

@@ -16,9 +16,9 @@ import (
 
 const (
 	// segmentNameLayout holds the earliest time that a record in the segment can have.
-	segmentNameLayout  = "20060102T150405Z.jsonl"
+	segmentNameLayout  = "20060102T150405.999999999Z.jsonl"
 	maxSegmentDuration = 10 * time.Minute
-	// minSegmentCount bounds the part of the retention that is lost because segments are deleted whole.
+	// minSegmentCount bounds the part of the retention, and of the size limit, that is lost because segments are deleted whole.
 	minSegmentCount = 20
 )
 
@@ -38,27 +38,61 @@ func listSegments(directory string) (segments []segment, err error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
+	slices.SortFunc(segments, func(a, b segment) int { return a.startTime.Compare(b.startTime) })
 	return segments, err
 }
 
-func appendRecords(directory string, records []Record, retention time.Duration) error {
-	// The first line break ends a record that a crash or a full disk has cut short.
-	content := bytes.NewBufferString("\n")
-	for _, record := range records {
-		if err := json.NewEncoder(content).Encode(record); err != nil {
-			return err
+func (s segment) getSize() int64 {
+	info, err := os.Stat(s.path)
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}
+
+func newSegment(directory string, startTime time.Time) segment {
+	return segment{filepath.Join(directory, startTime.Format(segmentNameLayout)), startTime}
+}
+
+// appendRecords starts a segment at each multiple of the segment duration, and whenever one has its share of maxBytes.
+func appendRecords(directory string, records []Record, retention time.Duration, maxBytes int64) error {
+	segments, err := listSegments(directory)
+	if err = errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
+		return err
+	}
+	duration := min(retention/minSegmentCount, maxSegmentDuration)
+	intervalStart := records[0].Time.Truncate(duration)
+	current := newSegment(directory, intervalStart)
+	for _, existing := range segments {
+		if existing.startTime.Truncate(duration).Equal(intervalStart) {
+			current = existing
 		}
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
+	for len(records) > 0 && err == nil {
+		if freeBytes := max(maxBytes/minSegmentCount, 1) - current.getSize(); freeBytes > 0 {
+			records, err = current.writeRecords(records, freeBytes)
+		} else {
+			current = newSegment(directory, current.startTime.Add(max(records[0].Time.Sub(current.startTime), time.Nanosecond)))
+		}
 	}
-	name := records[0].Time.Truncate(min(retention/minSegmentCount, maxSegmentDuration)).Format(segmentNameLayout)
-	file, err := os.OpenFile(filepath.Join(directory, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	return err
+}
+
+// writeRecords appends records until it has written more than freeBytes, and returns the remaining ones.
+func (s segment) writeRecords(records []Record, freeBytes int64) ([]Record, error) {
+	// The first line break ends a record that a crash or a full disk has cut short.
+	content := bytes.NewBufferString("\n")
+	for ; len(records) > 0 && int64(content.Len()) <= freeBytes; records = records[1:] {
+		if err := json.NewEncoder(content).Encode(records[0]); err != nil {
+			return nil, err
+		}
+	}
+	file, err := os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	_, err = content.WriteTo(file)
-	return errors.Join(err, file.Close())
+	return records, errors.Join(err, file.Close())
 }
 
 // removeOldSegments keeps the newest segments that are within retention and together within maxBytes.
@@ -67,9 +101,7 @@ func removeOldSegments(directory string, now time.Time, retention time.Duration,
 	segments, err := listSegments(directory)
 	var totalBytes int64
 	for _, segment := range slices.Backward(segments) {
-		if info, err := os.Stat(segment.path); err == nil {
-			totalBytes += info.Size()
-		}
+		totalBytes += segment.getSize()
 		isExpired := retention == 0 || now.Sub(segment.startTime) >= retention
 		if !isExpired && totalBytes <= maxBytes {
 			continue
@@ -83,24 +115,31 @@ func removeOldSegments(directory string, now time.Time, retention time.Duration,
 }
 
 // Search returns the records in directory from start to end whose destination isMatch accepts.
-// It also returns the time at which the log begins, which is zero if it is empty.
+// It also returns the time of the first record in the log, or zero.
 func Search(directory string, start, end time.Time, isMatch func(netip.AddrPort) bool) (records []Record, logStart time.Time, err error) {
 	segments, err := listSegments(directory)
 	if len(segments) == 0 {
 		return nil, time.Time{}, err
 	}
 	for index, segment := range segments {
+		if logStart.IsZero() {
+			err = errors.Join(err, segment.readRecords(func(netip.AddrPort) bool { return true }, func(record Record) bool {
+				logStart = record.Time
+				return false
+			}))
+		}
 		// A segment's records precede the first one of the next segment.
-		if segment.startTime.After(end) || index+1 < len(segments) && segments[index+1].startTime.Add(maxSegmentDuration).Before(start) {
+		if segment.startTime.Truncate(maxSegmentDuration).After(end) || index+1 < len(segments) && segments[index+1].startTime.Add(maxSegmentDuration).Before(start) {
 			continue
 		}
-		err = errors.Join(err, segment.readRecords(isMatch, func(record Record) {
+		err = errors.Join(err, segment.readRecords(isMatch, func(record Record) bool {
 			if !record.Time.Before(start) && !record.Time.After(end) {
 				records = append(records, record)
 			}
+			return true
 		}))
 	}
-	return records, segments[0].startTime, err
+	return records, logStart, err
 }
 
 // findDestination reads one field of an encoded Record, in a small part of the time that decoding it takes.
@@ -111,8 +150,8 @@ func findDestination(line []byte) (destination netip.AddrPort) {
 	return destination
 }
 
-// readRecords skips incomplete records.
-func (s segment) readRecords(isMatch func(netip.AddrPort) bool, handleRecord func(Record)) error {
+// readRecords skips incomplete records, and stops when handleRecord returns false.
+func (s segment) readRecords(isMatch func(netip.AddrPort) bool, handleRecord func(Record) bool) error {
 	file, err := os.Open(s.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil // It has just expired.
@@ -124,8 +163,8 @@ func (s segment) readRecords(isMatch func(netip.AddrPort) bool, handleRecord fun
 	lines.Buffer(nil, math.MaxInt) // A power loss can leave a long run of zero bytes.
 	for lines.Scan() {
 		var record Record
-		if isMatch(findDestination(lines.Bytes())) && json.Unmarshal(lines.Bytes(), &record) == nil {
-			handleRecord(record)
+		if isMatch(findDestination(lines.Bytes())) && json.Unmarshal(lines.Bytes(), &record) == nil && !handleRecord(record) {
+			break
 		}
 	}
 	return lines.Err()
