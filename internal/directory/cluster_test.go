@@ -59,6 +59,7 @@ func (c *cluster) startReplica(index int, serial uint64, maxLookupRate int) {
 }
 
 func (c *cluster) startReplicaWithStore(index int, store *identity.ManifestStore, maxLookupRate int) {
+	store.SetNodeKey(identity.GetPublicKey(c.keys[index].Signing))
 	server := identitytest.RequireValue(directory.Listen(directory.Config{
 		Key: c.keys[index], Store: store, Address: c.Manifest.Directories[index].Addresses[0], MaxLookupRate: maxLookupRate,
 		MaxConnectionCount: c.maxConnectionCount,

@@ -1,12 +1,14 @@
 package directory
 
 import (
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"net/http"
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
@@ -26,11 +28,13 @@ type manifestDownloads struct{ getPublic, getWithPolicy func() []byte }
 type manifestService struct {
 	uploads, updates *transferLimiter
 	downloads        atomic.Pointer[manifestDownloads]
+	gatewayKeys      recentGatewayKeys
 }
 
 func newManifestService(store *identity.ManifestStore) *manifestService {
 	service := &manifestService{uploads: newTransferLimiter(maxUploadCount), updates: newTransferLimiter(maxUpdateCount)}
-	store.Subscribe(func(*identity.Manifest) {
+	store.Subscribe(func(manifest *identity.Manifest) {
+		service.gatewayKeys.applyManifest(manifest, time.Now())
 		signed := store.GetSigned()
 		service.downloads.Store(&manifestDownloads{
 			getPublic:     sync.OnceValue(func() []byte { return discovery.CompressManifest(identity.StripPolicy(signed)) }),
@@ -42,7 +46,13 @@ func newManifestService(store *identity.ManifestStore) *manifestService {
 
 // isOperator reports whether the request comes from a gateway, a directory, or the holder of a signing key.
 func (s *Server) isOperator(request *apiRequest) bool {
-	return discovery.VerifyOperatorAuthorization(request.Header.Get("Authorization"), s.config.Store.Get(), s.publicKey)
+	return discovery.VerifyOperatorAuthorization(request.Header.Get("Authorization"), s.config.Store.Get().IsOperatorKey, s.publicKey)
+}
+
+// mayReadPolicy also accepts issuers, which must date an invitation after the user's revocation, and draining former gateways.
+func (s *Server) mayReadPolicy(key ed25519.PublicKey) bool {
+	manifest := s.config.Store.Get()
+	return manifest.IsOperatorKey(key) || manifest.IsIssuingKey(key) || s.manifests.gatewayKeys.isRecent(key, time.Now())
 }
 
 func (s *Server) getVersion() ([]byte, error) { return json.Marshal(s.config.Store.Get().GetVersion()) }
@@ -56,7 +66,7 @@ func (s *Server) getNewerManifest(request *apiRequest) ([]byte, error) {
 	switch revision, err := strconv.ParseUint(string(body), 10, 64); {
 	case err == nil && revision >= s.config.Store.Get().GetRevision():
 		return nil, nil
-	case s.isOperator(request):
+	case discovery.VerifyOperatorAuthorization(request.Header.Get("Authorization"), s.mayReadPolicy, s.publicKey):
 		return s.manifests.downloads.Load().getWithPolicy(), nil
 	case revision > 0:
 		if err := request.connection.admitTransfer(s.manifests.updates); err != nil {

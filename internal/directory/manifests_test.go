@@ -101,7 +101,10 @@ func TestPublishNeedsADurableMajorityAndRefusesForks(t *testing.T) {
 func TestOnlyAKeyRotationCanBeForced(t *testing.T) {
 	c, base := startThreeReplicas(t)
 	leaked := c.SignChange(base, func(manifest *identity.Manifest) { manifest.Policy.Serial = math.MaxUint32 })
-	identitytest.RequireValue(0, c.publishToMajority(leaked))
+	for _, replica := range c.replicas {
+		// An upload cannot skip serials, but a directory may have stored one that did under an earlier release.
+		identitytest.RequireValue(0, replica.store.Overrule(leaked, openStore("", leaked).Get().GetVersion()))
+	}
 	store := openStore("", leaked)
 	c.startReplicator(c.Gateways[0].Signing, store)
 	for keyIndex := range uint16(2) {
@@ -136,11 +139,12 @@ func TestNodesWithAForkFollowTheMajority(t *testing.T) {
 	fork := c.SignRevocation(c.SignRevocation(base, 8), 9)
 	c.publishManifest(0, fork)
 	identitytest.RequireValue(0, c.publishToMajority(c.SignRevocation(base, 7)))
-	signed := identitytest.RequireValue(discovery.FetchPublished(t.Context(), &c.Manifest, []ed25519.PrivateKey{c.DeriveKey("other"), c.Root.Signing}))
-	if !identitytest.IsRevoked(openStore("", signed).Get(), 7) {
-		t.Error("FetchPublished returned the fork")
+	state := identitytest.RequireValue(discovery.FetchDirectoryState(t.Context(), &c.Manifest, []ed25519.PrivateKey{c.DeriveKey("other"), c.Root.Signing}))
+	if !identitytest.IsRevoked(openStore("", state.Published).Get(), 7) || len(state.Forks) != 1 {
+		t.Errorf("FetchDirectoryState took the fork for the published manifest, or returned %d forks instead of 1", len(state.Forks))
 	}
 	store := openStore("", fork)
+	store.SetNodeKey(identity.GetPublicKey(c.Gateways[0].Signing))
 	if c.waitUntil("the confirmation", c.startReplicator(c.Gateways[0].Signing, store)); !identitytest.IsRevoked(store.Get(), 7) {
 		t.Error("the gateway was confirmed with the fork")
 	}

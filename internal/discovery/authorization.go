@@ -67,9 +67,9 @@ func BuildOperatorAuthorization(key ed25519.PrivateKey, directory ed25519.Public
 	return encodeBearer(append(identity.GetPublicKey(key), ed25519.Sign(key, buildOperatorStatement(directory))...))
 }
 
-// VerifyOperatorAuthorization reports whether one of manifest's operator keys issued authorization for directory.
-func VerifyOperatorAuthorization(authorization string, manifest *identity.Manifest, directory ed25519.PublicKey) bool {
+// VerifyOperatorAuthorization reports whether a key that isPermitted accepts issued authorization for directory.
+func VerifyOperatorAuthorization(authorization string, isPermitted func(ed25519.PublicKey) bool, directory ed25519.PublicKey) bool {
 	reader := decodeBearer(authorization)
 	key, signature := reader.ReadBytes(ed25519.PublicKeySize), reader.ReadBytes(ed25519.SignatureSize)
-	return reader.Err() == nil && manifest.IsOperatorKey(key) && ed25519.Verify(key, buildOperatorStatement(directory), signature)
+	return reader.Err() == nil && isPermitted(key) && ed25519.Verify(key, buildOperatorStatement(directory), signature)
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
@@ -66,7 +65,10 @@ func uploadManifest(ctx context.Context, directory identity.DirectoryEntry, path
 	for authorization := ""; ; authorization, keys = BuildOperatorAuthorization(keys[0], directory.SigningKey), keys[1:] {
 		replica := NewReplica(directory, authorization, nil)
 		_, err := replica.Call(ctx, http.MethodPut, path, signed)
-		if replica.Close(); getRetryDelay(err) == 0 || len(keys) == 0 {
+		replica.Close()
+		if refusal, isRefusal := errors.AsType[*StatusError](err); isRefusal && refusal.Code == http.StatusConflict {
+			return identity.ErrConflict
+		} else if getRetryDelay(err) == 0 || len(keys) == 0 {
 			return err
 		}
 	}
@@ -97,7 +99,8 @@ func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed 
 		return checks, fmt.Errorf("manifest %d was not sent: %w", manifest.GetLatestSerial(), err)
 	}
 	results, err := askMajority(ctx, len(directories), "stored it", func(ctx context.Context, index int) error {
-		if checks[index] != nil {
+		// A slow directory is needed if one of the first majority fails to store the manifest.
+		if checks[index] != nil && !errors.Is(checks[index], errLateAnswer) {
 			return checks[index]
 		}
 		return uploadManifest(ctx, directories[index], fmt.Sprintf("%s?%s=%t", ManifestPath, ForceParameter, isForced), signed, keys)
@@ -106,38 +109,4 @@ func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed 
 		err = fmt.Errorf("manifest %d may or may not take effect: %w", manifest.GetLatestSerial(), err)
 	}
 	return results, err
-}
-
-// FetchPublished returns the newest manifest, with its policy, that more than half of the directories of
-// local report. One of keys must be the published manifest's root key or policy key.
-func FetchPublished(ctx context.Context, local *identity.Manifest, keys []ed25519.PrivateKey) ([]byte, error) {
-	directories, root := local.Directories, local.GetNetwork().RootKey
-	contents, manifests := make([][]byte, len(directories)), make([]*identity.Manifest, len(directories))
-	results, err := askMajority(ctx, len(directories), "sent their manifest", func(ctx context.Context, index int) error {
-		for _, key := range keys {
-			replica := NewReplica(directories[index], BuildOperatorAuthorization(key, directories[index].SigningKey), nil)
-			signed, err := replica.downloadManifest(ctx, 0)
-			if replica.Close(); err != nil {
-				return err
-			}
-			if manifest, err := identity.VerifyManifest(signed, root); err != nil || manifest.HasPolicy() {
-				contents[index], manifests[index] = signed, manifest
-				return err
-			}
-		}
-		return errors.New("the directory accepts neither the root key nor the policy key of the state directory")
-	})
-	if err != nil {
-		return nil, errors.Join(append([]error{err}, results...)...)
-	}
-	// The newest one descends from the most answers, even if a minority holds a conflicting change.
-	scores := make([]int, len(manifests))
-	for index, manifest := range manifests {
-		for _, other := range manifests {
-			if manifest != nil && other != nil && manifest.DescendsFrom(other.GetVersion()) {
-				scores[index]++
-			}
-		}
-	}
-	return contents[slices.Index(scores, slices.Max(scores))], nil
 }

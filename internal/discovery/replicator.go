@@ -45,13 +45,20 @@ func NewReplicator(key ed25519.PrivateKey, store *identity.ManifestStore, logger
 	}
 }
 
-// Confirmed is closed once the store has every change of at least half of the directories.
-// Publishing needs more than half, so the store then has every published change.
+// Confirmed is closed once the store has every change of more than half of the directories. Publishing needs as
+// many, so the store then has every published change, also if that has added or removed a directory.
 func (r *Replicator) Confirmed() <-chan struct{} { return r.confirmed }
 
 // IsIsolated reports whether no directory answers with the key that the manifest lists for it.
 func (r *Replicator) IsIsolated() bool {
 	return r.countDirectories(r.store.Get(), func(identity.Version) bool { return true }) == 0
+}
+
+// IsPolicyWithheld reports whether the manifest no longer lists this node, and most answering directories have a change that it lacks.
+func (r *Replicator) IsPolicyWithheld() bool {
+	manifest := r.store.Get()
+	return !manifest.IsOperatorKey(identity.GetPublicKey(r.key)) &&
+		2*r.countDirectories(manifest, manifest.DescendsFrom) < r.countDirectories(manifest, func(identity.Version) bool { return true })
 }
 
 // Run replicates until ctx ends.
@@ -80,21 +87,31 @@ func (r *Replicator) followDirectories(ctx context.Context, directories []identi
 func (r *Replicator) followDirectory(ctx context.Context, entry identity.DirectoryEntry) {
 	poll := repeatedCall{replica: NewReplica(entry, BuildOperatorAuthorization(r.key, entry.SigningKey), nil)}
 	defer poll.replica.Close()
+	var last exchange
 	for isFailing := false; ctx.Err() == nil; sleep(ctx, versionPollInterval) {
-		version, err := parseVersion(poll.send(ctx, http.MethodGet, VersionPath, nil))
-		if r.recordVersion(entry, version); err == nil {
-			err = r.reconcile(ctx, poll.replica, version)
-		}
-		if manifest := r.store.Get(); 2*r.countDirectories(manifest, manifest.DescendsFrom) >= max(len(manifest.Directories), 1) {
-			r.confirm()
-		}
+		err := r.pollDirectory(ctx, entry, &poll, &last)
 		if err != nil && !isFailing && ctx.Err() == nil {
 			r.logger.Warn("cannot exchange the manifest", "directory", entry.Name, "error", err)
 		}
-		if isFailing = err != nil; errors.Is(err, identity.ErrConflict) || errors.Is(err, identity.ErrOutdatedManifest) {
-			sleep(ctx, downloadWaitDuration) // The next download would be as useless.
-		}
+		isFailing = err != nil
 	}
+}
+
+// pollDirectory asks one directory for its version, and exchanges manifests with it if they differ.
+func (r *Replicator) pollDirectory(ctx context.Context, entry identity.DirectoryEntry, poll *repeatedCall, last *exchange) error {
+	version, err := parseVersion(poll.send(ctx, http.MethodGet, VersionPath, nil))
+	if r.recordVersion(entry, version); err == nil {
+		err = r.reconcile(ctx, poll.replica, version, last)
+	}
+	manifest := r.store.Get()
+	own := manifest.GetVersion()
+	if r.hasMajority(manifest, func(other identity.Version) bool { return other.Epoch == own.Epoch && manifest.DescendsFrom(other) }) {
+		r.store.SettleVersion(own)
+	}
+	if r.hasMajority(manifest, manifest.DescendsFrom) {
+		r.confirm()
+	}
+	return err
 }
 
 // recordVersion takes the zero version for a directory that did not answer or has no policy.
@@ -115,25 +132,44 @@ func (r *Replicator) countDirectories(manifest *identity.Manifest, isMatch func(
 	return count
 }
 
-// reconcile exchanges manifests with a directory that has reported version.
-func (r *Replicator) reconcile(ctx context.Context, replica *Replica, version identity.Version) error {
+func (r *Replicator) hasMajority(manifest *identity.Manifest, isMatch func(identity.Version) bool) bool {
+	return 2*r.countDirectories(manifest, isMatch) > len(manifest.Directories)
+}
+
+// exchangeInput holds the values that determine the result of a transfer to or from one directory.
+type exchangeInput struct {
+	own, reported, decided        identity.Version
+	ownRevision, reportedRevision uint64
+}
+
+// exchange is a completed transfer. A fork can last for days, and repeating the transfer would be useless.
+type exchange struct {
+	input      exchangeInput
+	err        error
+	expiryTime time.Time
+}
+
+// reconcile exchanges manifests with a directory that has reported version, unless that would repeat last. It updates last.
+func (r *Replicator) reconcile(ctx context.Context, replica *Replica, version identity.Version, last *exchange) (err error) {
 	manifest := r.store.Get()
-	own := manifest.GetVersion()
-	isMajority := 2*r.countDirectories(manifest, func(other identity.Version) bool { return other == version }) > len(manifest.Directories)
-	switch hasManifest := replica.revision.Load() <= manifest.GetRevision(); {
-	case hasManifest && !manifest.IsOperatorKey(identity.GetPublicKey(r.key)):
-		return nil // A removed node receives no policy.
-	case hasManifest && manifest.DescendsFrom(version):
-		if version == own {
-			return nil
-		}
-		_, err := replica.Call(ctx, http.MethodPut, ManifestPath+"?"+AsyncParameter, r.store.GetSigned())
-		return err
-	case isMajority:
-		return r.download(ctx, replica, manifest, version)
-	default:
-		return r.download(ctx, replica, manifest, identity.Version{})
+	input := exchangeInput{own: manifest.GetVersion(), reported: version, ownRevision: manifest.GetRevision(), reportedRevision: replica.revision.Load()}
+	if r.hasMajority(manifest, func(other identity.Version) bool { return other == version }) {
+		input.decided = version
 	}
+	if input == last.input && time.Now().Before(last.expiryTime) {
+		return last.err
+	}
+	*last = exchange{}
+	isDownload := input.reportedRevision > input.ownRevision || !manifest.DescendsFrom(version)
+	if isDownload {
+		err = r.download(ctx, replica, manifest, input.decided)
+	} else if version != input.own {
+		_, err = replica.Call(ctx, http.MethodPut, ManifestPath+"?"+AsyncParameter, r.store.GetSigned())
+	}
+	if errors.Is(err, identity.ErrConflict) || errors.Is(err, identity.ErrOutdatedManifest) || err == nil && isDownload && r.store.Get() == manifest {
+		*last = exchange{input, err, time.Now().Add(manifestPollInterval)}
+	}
+	return err
 }
 
 // download replaces outdated, unless a download from another directory does so first.

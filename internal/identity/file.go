@@ -6,12 +6,21 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 )
 
 // IsDiskUnwritable reports whether err is that of a full or read-only disk.
 func IsDiskUnwritable(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS)
+}
+
+// HasAnyFile reports whether directory has a file with one of names.
+func HasAnyFile(directory string, names ...string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		_, err := os.Stat(filepath.Join(directory, name))
+		return err == nil
+	})
 }
 
 // WriteFileAtomically replaces the file at path with data, readable only by its

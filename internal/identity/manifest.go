@@ -97,6 +97,16 @@ func (m *Manifest) IsOperatorKey(key ed25519.PublicKey) bool {
 	return key.Equal(m.RootKey) || key.Equal(m.PolicyKey) || m.FindGatewayIndex(key) >= 0 || m.FindDirectoryIndex(key) >= 0
 }
 
+// IsIssuingKey reports whether key is that of an issuer. It excludes the replaced root keys, which may have leaked.
+func (m *Manifest) IsIssuingKey(key ed25519.PublicKey) bool {
+	for index := range m.RootChain.Len() {
+		if root, _, _ := m.RootChain.getLink(index); key.Equal(root) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(m.Issuers, func(issuer Issuer) bool { return key.Equal(issuer.Key) })
+}
+
 // FindGatewayIndex returns the index of the gateway with signingKey, or -1.
 func (m *Manifest) FindGatewayIndex(signingKey ed25519.PublicKey) int {
 	return slices.IndexFunc(m.Gateways, func(entry GatewayEntry) bool { return signingKey.Equal(entry.SigningKey) })

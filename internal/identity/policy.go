@@ -15,6 +15,8 @@ type Policy struct {
 	Serial uint64 `json:"serial"`
 	// History holds the hashes of the preceding versions, oldest first.
 	History []byte `json:"history,omitempty"`
+	// Merged holds the versions of the forks whose revocations this policy or a predecessor has added, oldest first.
+	Merged []Version `json:"merged,omitempty"`
 	// ManifestDigest binds the policy to one manifest. Signing sets it.
 	ManifestDigest []byte `json:"manifest_digest"`
 	// RemovedGateways holds the signing keys of former gateways, which get their IDs back if they are added again.
@@ -45,6 +47,14 @@ func (r *Restrictions) Normalize() {
 	r.DeniedPorts = slices.Compact(slices.Sorted(slices.Values(r.DeniedPorts)))
 	r.BannedPrefixes, r.bannedRanges = sortPrefixes(r.BannedPrefixes)
 	r.DeniedPrefixes, r.deniedRanges = sortPrefixes(r.DeniedPrefixes)
+}
+
+// AddRestrictions adds the entries of other.
+func (r *Restrictions) AddRestrictions(other Restrictions) {
+	r.BannedRelays, r.BannedPrefixes = slices.Concat(r.BannedRelays, other.BannedRelays), slices.Concat(r.BannedPrefixes, other.BannedPrefixes)
+	r.DeniedDomains, r.DeniedPrefixes = slices.Concat(r.DeniedDomains, other.DeniedDomains), slices.Concat(r.DeniedPrefixes, other.DeniedPrefixes)
+	r.DeniedPorts = slices.Concat(r.DeniedPorts, other.DeniedPorts)
+	r.Normalize()
 }
 
 func sortPrefixes(prefixes []netip.Prefix) (sorted, disjoint []netip.Prefix) {

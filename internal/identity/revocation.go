@@ -50,6 +50,19 @@ func (l *RevocationList) Add(revocations ...Revocation) {
 	*l = merged
 }
 
+// Subtract returns the revocations of unexpired certificates for which other has none that is at least as wide.
+func (l RevocationList) Subtract(other RevocationList) (missing RevocationList) {
+	now := NewTimestamp(time.Now())
+	for _, r := range l {
+		found := other.Find(r.User)
+		isCovered := found.IssuedBefore >= r.IssuedBefore && (found.ExpiryTime == 0 || r.ExpiryTime != 0 && found.ExpiryTime >= r.ExpiryTime)
+		if !isCovered && (r.ExpiryTime == 0 || r.ExpiryTime > now) {
+			missing = append(missing, r)
+		}
+	}
+	return missing
+}
+
 // RemoveExpired removes the revocations whose certificates expired long before now.
 func (l *RevocationList) RemoveExpired(now time.Time) {
 	limit := NewTimestamp(now.Add(-revocationRetention))

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -17,11 +18,18 @@ const (
 	ManifestFileName = "manifest.json"
 	// OperatorLockFileName exists in the state directory in which the operator signs changes.
 	OperatorLockFileName = "network.lock"
+	// RootKeyFileName is the name of the key that signs the manifest.
+	RootKeyFileName = "root.key"
+	// PolicyKeyFileName is the name of the key that signs the policy.
+	PolicyKeyFileName = "policy.key"
+	// IssuerKeyFileName is the name of a key that signs invitations.
+	IssuerKeyFileName = "issuer.key"
 )
 
 type storedManifest struct {
-	manifest *Manifest
-	signed   []byte
+	manifest  *Manifest
+	signed    []byte
+	forkError error
 }
 
 // ManifestStore holds the newest manifest that a node has seen. It applies an update at once and writes it in
@@ -37,6 +45,8 @@ type ManifestStore struct {
 	mutex     sync.Mutex
 	network   Network
 	callbacks []func(*Manifest)
+	// node is nil on senders and relays.
+	node *nodePolicy
 }
 
 func newManifestStore(network Network, manifest *Manifest) *ManifestStore {
@@ -55,7 +65,7 @@ func (n Network) OpenStore(path string) (*ManifestStore, error) {
 	if err := store.loadFile(path); err != nil {
 		return nil, fmt.Errorf("stored manifest %s: %w", path, err)
 	}
-	if _, err := os.Stat(filepath.Join(filepath.Dir(path), OperatorLockFileName)); err == nil {
+	if directory := filepath.Dir(path); HasAnyFile(directory, OperatorLockFileName) && HasAnyFile(directory, RootKeyFileName, PolicyKeyFileName, IssuerKeyFileName) {
 		// The file may hold unpublished revocations.
 		store.writeError = fmt.Errorf("%s belongs to `lirra network`, so this node does not update it: give the node its own state directory", path)
 	} else {
@@ -94,6 +104,16 @@ func OpenManifestStore(path string, root ed25519.PublicKey) (*ManifestStore, err
 func NewStaticManifestStore(manifest *Manifest) *ManifestStore {
 	return newManifestStore(Network{}, manifest)
 }
+
+// SetNodeKey makes the store that of the gateway or directory with key, which keeps its revocations in a fork. Call it before any update.
+func (s *ManifestStore) SetNodeKey(key ed25519.PublicKey) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.node = newNodePolicy(key, *s.current.Load())
+}
+
+// GetForkError describes a fork that the operator must end, or returns nil.
+func (s *ManifestStore) GetForkError() error { return s.current.Load().forkError }
 
 // Get returns the current manifest, or nil.
 func (s *ManifestStore) Get() *Manifest { return s.current.Load().manifest }
@@ -150,20 +170,27 @@ func (s *ManifestStore) getTrustedNetwork() Network {
 func (s *ManifestStore) Update(signed []byte) error { return s.Overrule(signed, Version{}) }
 
 // Overrule is Update, except that a manifest with the version decided also replaces one that it conflicts with.
+// A version is decided if more than half of the directories hold it, or if `publish --force` sends it.
 func (s *ManifestStore) Overrule(signed []byte, decided Version) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	trusted := s.getTrustedNetwork()
 	next, err := VerifyManifest(signed, trusted.RootKey)
-	if err == nil {
-		err = next.RootChain.checkPrefix(trusted.ChainPrefix)
-	}
 	if err != nil {
 		return err
 	}
-	if current := s.Get(); current != nil {
+	update, current := storedManifest{manifest: next, signed: signed}, s.Get()
+	isDecided := next.HasPolicy() && next.GetVersion() == decided
+	if err = next.RootChain.checkPrefix(trusted.ChainPrefix); current != nil && s.node != nil {
+		return s.updateNode(update, isDecided, cmp.Or(err, s.node.checkUpdate(next, isDecided)))
+	} else if err != nil {
+		return err
+	}
+	if s.node != nil {
+		s.node = newNodePolicy(s.node.key, update)
+	} else if current != nil {
 		switch err := current.checkSuccessor(next); {
-		case errors.Is(err, ErrConflict) && next.GetVersion() == decided:
+		case errors.Is(err, ErrConflict) && isDecided:
 		case err != nil:
 			return err
 		case next.GetRevision() > current.GetRevision() && !next.HasPolicy():
@@ -176,9 +203,44 @@ func (s *ManifestStore) Overrule(signed []byte, decided Version) error {
 		}
 	}
 	s.scheduleWrite(signed)
-	s.current.Store(&storedManifest{next, signed})
-	for _, callback := range s.callbacks {
-		callback(next)
-	}
+	s.setCurrent(update)
 	return nil
+}
+
+// updateNode applies the result of nodePolicy.checkUpdate, and returns that of Overrule.
+func (s *ManifestStore) updateNode(update storedManifest, isDecided bool, refusal error) error {
+	switch {
+	case errors.Is(refusal, errUnchanged):
+		return nil
+	case refusal == nil:
+		s.node.acceptUpdate(update, isDecided)
+		s.applyNodePolicy()
+	case s.node.recordRefusal(update.manifest, refusal, isDecided):
+		s.applyNodePolicy()
+	}
+	return refusal
+}
+
+// SettleVersion records that more than half of the directories hold version, or predecessors with its keys.
+// It has no effect unless version is the current one.
+func (s *ManifestStore) SettleVersion(version Version) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.node != nil && s.Get().GetVersion() == version && s.node.settleEpoch(version.Epoch) {
+		s.applyNodePolicy()
+	}
+}
+
+func (s *ManifestStore) applyNodePolicy() {
+	if signed := s.node.takeWrite(); signed != nil {
+		s.scheduleWrite(signed)
+	}
+	s.setCurrent(s.node.buildEnforced(s.path))
+}
+
+func (s *ManifestStore) setCurrent(current storedManifest) {
+	s.current.Store(&current)
+	for _, callback := range s.callbacks {
+		callback(current.manifest)
+	}
 }

@@ -11,8 +11,10 @@ import (
 
 const (
 	versionHashSize = 8
-	// maxHistoryLength bounds the predecessors that a policy names. Older ones are judged by their serial alone.
+	// maxHistoryLength bounds the predecessors that a policy names. An older one counts as a fork.
 	maxHistoryLength = 1 << 14
+	// maxMergedCount bounds Policy.Merged.
+	maxMergedCount = 256
 )
 
 var (
@@ -59,14 +61,50 @@ func computeVersionHash(policyContent []byte) uint64 {
 }
 
 // DescendsFrom reports whether version is that of the manifest or of one of its predecessors.
+// Format 1 has no hashes, so each of its lower serials counts as a predecessor.
 func (m *Manifest) DescendsFrom(version Version) bool {
 	own, history := m.GetVersion(), m.Policy.History
+	if m.HasPolicy() && version.Epoch <= own.Epoch && slices.Contains(m.Policy.Merged, version) {
+		return true
+	}
 	if version.Serial >= own.Serial || version.Epoch > own.Epoch {
 		return version == own
 	}
 	distance := own.Serial - version.Serial
-	return distance > uint64(len(history)/versionHashSize) ||
-		binary.BigEndian.Uint64(history[len(history)-int(distance)*versionHashSize:]) == version.Hash
+	if distance > uint64(len(history)/versionHashSize) {
+		return version.Hash == 0
+	}
+	return binary.BigEndian.Uint64(history[len(history)-int(distance)*versionHashSize:]) == version.Hash
+}
+
+// Succeeds reports whether the manifest descends from other and has no lower revision.
+func (m *Manifest) Succeeds(other *Manifest) bool {
+	return m.GetRevision() >= other.GetRevision() && m.DescendsFrom(other.GetVersion())
+}
+
+// HasRevocationsOf reports whether the manifest revokes every unexpired certificate that other revokes.
+func (m *Manifest) HasRevocationsOf(other *Manifest) bool {
+	return len(other.ListRevocations().Subtract(m.ListRevocations())) == 0
+}
+
+// HasChangesOf reports whether the manifest succeeds other and has its revocations.
+func (m *Manifest) HasChangesOf(other *Manifest) bool {
+	return m.Succeeds(other) && m.HasRevocationsOf(other)
+}
+
+// Extends is HasChangesOf, but false if other is a merged fork, of whose changes only the revocations are certain.
+func (m *Manifest) Extends(other *Manifest) bool {
+	return m.HasChangesOf(other) && !slices.Contains(m.Policy.Merged, other.GetVersion())
+}
+
+// MergeFork adds the revocations of fork, and makes the policy descend from it.
+func (p *Policy) MergeFork(fork *Manifest) {
+	p.Revocations.Add(fork.ListRevocations()...)
+	for _, version := range append(slices.Clip(fork.Policy.Merged), fork.GetVersion()) {
+		if !slices.Contains(p.Merged, version) {
+			p.Merged = append(slices.Clip(p.Merged[max(len(p.Merged)+1-maxMergedCount, 0):]), version)
+		}
+	}
 }
 
 // checkSuccessor fails unless next may replace the manifest.
@@ -78,6 +116,10 @@ func (m *Manifest) checkSuccessor(next *Manifest) error {
 	case !m.HasPolicy() || next.getEpoch() < m.getEpoch() || !next.HasPolicy() || m.DescendsFrom(next.GetVersion()):
 		cause = ErrOutdatedManifest
 	}
+	return m.describeRefusal(cause, next)
+}
+
+func (m *Manifest) describeRefusal(cause error, next *Manifest) error {
 	return fmt.Errorf("%w: serial %d, stored %d", cause, next.GetLatestSerial(), m.GetLatestSerial())
 }
 

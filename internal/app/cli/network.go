@@ -37,26 +37,37 @@ with 'publish'. That needs no key, so the state directory can stay offline.`,
 	return command
 }
 
-// newCommand returns a command that runs action while the state directory is locked.
+// newCommand returns a command whose action only reads the state directory, and so takes no lock.
 func (n *networkCommands) newCommand(usage, summary string, checkArguments cobra.PositionalArgs, action networkAction) *cobra.Command {
 	return &cobra.Command{Use: usage, Short: summary, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
-		network, err := operator.OpenNetwork(n.stateDirectory)
+		network, err := operator.ReadNetwork(n.stateDirectory)
 		if err != nil {
 			return err
 		}
-		defer network.Close()
 		return action(command, network, arguments)
 	}}
 }
 
-// newEditCommand is newCommand for an action that signs a change.
+// editNetwork runs edit while the state directory is locked, and returns the closed network. edit must not read
+// input or write output: the other end of a pipe may be a pager, or a command that waits for the lock.
+func (n *networkCommands) editNetwork(edit func(*operator.Network) error) (*operator.Network, error) {
+	network, err := operator.OpenNetwork(n.stateDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer network.Close()
+	return network, edit(network)
+}
+
+// newEditCommand returns a command that signs a change through editNetwork. Its PreRunE may read input.
 func (n *networkCommands) newEditCommand(usage, summary string, checkArguments cobra.PositionalArgs, edit networkAction) *cobra.Command {
-	return n.newCommand(usage, summary, checkArguments, func(command *cobra.Command, network *operator.Network, arguments []string) error {
-		if err := edit(command, network, arguments); err != nil {
+	return &cobra.Command{Use: usage, Short: summary, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
+		network, err := n.editNetwork(func(network *operator.Network) error { return edit(command, network, arguments) })
+		if err != nil {
 			return err
 		}
 		return writeChangeNotice(command.OutOrStdout(), network)
-	})
+	}}
 }
 
 func writeChangeNotice(output io.Writer, network *operator.Network) error {

@@ -39,15 +39,16 @@ func (n *networkCommands) newKeyCommands() []*cobra.Command {
 }
 
 func (n *networkCommands) newRotateRootCommand() *cobra.Command {
-	var path string
+	var path, issuerName string
 	command := n.newEditCommand("rotate-root", "Replace the root key with its successor, and replace the policy key", cobra.NoArgs,
-		func(command *cobra.Command, network *operator.Network, _ []string) error {
-			issuerName, err := network.RotateRoot(cmp.Or(path, filepath.Join(n.stateDirectory, operator.SuccessorKeyFileName)))
-			if err == nil {
-				_, err = fmt.Fprintf(command.OutOrStdout(), "The previous root key's invitations stay valid until 'lirra network remove-issuer %s'.\n%s\n", issuerName, successorAdvice)
-			}
+		func(_ *cobra.Command, network *operator.Network, _ []string) (err error) {
+			issuerName, err = network.RotateRoot(cmp.Or(path, filepath.Join(n.stateDirectory, operator.SuccessorKeyFileName)))
 			return err
 		})
+	command.PostRunE = func(command *cobra.Command, _ []string) error {
+		_, err := fmt.Fprintf(command.OutOrStdout(), "The previous root key's invitations stay valid until 'lirra network remove-issuer %s'.\n%s\n", issuerName, successorAdvice)
+		return err
+	}
 	command.Flags().StringVar(&path, "next-key", "", "`FILE` with the successor (default: "+operator.SuccessorKeyFileName+" in the state directory)")
 	return command
 }

@@ -31,19 +31,20 @@ func (n *networkCommands) newPolicyCommands() []*cobra.Command {
 }
 
 func (n *networkCommands) newRestrictionCommand(name, summary, entryName string, parse func(*identity.Restrictions, string) error, removes bool) *cobra.Command {
+	var entries identity.Restrictions
 	command := n.newEditCommand(name+" {ENTRY... | --from-file FILE}", summary+", by "+entryName, checkEntryArguments,
-		func(command *cobra.Command, network *operator.Network, arguments []string) error {
-			var entries identity.Restrictions
-			if _, err := readEntries(command, arguments, func(entry string) error {
-				if len(arguments) == 0 && strings.HasPrefix(entry, "#") {
-					return nil
-				}
-				return parse(&entries, commentPattern.ReplaceAllString(entry, ""))
-			}); err != nil {
-				return err
-			}
+		func(_ *cobra.Command, network *operator.Network, _ []string) error {
 			return network.EditRestrictions(entries, removes)
 		})
+	command.PreRunE = func(command *cobra.Command, arguments []string) error {
+		_, err := readEntries(command, arguments, func(entry string) error {
+			if len(arguments) == 0 && strings.HasPrefix(entry, "#") {
+				return nil
+			}
+			return parse(&entries, commentPattern.ReplaceAllString(entry, ""))
+		})
+		return err
+	}
 	addEntryFileFlag(command, entryName)
 	return command
 }

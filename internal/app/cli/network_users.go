@@ -55,14 +55,18 @@ func parseExpiry(text string) (time.Time, error) {
 
 func (n *networkCommands) newInviteCommand() *cobra.Command {
 	var options operator.InviteOptions
-	command := n.newCommand("invite {NAME | --from-file FILE}", "Print a secret invitation for each new user; it works without 'publish'", checkUserArguments,
-		func(command *cobra.Command, network *operator.Network, arguments []string) error {
+	command := &cobra.Command{
+		Use: "invite {NAME | --from-file FILE}", Short: "Print a secret invitation for each new user; it works without 'publish'", Args: checkUserArguments,
+		RunE: func(command *cobra.Command, arguments []string) error {
 			names, err := readEntries(command, arguments, operator.ValidateName)
 			if err != nil {
 				return err
 			}
-			previous := network.GetManifest()
-			invitations, err := network.InviteUsers(names, options)
+			var invitations []string
+			network, err := n.editNetwork(func(network *operator.Network) (err error) {
+				invitations, err = network.InviteUsers(names, options)
+				return err
+			})
 			if err != nil {
 				return err
 			}
@@ -76,11 +80,12 @@ func (n *networkCommands) newInviteCommand() *cobra.Command {
 			if err := csv.NewWriter(command.OutOrStdout()).WriteAll(rows); err != nil {
 				return fmt.Errorf("the users are recorded, but their invitations are lost; repeat the command with --reissue: %w", err)
 			}
-			if network.GetManifest() != previous {
+			if options.Reissues {
 				return writeChangeNotice(command.ErrOrStderr(), network)
 			}
 			return nil
-		})
+		},
+	}
 	command.Long = command.Short + ".\nWith --from-file it prints each name and invitation as a CSV row, and invites all of the users or none."
 	addEntryFileFlag(command, "name")
 	command.Flags().Var(config.NewValue(&options.ExpiryTime, "WHEN", "", parseExpiry), "expires", "a duration such as 30d, or a UTC date (default: never)")
@@ -110,22 +115,27 @@ func findUsers(network *operator.Network, entries []string, takesIDs bool) ([][]
 
 func (n *networkCommands) newRevokeCommand() *cobra.Command {
 	var takesIDs bool
+	var entries []string
+	var invalidCount int
 	command := n.newEditCommand("revoke {NAME | --from-file FILE}", "Revoke the invitations of all named users, or of none", checkUserArguments,
-		func(command *cobra.Command, network *operator.Network, arguments []string) error {
-			entries, err := readEntries(command, arguments, operator.ValidateName)
-			if err != nil {
-				return err
-			}
+		func(_ *cobra.Command, network *operator.Network, _ []string) error {
 			groups, err := findUsers(network, entries, takesIDs)
-			if err != nil {
-				return err
-			}
-			invalidCount, err := network.RevokeUsers(groups)
-			if err == nil && invalidCount > 0 && !takesIDs {
-				command.PrintErrf("%d of %d users had no valid invitation on record. Any later one from the same key is now revoked too.\n", invalidCount, len(groups))
+			if err == nil {
+				invalidCount, err = network.RevokeUsers(groups)
 			}
 			return err
 		})
+	command.PreRunE = func(command *cobra.Command, arguments []string) (err error) {
+		entries, err = readEntries(command, arguments, operator.ValidateName)
+		return err
+	}
+	command.PostRun = func(command *cobra.Command, _ []string) {
+		if takesIDs {
+			command.PrintErrln("Another machine must run 'lirra network pull' before it invites one of these users again within two days.")
+		} else if invalidCount > 0 {
+			command.PrintErrf("%d of %d users had no valid invitation on record. Any later one from the same key is now revoked too.\n", invalidCount, len(entries))
+		}
+	}
 	addEntryFileFlag(command, "name")
 	addUserIDFlag(command, &takesIDs)
 	return command

@@ -48,6 +48,7 @@ func (c *DirectoryConfig) StartService(ctx context.Context, node lifecycle.NodeC
 				status.NotReadyReason = "the manifest no longer lists this directory's key"
 			}
 			status.AddWarning(self.store.GetStorageError())
+			status.AddWarning(self.store.GetForkError())
 			for _, id := range snapshot.DuplicateGateways {
 				status.AddWarning(fmt.Errorf("two processes use the key of the gateway with ID %d", id))
 			}

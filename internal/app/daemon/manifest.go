@@ -44,11 +44,11 @@ func (s ManifestSource) loadIdentity(ctx context.Context, role lifecycle.Role, n
 	if err != nil {
 		return nil, err
 	}
-	store, bootstrap, err := s.openStore(stateDirectory)
+	signingKey := identity.GetPublicKey(key.Signing)
+	store, bootstrap, err := s.openStore(stateDirectory, signingKey)
 	if err != nil {
 		return nil, err
 	}
-	signingKey := identity.GetPublicKey(key.Signing)
 	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: bootstrap, OperatorKey: key.Signing}
 	var fetchError error
 	if store.Get() == nil || findEntry(store.Get(), signingKey) < 0 {
@@ -86,7 +86,7 @@ func (o *operatorIdentity) addBackgroundTasks(run func(ctx context.Context) erro
 	}
 }
 
-func (s ManifestSource) openStore(stateDirectory string) (*identity.ManifestStore, []identity.DirectoryEntry, error) {
+func (s ManifestSource) openStore(stateDirectory string, signingKey ed25519.PublicKey) (*identity.ManifestStore, []identity.DirectoryEntry, error) {
 	var network identity.Network
 	if s.Network != "" {
 		var err error
@@ -98,6 +98,7 @@ func (s ManifestSource) openStore(stateDirectory string) (*identity.ManifestStor
 	if err != nil {
 		return nil, nil, err
 	}
+	store.SetNodeKey(signingKey)
 	if s.ManifestPath != "" {
 		signed, err := os.ReadFile(s.ManifestPath)
 		if err == nil {

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
 )
 
 // maxClockSkew is how far the clock that dated an unrecorded invitation may have been ahead of this machine's.
@@ -25,7 +26,7 @@ const maxClockSkew = 48 * time.Hour
 type InviteOptions struct {
 	// ExpiryTime is zero for invitations that never expire.
 	ExpiryTime time.Time
-	// Reissues permits names that have a valid invitation, and revokes it.
+	// Reissues permits names that have a valid invitation, and revokes it, also if its record is lost.
 	Reissues bool
 }
 
@@ -70,11 +71,13 @@ func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, 
 		} else if len(valid) > 0 && !options.Reissues {
 			return nil, fmt.Errorf("user %q already has an invitation: replace it with --reissue, or select another name", name)
 		}
-		c, replaced := prepareCertificate(key, name), buildRevocations(valid, now)
+		c := prepareCertificate(key, name)
 		// The certificate must be newer than every revocation of the user, even if a clock was ahead.
 		c.IssueTime, c.ExpiryTime = max(identity.NewTimestamp(now), n.manifest.Policy.Revocations.Find(c.User).IssuedBefore), identity.NewTimestamp(options.ExpiryTime)
-		for _, revocation := range replaced {
-			c.IssueTime = max(c.IssueTime, revocation.IssuedBefore)
+		var replaced identity.RevocationList
+		if options.Reissues {
+			replaced.Add(buildRevocations(append(n.listUnrecorded(groups[normalized], valid, c.User), valid...), now)...)
+			c.IssueTime = max(c.IssueTime, replaced.Find(c.User).IssuedBefore)
 		}
 		isListed[normalized], certificates[index], revocations = true, c, append(revocations, replaced...)
 		users = append(users, User{name, c.User, c.IssueTime.Time(), c.ExpiryTime.Time(), c.Issuer})
@@ -125,6 +128,30 @@ func (n *Network) selectValid(users []User, now time.Time) []User {
 	return slices.DeleteFunc(slices.Clone(users), func(user User) bool { return user.Check(n.manifest, now) != nil })
 }
 
+// listUnrecorded returns the invitations that a restored backup may lack: one, of unknown expiry,
+// for each ID of records and for each of derivedIDs, unless valid has that ID.
+func (n *Network) listUnrecorded(records, valid []User, derivedIDs ...wire.UserID) (unrecorded []User) {
+	for _, user := range records {
+		derivedIDs = append(derivedIDs, user.ID)
+	}
+	for _, id := range derivedIDs {
+		if !slices.ContainsFunc(valid, func(user User) bool { return user.ID == id }) {
+			// An invitation is never older than the revocation before it, even if a clock was ahead.
+			unrecorded = append(unrecorded, User{ID: id, IssueTime: n.manifest.Policy.Revocations.Find(id).IssuedBefore.Time()})
+		}
+	}
+	return unrecorded
+}
+
+// widenRevocation returns own, which was signed without knowledge of published, so that it also covers an invitation
+// that follows published. That can be the earlier revocation although its date is later: see maxClockSkew.
+func widenRevocation(own, published identity.Revocation) identity.Revocation {
+	if lead := published.IssuedBefore.Time().Sub(own.IssuedBefore.Time()); lead > 0 && lead <= 2*maxClockSkew {
+		own.IssuedBefore, own.ExpiryTime = published.IssuedBefore.GetSuccessor(), 0
+	}
+	return own
+}
+
 func buildRevocations(users []User, now time.Time) (revocations []identity.Revocation) {
 	for _, user := range users {
 		issuedBefore := max(identity.NewTimestamp(now), identity.NewTimestamp(user.IssueTime)).GetSuccessor()
@@ -147,15 +174,11 @@ func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 		}
 		// The operator means an invitation whose record is lost, so its expiry is unknown.
 		invalidCount++
-		unrecorded := []User{{ID: latest.ID}}
+		var derivedIDs []wire.UserID
 		if keyError == nil && latest.Name != "" {
-			unrecorded = append(unrecorded, User{ID: prepareCertificate(key, latest.Name).User})
+			derivedIDs = append(derivedIDs, prepareCertificate(key, latest.Name).User)
 		}
-		for index, user := range unrecorded {
-			// An invitation is never older than the revocation before it, even if a clock was ahead.
-			unrecorded[index].IssueTime = n.manifest.Policy.Revocations.Find(user.ID).IssuedBefore.Time()
-		}
-		revocations = append(revocations, buildRevocations(unrecorded, now.Add(maxClockSkew))...)
+		revocations = append(revocations, buildRevocations(n.listUnrecorded(users, nil, derivedIDs...), now.Add(maxClockSkew))...)
 	}
 	return invalidCount, n.updatePolicy(func(policy *identity.Policy) error {
 		policy.Revocations.Add(revocations...)

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -18,10 +19,10 @@ import (
 
 // The names of the keys in the operator's state directory.
 const (
-	RootKeyFileName      = "root.key"
+	RootKeyFileName      = identity.RootKeyFileName
 	SuccessorKeyFileName = "next-root.key"
-	PolicyKeyFileName    = "policy.key"
-	issuerKeyFileName    = "issuer.key"
+	PolicyKeyFileName    = identity.PolicyKeyFileName
+	issuerKeyFileName    = identity.IssuerKeyFileName
 )
 
 // A replacement key has newSuffix until the manifest names it, and its predecessor then gets oldSuffix.
@@ -67,11 +68,30 @@ func (n *Network) loadKey(role keyRole, manifest *identity.Manifest) (_ ed25519.
 	return key.Signing, err
 }
 
-// ListSigningKeys returns the root keys and policy keys in directory, including replaced ones.
+func (n *Network) hasKeys(roles ...keyRole) bool {
+	return !slices.ContainsFunc(roles, func(role keyRole) bool {
+		_, err := n.loadKey(role, n.manifest)
+		return err != nil
+	})
+}
+
+// ListOutdatedKeyFiles returns the names of the key files that the manifest does not name.
+func (n *Network) ListOutdatedKeyFiles() (names []string) {
+	for _, role := range []keyRole{rootRole, successorRole, policyRole, issuerRole} {
+		if identity.HasAnyFile(n.directory, role.fileName) && !n.hasKeys(role) {
+			names = append(names, role.fileName)
+		}
+	}
+	return names
+}
+
+// ListSigningKeys returns the root keys, policy keys and issuing key in directory, including replaced ones.
 func ListSigningKeys(directory string) (keys []ed25519.PrivateKey) {
-	for _, name := range []string{PolicyKeyFileName, RootKeyFileName, PolicyKeyFileName + oldSuffix, RootKeyFileName + oldSuffix} {
-		if key, err := identity.LoadNodeKey(filepath.Join(directory, name)); err == nil {
-			keys = append(keys, key.Signing)
+	for _, suffix := range []string{"", oldSuffix, newSuffix} {
+		for _, name := range []string{PolicyKeyFileName, RootKeyFileName, issuerKeyFileName} {
+			if key, err := identity.LoadNodeKey(filepath.Join(directory, name+suffix)); err == nil {
+				keys = append(keys, key.Signing)
+			}
 		}
 	}
 	return keys
@@ -151,7 +171,18 @@ func (n *Network) RotateRoot(successorPath string) (issuerName string, err error
 	})
 }
 
-// copyKeys repeats the rotations of rotated in manifest. A node that has seen a root chain refuses every other one.
+// repeatRotation gives manifest keys that outrank both its own and those of the local manifest.
+// A node that has seen a root chain refuses every other one, so the local chain is used only if it extends that of manifest.
+func (n *Network) repeatRotation(manifest *identity.Manifest) error {
+	local := n.manifest
+	if bytes.HasPrefix(local.RootChain, manifest.RootChain) && (local.RootChain.Len() > manifest.RootChain.Len() || local.PolicyKeyIndex >= manifest.PolicyKeyIndex) {
+		copyKeys(manifest, local)
+		return nil
+	}
+	return n.replacePolicyKey(manifest)
+}
+
+// copyKeys repeats the rotations of rotated in manifest.
 func copyKeys(manifest, rotated *identity.Manifest) {
 	for _, issuer := range rotated.Issuers {
 		if number, err := strconv.Atoi(strings.TrimPrefix(issuer.Name, retiredRootPrefix)); err == nil && strings.HasPrefix(issuer.Name, retiredRootPrefix) && number >= manifest.RootChain.Len() {
@@ -164,14 +195,16 @@ func copyKeys(manifest, rotated *identity.Manifest) {
 
 // RotatePolicyKey replaces the policy key. It does not need the previous one.
 func (n *Network) RotatePolicyKey() error {
-	return n.UpdateManifest(func(manifest *identity.Manifest) (err error) {
-		if manifest.PolicyKeyIndex == math.MaxUint16 {
-			return errors.New("this root key has no further policy key: run `lirra network rotate-root`")
-		}
-		manifest.PolicyKeyIndex++
-		manifest.PolicyKey, err = n.generateKey(policyRole)
-		return err
-	})
+	return n.UpdateManifest(n.replacePolicyKey)
+}
+
+func (n *Network) replacePolicyKey(manifest *identity.Manifest) (err error) {
+	if manifest.PolicyKeyIndex == math.MaxUint16 {
+		return errors.New("this root key has no further policy key: run `lirra network rotate-root`")
+	}
+	manifest.PolicyKeyIndex++
+	manifest.PolicyKey, err = n.generateKey(policyRole)
+	return err
 }
 
 // LoadOrCreateIssuerKey returns the public key string of the issuing key in directory, which need not hold a network.

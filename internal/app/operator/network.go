@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -17,20 +16,21 @@ import (
 	"lirra.example/lirra/internal/identity"
 )
 
-const (
-	// ReplacedManifestFileName keeps a manifest whose unpublished changes Import has discarded.
-	ReplacedManifestFileName = "manifest.replaced.json"
-	// Expired revocations are removed only above minPrunedCount, half of what a manifest
-	// holds, because one signature with a clock that is ahead would remove valid ones.
-	minPrunedCount = 300_000
-)
+// Expired revocations are removed only above minPrunedCount, half of what a manifest
+// holds, because one signature with a clock that is ahead would remove valid ones.
+const minPrunedCount = 300_000
+
+// signedManifest is a verified manifest with its encoding.
+type signedManifest struct {
+	manifest *identity.Manifest
+	signed   []byte
+}
 
 // Network is the operator's state directory, locked until Close. Each change needs only its own keys to be there.
 type Network struct {
 	directory string
 	lock      *flock.Flock
-	manifest  *identity.Manifest
-	signed    []byte
+	signedManifest
 }
 
 // CreateNetwork creates the keys and an empty manifest in directory. It replaces no key and no manifest.
@@ -54,10 +54,22 @@ func CreateNetwork(directory string) (*Network, error) {
 	})
 }
 
+// ReadNetwork returns the network in directory without its lock. The result needs no Close, and must not be changed.
+func ReadNetwork(directory string) (*Network, error) {
+	if err := checkManifestExists(directory); err != nil {
+		return nil, err
+	}
+	manifest, signed, err := ReadManifest(filepath.Join(directory, identity.ManifestFileName))
+	if err != nil {
+		return nil, err
+	}
+	return &Network{directory: directory, signedManifest: signedManifest{manifest, signed}}, nil
+}
+
 // OpenNetwork opens the network in directory. It waits while another process has it open.
 func OpenNetwork(directory string) (*Network, error) {
-	if _, err := os.Stat(filepath.Join(directory, identity.ManifestFileName)); errors.Is(err, fs.ErrNotExist) {
-		return nil, cmp.Or(checkLostManifest(directory), fmt.Errorf("state directory %s holds no network: run `lirra network init`, or set --state-dir", directory))
+	if err := checkManifestExists(directory); err != nil {
+		return nil, err
 	}
 	return lockNetwork(directory, func(n *Network) (err error) {
 		if n.manifest, n.signed, err = ReadManifest(n.GetManifestPath()); err != nil {
@@ -67,13 +79,18 @@ func OpenNetwork(directory string) (*Network, error) {
 	})
 }
 
+func checkManifestExists(directory string) error {
+	if _, err := os.Stat(filepath.Join(directory, identity.ManifestFileName)); errors.Is(err, fs.ErrNotExist) {
+		return cmp.Or(checkLostManifest(directory), fmt.Errorf("state directory %s holds no network: run `lirra network init`, or set --state-dir", directory))
+	}
+	return nil
+}
+
 // checkLostManifest fails if directory, which has no manifest, has a file that is created only after one.
 func checkLostManifest(directory string) error {
-	for _, name := range []string{PolicyKeyFileName, SuccessorKeyFileName, usersFileName} {
-		if _, err := os.Stat(filepath.Join(directory, name)); err == nil {
-			return fmt.Errorf("state directory %s has a network's %s but no %s: copy that file from the state directory of a directory or gateway, and run `lirra network pull`",
-				directory, name, identity.ManifestFileName)
-		}
+	if identity.HasAnyFile(directory, PolicyKeyFileName, SuccessorKeyFileName, usersFileName) {
+		return fmt.Errorf("state directory %s has a network's keys or users but no %s: copy that file from the state directory of a directory or gateway, and run `lirra network pull`",
+			directory, identity.ManifestFileName)
 	}
 	return nil
 }
@@ -118,7 +135,11 @@ var errNoPolicy = errors.New("the manifest lacks its policy, as a sender's or re
 // UpdateManifest passes a copy of the manifest with the next serial to edit, and signs and stores the result.
 // It needs the root key and the policy key. It converts a manifest of format 1.
 func (n *Network) UpdateManifest(edit func(*identity.Manifest) error) error {
-	next := n.manifest.BuildSuccessor()
+	return n.commitManifestChange(n.manifest, edit)
+}
+
+func (n *Network) commitManifestChange(parent *identity.Manifest, edit func(*identity.Manifest) error) error {
+	next := parent.BuildSuccessor()
 	next.Serial = next.Policy.Serial
 	if err := edit(&next); err != nil {
 		return err
@@ -134,23 +155,28 @@ func (n *Network) UpdateManifest(edit func(*identity.Manifest) error) error {
 	if err != nil {
 		return err
 	}
-	return n.commitPolicy(&next, signed)
+	return n.commitPolicy(parent, &next, signed)
 }
 
 // updatePolicy is UpdateManifest for a change that needs only the policy key.
 func (n *Network) updatePolicy(edit func(*identity.Policy) error) error {
-	if n.manifest.RootChain == nil {
-		return n.UpdateManifest(func(manifest *identity.Manifest) error { return edit(&manifest.Policy) })
+	return n.commitPolicyChange(n.signedManifest, edit)
+}
+
+func (n *Network) commitPolicyChange(parent signedManifest, edit func(*identity.Policy) error) error {
+	if parent.manifest.RootChain == nil {
+		return n.commitManifestChange(parent.manifest, func(manifest *identity.Manifest) error { return edit(&manifest.Policy) })
 	}
-	next := n.manifest.BuildSuccessor()
+	next := parent.manifest.BuildSuccessor()
 	if err := edit(&next.Policy); err != nil {
 		return err
 	}
-	return n.commitPolicy(&next, n.signed)
+	return n.commitPolicy(parent.manifest, &next, parent.signed)
 }
 
-func (n *Network) commitPolicy(next *identity.Manifest, signedManifest []byte) error {
-	if !n.manifest.HasPolicy() {
+// commitPolicy signs the policy of next, whose manifest envelope holds, and stores both.
+func (n *Network) commitPolicy(parent, next *identity.Manifest, envelope []byte) error {
+	if !parent.HasPolicy() {
 		return fmt.Errorf("%s: %w", n.GetManifestPath(), errNoPolicy)
 	}
 	key, err := n.loadKey(policyRole, next)
@@ -160,65 +186,27 @@ func (n *Network) commitPolicy(next *identity.Manifest, signedManifest []byte) e
 	if len(next.Policy.Revocations) > minPrunedCount {
 		next.Policy.Revocations.RemoveExpired(time.Now())
 	}
-	signed, err := identity.SignPolicy(signedManifest, next.Policy, key)
+	signed, err := identity.SignPolicy(envelope, next.Policy, key)
 	if err != nil {
 		return err
 	}
-	return n.storeManifest(signed)
+	decoded, err := identity.VerifyManifest(signed, nil)
+	if err != nil {
+		return err
+	} else if !decoded.HasRevocationsOf(parent) {
+		return fmt.Errorf("policy %d lacks a revocation of its predecessor", next.Policy.Serial)
+	}
+	if err := n.recordChange(parent, decoded); err != nil {
+		return err
+	}
+	return n.storeManifest(signedManifest{decoded, signed})
 }
 
 // storeManifest is the one write that commits a change.
-func (n *Network) storeManifest(signed []byte) error {
-	manifest, err := identity.VerifyManifest(signed, nil)
-	if err == nil {
-		err = identity.WriteFileAtomically(n.GetManifestPath(), signed)
-	}
-	if err != nil {
+func (n *Network) storeManifest(next signedManifest) error {
+	if err := identity.WriteFileAtomically(n.GetManifestPath(), next.signed); err != nil {
 		return err
 	}
-	n.manifest, n.signed = manifest, signed
+	n.signedManifest = next
 	return n.promoteKeyFiles()
-}
-
-// Import replaces the manifest with signed, unless it already has all changes of signed. If both have
-// changes of their own, it signs the local revocations and key rotations again, discards the other local changes and returns true.
-func (n *Network) Import(signed []byte) (hasDiverged bool, err error) {
-	local := n.manifest
-	imported, err := identity.VerifyManifest(signed, local.GetNetwork().RootKey)
-	switch {
-	case err != nil:
-		return false, err
-	case !imported.HasPolicy():
-		return false, errNoPolicy
-	case local.DescendsFrom(imported.GetVersion()):
-		return false, nil
-	case imported.DescendsFrom(local.GetVersion()):
-		return false, n.storeManifest(signed)
-	}
-	if err := identity.WriteFileAtomically(n.getPath(ReplacedManifestFileName), n.signed); err != nil {
-		return true, err
-	}
-	published := imported.ListRevocations()
-	merged := published
-	merged.Add(local.ListRevocations()...)
-	base := Network{n.directory, n.lock, imported, signed}
-	switch {
-	case local.RootChain.Len() > imported.RootChain.Len() || local.GetVersion().Epoch > imported.GetVersion().Epoch:
-		err = base.UpdateManifest(func(manifest *identity.Manifest) error {
-			manifest.Policy.Revocations = merged
-			copyKeys(manifest, local)
-			return nil
-		})
-	case !slices.Equal(merged, published):
-		err = base.updatePolicy(func(policy *identity.Policy) error {
-			policy.Revocations = merged
-			return nil
-		})
-	default:
-		err = base.storeManifest(signed)
-	}
-	if err == nil {
-		*n = base
-	}
-	return true, err
 }

@@ -48,18 +48,18 @@ func ParseDenial(entries *identity.Restrictions, text string) error {
 // EditRestrictions adds entries to the policy, or removes them.
 func (n *Network) EditRestrictions(entries identity.Restrictions, removes bool) error {
 	return n.updatePolicy(func(policy *identity.Policy) error {
+		if !removes {
+			policy.AddRestrictions(entries)
+			return nil
+		}
 		return errors.Join(
-			editList(&policy.BannedRelays, entries.BannedRelays, removes), editList(&policy.BannedPrefixes, entries.BannedPrefixes, removes),
-			editList(&policy.DeniedDomains, entries.DeniedDomains, removes), editList(&policy.DeniedPrefixes, entries.DeniedPrefixes, removes),
-			editList(&policy.DeniedPorts, entries.DeniedPorts, removes))
+			removeListEntries(&policy.BannedRelays, entries.BannedRelays), removeListEntries(&policy.BannedPrefixes, entries.BannedPrefixes),
+			removeListEntries(&policy.DeniedDomains, entries.DeniedDomains), removeListEntries(&policy.DeniedPrefixes, entries.DeniedPrefixes),
+			removeListEntries(&policy.DeniedPorts, entries.DeniedPorts))
 	})
 }
 
-func editList[T comparable](list *[]T, entries []T, removes bool) error {
-	if !removes {
-		*list = append(*list, entries...)
-		return nil
-	}
+func removeListEntries[T comparable](list *[]T, entries []T) error {
 	isKept := make(map[T]bool, len(*list))
 	for _, entry := range *list {
 		isKept[entry] = true

@@ -1,0 +1,152 @@
+package operator
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"lirra.example/lirra/internal/identity"
+)
+
+// ReplacedManifestFileName keeps a manifest whose unpublished changes Import has discarded.
+const ReplacedManifestFileName = "manifest.replaced.json"
+
+// merge describes the successor of base that ends a fork.
+type merge struct {
+	base signedManifest
+	// forks holds the directories' manifests whose changes base lacks.
+	forks []signedManifest
+	// isUndecided means that one of forks may be the published one, so that their bans and denials are kept too.
+	isUndecided bool
+	// ownRevocations holds the state directory's revocations that base lacks.
+	ownRevocations identity.RevocationList
+	// repeatsRotation means that base lacks a key rotation of the state directory.
+	repeatsRotation bool
+}
+
+// Import brings the manifest up to date with published, which is nil if the directories hold only forks. Where the
+// manifests have changes of their own, it signs one that has the revocations of all and the local key rotation.
+// It reports whether it discarded other local changes. If it fails, the manifest is unchanged.
+func (n *Network) Import(published []byte, forks ...[]byte) (hasDiverged bool, err error) {
+	if published != nil {
+		forks = append([][]byte{published}, forks...)
+	}
+	received, err := n.verifyImports(forks)
+	if err != nil {
+		return false, err
+	}
+	m := n.selectBase(received, published == nil)
+	isUpToDate := m.base.manifest == n.manifest
+	hasDiverged = !m.base.manifest.Extends(n.manifest)
+	log, err := n.recordImports(received)
+	if err == nil && hasDiverged {
+		n.addOwnChanges(&m, log)
+		err = identity.WriteFileAtomically(n.getPath(ReplacedManifestFileName), n.signed)
+	}
+	if err != nil {
+		return false, err
+	}
+	switch _, keyError := n.loadKey(policyRole, m.base.manifest); {
+	case m.repeatsRotation || keyError == nil && len(m.ownRevocations)+len(m.forks) > 0:
+		err = n.commitMerge(m)
+	case len(m.ownRevocations) > 0 || m.isUndecided && len(m.forks) > 0:
+		err = fmt.Errorf("merge the conflicting changes: %w; copy the published key here, or run `lirra network rotate-policy-key` first", keyError)
+	case !isUpToDate:
+		err = n.storeManifest(m.base)
+	}
+	return hasDiverged, err
+}
+
+func (n *Network) verifyImports(contents [][]byte) (received []signedManifest, _ error) {
+	for _, signed := range contents {
+		manifest, err := identity.VerifyManifest(signed, n.manifest.GetNetwork().RootKey)
+		if err != nil {
+			return nil, err
+		} else if !manifest.HasPolicy() {
+			return nil, errNoPolicy
+		}
+		received = append(received, signedManifest{manifest, signed})
+	}
+	if len(received) == 0 {
+		return nil, errors.New("there is no manifest to import")
+	}
+	return received, nil
+}
+
+// selectBase takes the first of received, or the local manifest if that has its changes. With isUndecided
+// it first sorts received by descending revision, because a node refuses a lower one than its own.
+func (n *Network) selectBase(received []signedManifest, isUndecided bool) merge {
+	if isUndecided {
+		slices.SortStableFunc(received, func(a, b signedManifest) int { return cmp.Compare(b.manifest.GetRevision(), a.manifest.GetRevision()) })
+	}
+	base := received[0]
+	if n.manifest.HasChangesOf(base.manifest) {
+		base = n.signedManifest
+	}
+	return merge{base: base, isUndecided: isUndecided, forks: slices.DeleteFunc(slices.Clone(received), func(fork signedManifest) bool {
+		// Only the machine that signed an unpublished rotation can succeed it.
+		version := fork.manifest.GetVersion()
+		return base.manifest.HasRevocationsOf(fork.manifest) && (base.manifest.DescendsFrom(version) || version.Epoch > max(base.manifest.GetVersion().Epoch, n.manifest.GetVersion().Epoch))
+	})}
+}
+
+// recordImports logs the revocations that received adds, and removes the changes that its first element has.
+func (n *Network) recordImports(received []signedManifest) (changeLog, error) {
+	log, err := n.loadChangeLog()
+	if err != nil {
+		return log, err
+	}
+	known, addedCount, changeCount := n.manifest.ListRevocations(), 0, len(log.Signed)
+	for _, imported := range received {
+		added := imported.manifest.ListRevocations().Subtract(known)
+		log.Pulled.Add(added...)
+		addedCount += len(added)
+	}
+	log.Signed = slices.DeleteFunc(log.Signed, func(change signedChange) bool {
+		// A merge adopts the revocations of a fork, but not its keys.
+		return received[0].manifest.DescendsFrom(change.Version) && (!change.IsRotation || !slices.Contains(received[0].manifest.Policy.Merged, change.Version))
+	})
+	if addedCount == 0 && len(log.Signed) == changeCount {
+		return log, nil
+	}
+	return log, n.storeChangeLog(log)
+}
+
+// addOwnChanges sets the fields of m that describe the local manifest, whose changes m.base lacks.
+func (n *Network) addOwnChanges(m *merge, log changeLog) {
+	local, base := n.manifest, m.base.manifest
+	localEpoch, baseEpoch := local.GetVersion().Epoch, base.GetVersion().Epoch
+	own, published := local.ListRevocations(), base.ListRevocations()
+	if baseEpoch > localEpoch {
+		own = own.Subtract(log.Pulled) // `publish --force` has discarded them.
+	}
+	// Two rotations from one backup have equal epochs, as have two conversions of format 1.
+	m.repeatsRotation = localEpoch > baseEpoch || localEpoch == baseEpoch && !bytes.Equal(local.PolicyKey, base.PolicyKey) && n.hasKeys(rootRole, policyRole)
+	for _, change := range log.Signed {
+		m.repeatsRotation = m.repeatsRotation || change.IsRotation && change.Version.Epoch == localEpoch && !bytes.Equal(local.PolicyKey, base.PolicyKey)
+		for _, revocation := range change.Revocations {
+			own = append(own, widenRevocation(revocation, published.Find(revocation.User)))
+		}
+	}
+	m.ownRevocations = own.Subtract(published)
+}
+
+func (n *Network) commitMerge(m merge) error {
+	editPolicy := func(policy *identity.Policy) error {
+		policy.Revocations.Add(m.ownRevocations...)
+		for _, fork := range m.forks {
+			if policy.MergeFork(fork.manifest); m.isUndecided {
+				policy.AddRestrictions(fork.manifest.Policy.Restrictions)
+			}
+		}
+		return nil
+	}
+	if !m.repeatsRotation {
+		return n.commitPolicyChange(m.base, editPolicy)
+	}
+	return n.commitManifestChange(m.base.manifest, func(manifest *identity.Manifest) error {
+		return errors.Join(editPolicy(&manifest.Policy), n.repeatRotation(manifest))
+	})
+}

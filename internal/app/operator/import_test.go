@@ -1,0 +1,114 @@
+package operator
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/identity/identitytest"
+)
+
+// importDiverged imports published, and expects a result that a node with published accepts.
+func (n *Network) importDiverged(t *testing.T, published *Network) {
+	t.Helper()
+	hasDiverged, err := n.Import(published.signed)
+	if requireSuccess(t, err); !hasDiverged {
+		t.Error("Import did not report the fork")
+	}
+	requireSuccess(t, identity.NewStaticManifestStore(published.manifest).Update(n.signed))
+}
+
+func TestImportKeepsTheRotationOfABackupThatLacksOthers(t *testing.T) {
+	published := createNetwork(t)
+	backup := openCopy(t, published.directory)
+	for range 3 {
+		restored := openCopy(t, backup.directory)
+		requireSuccess(t, errors.Join(published.RotatePolicyKey(), restored.RotatePolicyKey()))
+		if restored.importDiverged(t, published); restored.manifest.PolicyKey.Equal(published.manifest.PolicyKey) {
+			t.Errorf("policy key %d was not replaced", published.manifest.PolicyKeyIndex)
+		}
+		requireSuccess(t, restored.AddGateway(generateNode(t, "gateway", 2)))
+	}
+}
+
+func TestImportKeepsThePublishedRootChain(t *testing.T) {
+	for name, forkChain := range map[string]func(*Network) error{
+		"v1": func(n *Network) error { return n.revokeNames("bob") },
+		"v2": func(n *Network) error { _, err := n.RotateRoot(n.getPath(SuccessorKeyFileName)); return err },
+	} {
+		published, restored := openCopy(t, "testdata/"+name+"/network"), openCopy(t, "testdata/"+name+"/network")
+		requireSuccess(t, errors.Join(forkChain(published), forkChain(restored), restored.revokeNames("alice")))
+		restored.importDiverged(t, published)
+		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/alice.txt"))
+		if names := restored.ListOutdatedKeyFiles(); !slices.Equal(names, []string{SuccessorKeyFileName}) {
+			t.Errorf("%s: the outdated key files are %v, expected only the successor", name, names)
+		}
+	}
+}
+
+func TestImportKeepsARevocationThatPrecedesTheHistory(t *testing.T) {
+	restored := openCopy(t, "testdata/v1/network")
+	format1 := *restored.manifest
+	format1.Serial += 2
+	signed := identitytest.RequireValue(identity.SignManifest(format1, identitytest.RequireValue(restored.loadKey(rootRole, &format1))))
+	requireSuccess(t, restored.revokeNames("alice"))
+	restored.importDiverged(t, &Network{signedManifest: signedManifest{&format1, signed}})
+	restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/alice.txt"))
+
+	published := openCopy(t, restored.directory)
+	requireSuccess(t, errors.Join(restored.revokeNames("bob"), published.updatePolicy(func(policy *identity.Policy) error {
+		policy.Serial += 1 << 15
+		return nil
+	})))
+	restored.importDiverged(t, published)
+	restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/bob.txt"))
+}
+
+func TestOnlyAnUnpublishedRevocationCoversAPostdatedInvitation(t *testing.T) {
+	published := createNetwork(t)
+	published.inviteUser("alice", InviteOptions{})
+	published.inviteUser("alice", InviteOptions{Reissues: true})
+	revoking, other := openCopy(t, published.directory), openCopy(t, published.directory)
+	identitytest.RequireValue(published.RevokeUsers([][]User{{{ID: published.manifest.Policy.Revocations[0].User}}}))
+	postdated := published.inviteUser("alice", InviteOptions{})
+
+	requireSuccess(t, errors.Join(revoking.revokeNames("alice"), other.AddGateway(generateNode(t, "gateway", 2))))
+	for restored, expected := range map[*Network]error{revoking: identity.ErrRevokedCertificate, other: nil} {
+		restored.importDiverged(t, published)
+		restored.expectResults(t, time.Now(), expected, postdated)
+	}
+}
+
+func TestReissueRevokesInvitationsThatABackupLacks(t *testing.T) {
+	network := createNetwork(t)
+	network.inviteUser("renewed", InviteOptions{ExpiryTime: time.Now().Add(-time.Second)})
+	restored := openCopy(t, network.directory)
+	for _, name := range []string{"new", "renewed"} {
+		previous, reissued := network.inviteUser(name, InviteOptions{}), restored.inviteUser(name, InviteOptions{Reissues: true})
+		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, previous)
+		restored.expectResults(t, time.Now(), nil, reissued)
+	}
+}
+
+func FuzzLoadChangeLog(f *testing.F) {
+	network := createNetwork(f)
+	identitytest.RequireValue(network.RevokeUsers([][]User{{{ID: 7}}}))
+	path := network.getPath(changeLogFileName)
+	f.Add([]byte(readTestFile(path)))
+	f.Add([]byte(`{"format_version":2}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		requireSuccess(t, os.WriteFile(path, content, 0o600))
+		log, err := network.loadChangeLog()
+		if err != nil {
+			expectError(t, err, path)
+			return
+		}
+		requireSuccess(t, network.storeChangeLog(log))
+		if stored := identitytest.RequireValue(network.loadChangeLog()); !slices.Equal(stored.Pulled, log.Pulled) || len(stored.Signed) != len(log.Signed) {
+			t.Errorf("stored %+v, and loaded %+v", log, stored)
+		}
+	})
+}

@@ -1,0 +1,302 @@
+package discovery_test
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"lirra.example/lirra/internal/app/localnet"
+	"lirra.example/lirra/internal/app/operator"
+	"lirra.example/lirra/internal/directory"
+	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/wire"
+)
+
+// deployment is a root machine, directories on loopback and a gateway's store. Nodes replicate only in the steps that a test runs.
+type deployment struct {
+	t             *testing.T
+	root          *operatorMachine
+	directories   []*testNode
+	gateway       *testNode
+	usedAddresses []netip.AddrPort
+}
+
+type testNode struct {
+	operator.Node
+	key            identity.NodeKey
+	stateDirectory string
+	store          *identity.ManifestStore
+	replicator     *discovery.Replicator
+	pollDirectory  func(context.Context, identity.DirectoryEntry)
+	// stopServer is nil while the node is unreachable.
+	stopServer func()
+}
+
+type operatorMachine struct {
+	*operator.Network
+	t              *testing.T
+	stateDirectory string
+}
+
+func requireSuccess(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startDeployment(t *testing.T, directoryCount int) *deployment {
+	d := &deployment{t: t, root: &operatorMachine{t: t, stateDirectory: t.TempDir()}}
+	network := identitytest.RequireValue(operator.CreateNetwork(d.root.stateDirectory))
+	t.Cleanup(func() { requireSuccess(t, network.Close()) })
+	d.root.Network, d.gateway = network, d.createNode("gateway")
+	requireSuccess(t, d.root.AddGateway(d.gateway.Node))
+	for range directoryCount {
+		d.addDirectory()
+	}
+	for _, node := range d.listNodes() {
+		d.startNode(node, d.root.readSigned())
+	}
+	return d
+}
+
+func (d *deployment) listNodes() []*testNode { return append(slices.Clone(d.directories), d.gateway) }
+
+func (d *deployment) createNode(name string) *testNode {
+	node := &testNode{Node: operator.Node{Name: name}}
+	for node.Addresses == nil || slices.Contains(d.usedAddresses, node.Addresses[0]) {
+		node.Addresses = identitytest.RequireValue(localnet.FindFreeAddresses(netip.MustParseAddr("127.0.0.1"), 1))
+	}
+	d.usedAddresses = append(d.usedAddresses, node.Addresses...)
+	d.replaceKey(node)
+	return node
+}
+
+// replaceKey stops node, and gives it a new key and an empty state directory.
+func (d *deployment) replaceKey(node *testNode) {
+	d.setReachable(node, false)
+	node.key, node.stateDirectory = identitytest.RequireValue(identity.GenerateNodeKey(rand.Reader)), d.t.TempDir()
+	node.PublicKey = node.key.EncodePublic()
+}
+
+func (d *deployment) addDirectory() *testNode {
+	node := d.createNode(rand.Text()[:4])
+	requireSuccess(d.t, d.root.AddDirectory(node.Node))
+	d.directories = append(d.directories, node)
+	return node
+}
+
+// replaceDirectoryKey follows the operator guide up to the publication.
+func (d *deployment) replaceDirectoryKey(node *testNode) {
+	d.replaceKey(node)
+	requireSuccess(d.t, d.root.UpdateDirectory(node.Node))
+	d.startNode(node, d.root.readSigned())
+}
+
+// startNode starts or restarts node from its disk, and from signed as its --manifest unless that is nil.
+func (d *deployment) startNode(node *testNode, signed []byte) {
+	if d.setReachable(node, false); node.store != nil {
+		requireSuccess(d.t, node.store.Flush())
+	}
+	store := identitytest.RequireValue(identity.OpenManifestStore(filepath.Join(node.stateDirectory, identity.ManifestFileName), nil))
+	if store.SetNodeKey(identity.GetPublicKey(node.key.Signing)); signed != nil {
+		requireSuccess(d.t, store.Update(signed))
+	}
+	node.store, node.replicator = store, discovery.NewReplicator(node.key.Signing, store, nil)
+	node.pollDirectory = node.replicator.NewPollFunc()
+	d.setReachable(node, node != d.gateway)
+	d.t.Cleanup(func() {
+		d.setReachable(node, false)
+		requireSuccess(d.t, store.Flush())
+	})
+}
+
+func (d *deployment) setReachable(node *testNode, isReachable bool) {
+	if !isReachable && node.stopServer != nil {
+		node.stopServer()
+		node.stopServer = nil
+	} else if isReachable && node.stopServer == nil {
+		server := identitytest.RequireValue(directory.Listen(directory.Config{Key: node.key, Store: node.store, Address: node.Addresses[0]}))
+		ctx, cancel := context.WithCancel(context.Background())
+		done := make(chan error)
+		go func() { done <- server.Run(ctx) }()
+		node.stopServer = func() {
+			cancel()
+			requireSuccess(d.t, <-done)
+		}
+	}
+}
+
+// pollEntry lets node poll one directory, as its Replicator and its ManifestFetcher do.
+func (d *deployment) pollEntry(node *testNode, entry identity.DirectoryEntry) {
+	if !slices.ContainsFunc(d.directories, func(other *testNode) bool { return other.hasKeyOf(entry) }) {
+		discovery.ManifestFetcher{Store: node.store}.FetchFromAddresses(d.t.Context(), entry)
+	}
+	if !node.hasKeyOf(entry) {
+		node.pollDirectory(d.t.Context(), entry)
+	}
+}
+
+func (d *deployment) pollDirectories(node *testNode) {
+	for _, entry := range node.store.Get().Directories {
+		d.pollEntry(node, entry)
+	}
+}
+
+// replicateManifests runs rounds in which each node polls each directory, until two in a row change no version.
+func (d *deployment) replicateManifests() {
+	var history []string
+	for round := 0; round < 12 && (round < 3 || history[round-1] != history[round-3]); round++ {
+		var versions []identity.Version
+		for _, node := range d.listNodes() {
+			d.pollDirectories(node)
+			versions = append(versions, node.store.Get().GetVersion())
+		}
+		history = append(history, fmt.Sprint(versions))
+	}
+}
+
+// hasConverged reports whether the gateway is confirmed, and all nodes store the manifest of machine without a warning.
+func (d *deployment) hasConverged(machine *operatorMachine) bool {
+	d.replicateManifests()
+	return d.gateway.isConfirmed() && !slices.ContainsFunc(d.listNodes(), func(node *testNode) bool {
+		return !slices.Equal(node.readStored(), machine.readSigned()) || node.store.GetForkError() != nil
+	})
+}
+
+// expectConvergence also expects the root machine's manifest to revoke users.
+func (d *deployment) expectConvergence(users ...wire.UserID) {
+	d.t.Helper()
+	if !d.hasConverged(d.root) {
+		d.t.Fatalf("the nodes have not converged on %+v: %s", d.root.GetManifest().GetVersion(), d.describeNodes())
+	}
+	expectRevoked(d.t, d.root.GetManifest(), users...)
+}
+
+func (d *deployment) describeNodes() (text string) {
+	for _, node := range d.listNodes() {
+		text += fmt.Sprintf("\n%s: %s %v", node.Name, describeManifest(node.store.Get()), node.store.GetForkError())
+	}
+	return text
+}
+
+func describeManifest(manifest *identity.Manifest) string {
+	var users []wire.UserID
+	for _, revocation := range manifest.Policy.Revocations {
+		users = append(users, revocation.User)
+	}
+	version := manifest.GetVersion()
+	return fmt.Sprintf("<%04x epoch %x serials %d/%d, %d directories, revoked %v>", uint16(version.Hash), version.Epoch, manifest.Serial, version.Serial, len(manifest.Directories), users)
+}
+
+func expectRevoked(t *testing.T, manifest *identity.Manifest, users ...wire.UserID) {
+	t.Helper()
+	for _, user := range users {
+		if !identitytest.IsRevoked(manifest, user) {
+			t.Fatalf("%s does not revoke user %d", describeManifest(manifest), user)
+		}
+	}
+}
+
+func (n *testNode) hasKeyOf(entry identity.DirectoryEntry) bool {
+	return entry.SigningKey.Equal(identity.GetPublicKey(n.key.Signing))
+}
+
+func (n *testNode) isConfirmed() bool {
+	select {
+	case <-n.replicator.Confirmed():
+		return true
+	default:
+		return false
+	}
+}
+
+func (n *testNode) readStored() []byte {
+	identitytest.RequireValue(0, n.store.Flush())
+	return identitytest.RequireValue(os.ReadFile(filepath.Join(n.stateDirectory, identity.ManifestFileName)))
+}
+
+// uploadManifest is one of the concurrent uploads of a publication.
+func (d *deployment) uploadManifest(entry identity.DirectoryEntry, signed []byte) error {
+	replica := discovery.NewReplica(entry, "", nil)
+	defer replica.Close()
+	_, err := replica.Call(d.t.Context(), http.MethodPut, discovery.ManifestPath, signed)
+	return err
+}
+
+// copyMachine returns a machine with a copy of the state directory, without the files in omitted.
+func (m *operatorMachine) copyMachine(omitted ...string) *operatorMachine {
+	stateDirectory := m.t.TempDir()
+	requireSuccess(m.t, os.CopyFS(stateDirectory, os.DirFS(m.stateDirectory)))
+	for _, name := range omitted {
+		requireSuccess(m.t, os.Remove(filepath.Join(stateDirectory, name)))
+	}
+	network := identitytest.RequireValue(operator.OpenNetwork(stateDirectory))
+	m.t.Cleanup(func() { requireSuccess(m.t, network.Close()) })
+	return &operatorMachine{network, m.t, stateDirectory}
+}
+
+// createDailyMachine returns a machine with the policy key only.
+func (d *deployment) createDailyMachine() *operatorMachine {
+	return d.root.copyMachine(operator.RootKeyFileName, operator.SuccessorKeyFileName)
+}
+
+func (m *operatorMachine) copyPolicyKey(target *operatorMachine) {
+	key := identitytest.RequireValue(identity.LoadNodeKey(filepath.Join(m.stateDirectory, operator.PolicyKeyFileName)))
+	requireSuccess(m.t, identity.SaveNodeKey(filepath.Join(target.stateDirectory, operator.PolicyKeyFileName), key))
+}
+
+func (m *operatorMachine) readSigned() []byte {
+	return identitytest.RequireValue(os.ReadFile(m.GetManifestPath()))
+}
+
+func (m *operatorMachine) revokeUser(user wire.UserID) error {
+	_, err := m.RevokeUsers([][]operator.User{{{ID: user}}})
+	return err
+}
+
+func (m *operatorMachine) denyPort(port uint16) error {
+	return m.EditRestrictions(identity.Restrictions{DeniedPorts: []uint16{port}}, false)
+}
+
+func (m *operatorMachine) rotateRoot() error {
+	_, err := m.RotateRoot(filepath.Join(m.stateDirectory, operator.SuccessorKeyFileName))
+	return err
+}
+
+func (m *operatorMachine) publishManifest(isForced bool) error {
+	results, err := discovery.PublishToMajority(m.t.Context(), m.GetManifest(), m.readSigned(), isForced)
+	if err != nil {
+		return errors.Join(append(results, err)...)
+	}
+	return nil
+}
+
+func (m *operatorMachine) pullManifest() error {
+	state, err := discovery.FetchDirectoryState(m.t.Context(), m.GetManifest(), operator.ListSigningKeys(m.stateDirectory))
+	if err == nil {
+		_, err = m.Import(state.Published, state.Forks...)
+	}
+	return err
+}
+
+func (m *operatorMachine) pullAndPublish() {
+	m.t.Helper()
+	requireSuccess(m.t, m.pullManifest())
+	requireSuccess(m.t, m.publishManifest(false))
+}
+
+func (m *operatorMachine) publishRevocation(user wire.UserID) {
+	m.t.Helper()
+	requireSuccess(m.t, m.revokeUser(user))
+	requireSuccess(m.t, m.publishManifest(false))
+}

@@ -1,0 +1,284 @@
+package discovery_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/wire"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomOperationsLoseNoPublishedChange")
+	seedCount = flag.Uint64("seed-count", 8, "number of seeds of TestRandomOperationsLoseNoPublishedChange")
+)
+
+// randomRun applies random commands and faults to a deployment, and records what they have confirmed.
+type randomRun struct {
+	*deployment
+	random   *rand.Rand
+	machines []*operatorMachine
+	// backups holds a copy of each machine, and ownUsers the users that each machine or copy has revoked.
+	backups  []*operatorMachine
+	ownUsers map[string][]wire.UserID
+	// uploads holds the pending steps of concurrent publications.
+	uploads    []func()
+	lastNumber uint16
+	// firstManifest is the content of a node's restored disk.
+	firstManifest []byte
+	// With losesDisk, at most one directory loses its disk.
+	losesDisk, hasLostDisk bool
+
+	publishedUsers, usersAtGatewayStart []wire.UserID
+	publishedPorts                      []uint16
+}
+
+func pickElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func (r *randomRun) logCommand(name string, machine *operatorMachine, err error) bool {
+	r.t.Logf("machine %d: %s: %s %v", slices.Index(r.machines, machine), name, describeManifest(machine.GetManifest()), err)
+	return err == nil
+}
+
+func (r *randomRun) recordPublication(manifest *identity.Manifest) {
+	r.t.Logf("published %s%s", describeManifest(manifest), r.describeNodes())
+	for _, revocation := range manifest.Policy.Revocations {
+		r.publishedUsers = append(r.publishedUsers, revocation.User)
+	}
+	r.publishedPorts = append(r.publishedPorts, manifest.Policy.DeniedPorts...)
+}
+
+func (r *randomRun) signChange(machine *operatorMachine) {
+	r.lastNumber++
+	if user := wire.UserID(r.lastNumber); r.random.IntN(4) == 0 {
+		r.logCommand(fmt.Sprint("deny ", user), machine, machine.denyPort(r.lastNumber))
+	} else if r.logCommand("revoke", machine, machine.revokeUser(user)) {
+		r.ownUsers[machine.stateDirectory] = append(r.ownUsers[machine.stateDirectory], user)
+	}
+}
+
+func (r *randomRun) publishChanges(machine *operatorMachine) {
+	if r.logCommand("publish", machine, machine.publishManifest(false)) {
+		r.recordPublication(machine.GetManifest())
+	}
+}
+
+// startPublication is publishChanges with uploads that other steps interleave.
+func (r *randomRun) startPublication(machine *operatorMachine) {
+	manifest, signed, storedCount := machine.GetManifest(), machine.readSigned(), 0
+	var uploads []func()
+	for _, entry := range manifest.Directories {
+		if slices.ContainsFunc(r.directories, func(node *testNode) bool {
+			return node.hasKeyOf(entry) && manifest.DescendsFrom(node.store.Get().GetVersion())
+		}) {
+			uploads = append(uploads, func() {
+				if r.uploadManifest(entry, signed) != nil {
+					return
+				}
+				if storedCount++; storedCount == len(manifest.Directories)/2+1 {
+					r.recordPublication(manifest)
+				}
+			})
+		}
+	}
+	if 2*len(uploads) > len(manifest.Directories) {
+		r.uploads = append(r.uploads, uploads...)
+	}
+}
+
+func (r *randomRun) deliverUpload(*operatorMachine) {
+	if len(r.uploads) > 0 {
+		index := r.random.IntN(len(r.uploads))
+		r.uploads[index]()
+		r.uploads = slices.Delete(r.uploads, index, index+1)
+	}
+}
+
+func (r *randomRun) pullChanges(machine *operatorMachine) {
+	before := machine.readSigned()
+	if !r.logCommand("pull", machine, machine.pullManifest()) && !slices.Equal(machine.readSigned(), before) {
+		r.t.Fatal("a failed pull changed the manifest")
+	}
+	expectRevoked(r.t, machine.GetManifest(), r.ownUsers[machine.stateDirectory]...)
+}
+
+func (r *randomRun) pollOnce(*operatorMachine) {
+	node := pickElement(r.random, append(r.listNodes(), r.gateway))
+	r.pollEntry(node, pickElement(r.random, node.store.Get().Directories))
+}
+
+func (r *randomRun) rotateKey(*operatorMachine) {
+	if r.random.IntN(3) > 0 {
+		r.logCommand("rotate-policy-key", r.root, r.root.RotatePolicyKey())
+	} else if r.logCommand("rotate-root", r.root, r.root.rotateRoot()) {
+		r.backUpMachine(r.root) // Nothing replaces a lost next-root.key.
+	}
+}
+
+func (r *randomRun) backUpMachine(machine *operatorMachine) {
+	backup := machine.copyMachine()
+	r.backups[slices.Index(r.machines, machine)], r.ownUsers[backup.stateDirectory] = backup, slices.Clone(r.ownUsers[machine.stateDirectory])
+}
+
+func (r *randomRun) restoreMachine(machine *operatorMachine) {
+	*machine = *r.backups[slices.Index(r.machines, machine)]
+	r.logCommand("restore", machine, nil)
+	r.backUpMachine(machine)
+}
+
+func (r *randomRun) restartNode(*operatorMachine) {
+	node := pickElement(r.random, append(r.listNodes(), r.gateway))
+	isRestored := r.random.IntN(3) == 0 && r.mayLoseDisk(node)
+	if isRestored {
+		requireSuccess(r.t, node.store.Flush())
+		requireSuccess(r.t, os.WriteFile(filepath.Join(node.stateDirectory, identity.ManifestFileName), r.firstManifest, 0o600))
+	}
+	r.t.Logf("%s restarts; restored: %t", node.Name, isRestored)
+	if r.startNode(node, nil); node == r.gateway {
+		r.usersAtGatewayStart = r.publishedUsers
+	}
+}
+
+// mayLoseDisk reports whether another directory then still has each published change, and if so records the loss.
+func (r *randomRun) mayLoseDisk(node *testNode) bool {
+	if node == r.gateway {
+		return true
+	} else if r.hasLostDisk || len(r.directories) < 2 || !r.losesDisk {
+		return false
+	}
+	r.hasLostDisk = true
+	return true
+}
+
+func (r *randomRun) changePartition(*operatorMachine) {
+	for _, node := range r.directories {
+		r.setReachable(node, r.random.IntN(4) > 0)
+	}
+}
+
+// changeDirectories adds or removes a directory, or replaces its key, unless the previous such change is still unpublished.
+func (r *randomRun) changeDirectories(*operatorMachine) {
+	if len(r.root.ListOutdatedKeyFiles()) > 0 || len(r.uploads) > 0 || slices.ContainsFunc(r.directories, func(node *testNode) bool {
+		return !reflect.DeepEqual(node.store.Get().Directories, r.root.GetManifest().Directories)
+	}) || len(r.root.GetManifest().Directories) != len(r.directories) {
+		return
+	}
+	switch node, choice := pickElement(r.random, r.directories), r.random.IntN(3); {
+	case choice == 0 && len(r.directories) < 4:
+		added := r.addDirectory()
+		r.startNode(added, r.root.readSigned())
+	case choice == 1 && len(r.directories) > 2:
+		requireSuccess(r.t, r.root.RemoveDirectory(node.Name))
+		r.setReachable(node, false)
+		r.directories = slices.DeleteFunc(r.directories, func(other *testNode) bool { return other == node })
+	case r.mayLoseDisk(node):
+		r.replaceDirectoryKey(node)
+	}
+	r.logCommand("change of directories", r.root, nil)
+	r.publishChanges(r.root)
+}
+
+// runStep runs action, and checks that no running node has dropped a published revocation.
+func (r *randomRun) runStep(action func(*operatorMachine), machine *operatorMachine) {
+	before := map[*identity.ManifestStore]*identity.Manifest{}
+	for _, node := range r.listNodes() {
+		before[node.store] = node.store.Get()
+	}
+	action(machine)
+	for store, manifest := range before {
+		expectRevoked(r.t, store.Get(), slices.DeleteFunc(slices.Clone(r.publishedUsers), func(user wire.UserID) bool { return !identitytest.IsRevoked(manifest, user) })...)
+	}
+	if r.gateway.isConfirmed() && !r.hasLostDisk {
+		expectRevoked(r.t, r.gateway.store.Get(), r.usersAtGatewayStart...)
+	}
+}
+
+// repeatDirectoryChanges makes the root machine list the running directories, as the operator does after a pull has discarded that change.
+func (r *randomRun) repeatDirectoryChanges() {
+	listed := r.root.GetManifest().Directories
+	for _, node := range r.directories {
+		if index := slices.IndexFunc(listed, func(entry identity.DirectoryEntry) bool { return entry.Name == node.Name }); index < 0 {
+			r.logCommand("add-directory", r.root, r.root.AddDirectory(node.Node))
+		} else if !node.hasKeyOf(listed[index]) {
+			r.logCommand("update-directory", r.root, r.root.UpdateDirectory(node.Node))
+		}
+	}
+	for _, entry := range listed {
+		if !slices.ContainsFunc(r.directories, func(node *testNode) bool { return entry.Name == node.Name }) {
+			r.logCommand("remove-directory", r.root, r.root.RemoveDirectory(entry.Name))
+		}
+	}
+}
+
+func (r *randomRun) pullFile(node *testNode) {
+	_, err := r.root.Import(node.readStored())
+	r.logCommand("pull --manifest of "+node.Name, r.root, err)
+}
+
+// recoverNetwork ends the faults, and follows the advice of the commands and of the gateway's warning on the root machine.
+func (r *randomRun) recoverNetwork(*operatorMachine) {
+	for _, node := range r.directories {
+		r.setReachable(node, true)
+	}
+	if r.replicateManifests(); r.gateway.isConfirmed() {
+		expectRevoked(r.t, r.gateway.store.Get(), r.publishedUsers...)
+	}
+	for attempt := 0; attempt < 4 && !r.hasConverged(r.root); attempt++ {
+		r.t.Log(r.describeNodes())
+		if attempt > 0 && r.gateway.store.GetForkError() != nil {
+			r.pullFile(r.gateway)
+		}
+		if strings.Contains(fmt.Sprint(r.root.pullManifest()), "accepts no key") {
+			r.pullFile(r.directories[attempt%len(r.directories)])
+		}
+		if !r.logCommand("pull", r.root, r.root.pullManifest()) || len(r.root.ListOutdatedKeyFiles()) > 0 || attempt > 1 {
+			r.logCommand("rotate-policy-key", r.root, r.root.RotatePolicyKey())
+			r.pullChanges(r.root)
+		}
+		r.repeatDirectoryChanges()
+		r.publishChanges(r.root)
+	}
+	r.expectConvergence(r.publishedUsers...)
+}
+
+func runRandomOperations(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	r := &randomRun{deployment: startDeployment(t, pickElement(random, []int{1, 2, 3, 3, 3, 4})), random: random, ownUsers: map[string][]wire.UserID{}, losesDisk: seed%2 == 0}
+	r.machines, r.backups, r.firstManifest = []*operatorMachine{r.root, r.createDailyMachine(), r.createDailyMachine()}, make([]*operatorMachine, 3), r.root.readSigned()
+	for _, machine := range r.machines {
+		r.backUpMachine(machine)
+	}
+	type actions = []func(*operatorMachine)
+	choices := slices.Concat(
+		slices.Repeat(actions{r.pollOnce, r.deliverUpload}, 10), slices.Repeat(actions{r.signChange, r.startPublication, r.pullChanges}, 4),
+		actions{r.publishChanges, r.backUpMachine, r.restoreMachine, r.restartNode, r.changePartition, r.changeDirectories})
+	if !r.losesDisk {
+		// A rotation that gains its majority through a lost disk cannot be told from a forced one: see journal/bug-operator-11.md.
+		choices = append(choices, r.rotateKey, r.root.copyPolicyKey, r.root.copyPolicyKey)
+	}
+	for range 120 {
+		r.runStep(pickElement(random, choices), pickElement(random, r.machines))
+	}
+	r.runStep(r.recoverNetwork, r.root)
+	for _, port := range r.publishedPorts {
+		if !r.hasLostDisk && !r.root.GetManifest().Policy.IsPortDenied(port) {
+			t.Fatalf("the published denial of port %d is lost", port)
+		}
+	}
+}
+
+func TestRandomOperationsLoseNoPublishedChange(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { runRandomOperations(t, seed) })
+	}
+}
