@@ -26,6 +26,12 @@ func (g *Gateway) StartDrain(now machine.Time) {
 	g.registry.StartDrain(now)
 }
 
+// StopDrain reverses StartDrain. Senders that know of the drain still prefer another gateway until their session ends.
+func (g *Gateway) StopDrain() {
+	g.isDraining.Store(false)
+	g.registry.StopDrain()
+}
+
 // IsDrained reports whether no flow is open, and every user who can move has done so. Poll it after StartDrain.
 // A sender opens flows here until its next gateway delivers, which takes about ten round trips.
 func (g *Gateway) IsDrained(now machine.Time) bool {

@@ -2,8 +2,8 @@ package daemon
 
 import (
 	"context"
+	"math"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,7 +33,7 @@ func (c *GatewayConfig) StartService(ctx context.Context, node lifecycle.NodeCon
 		return nil, err
 	}
 	s := &gatewaySupervisor{operatorIdentity: self, config: c, node: node, updates: make(chan struct{}, 1)}
-	s.flowLog = flowlog.New(filepath.Join(node.StateDirectory, FlowLogDirectoryName), c.FlowLogBytes, func() time.Duration { return s.store.Get().FlowLogRetention })
+	s.flowLog = flowlog.New(filepath.Join(node.StateDirectory, FlowLogDirectoryName), c.FlowLogBytes, s.getFlowLogRetention)
 	if err := s.startGateway(*s.findEntry()); err != nil {
 		return nil, err
 	}
@@ -47,8 +47,22 @@ func (c *GatewayConfig) StartService(ctx context.Context, node lifecycle.NodeCon
 	})
 	return &lifecycle.Service{
 		Address: s.current.Load().address.String(), Run: self.addBackgroundTasks(s.run, s.flowLog.Run),
-		FillStatus: func(status *lifecycle.Status) { s.current.Load().fillStatus(status) },
+		FillStatus: func(status *lifecycle.Status) {
+			s.current.Load().fillStatus(status)
+			status.AddWarning(s.store.GetForkError())
+		},
 	}, nil
+}
+
+// getFlowLogRetention keeps every record until the manifest is confirmed, because an outdated one may have a shorter retention.
+// The gateway serves nobody until then.
+func (s *gatewaySupervisor) getFlowLogRetention() time.Duration {
+	select {
+	case <-s.replicator.Confirmed():
+		return s.store.Get().FlowLogRetention
+	default:
+		return math.MaxInt64
+	}
 }
 
 // findEntry returns nil if the manifest does not list the node's key.
@@ -88,33 +102,36 @@ func (s *gatewaySupervisor) run(ctx context.Context) error {
 	}
 }
 
-// serveEntry returns when running must be closed, and reports whether a change of its entry is the reason.
+// serveEntry returns when running has drained or failed, and reports whether a change of its entry is the reason.
 func (s *gatewaySupervisor) serveEntry(ctx context.Context, running *gatewayService) bool {
-	for {
+	for drainStart := (<-chan time.Time)(nil); ; {
 		select {
 		case <-ctx.Done():
-			running.drainFlows(running.lifetime)
+			running.drainFlows(running.lifetime, func() bool { return false })
 			return false
 		case <-running.lifetime.Done():
 			return false
+		case <-drainStart:
+			if running.drainFlows(running.lifetime, func() bool { return s.hasCurrentEntry(running) }) {
+				return true
+			}
 		case <-s.updates:
 		}
-		if entry := s.findEntry(); entry == nil {
-			// A removed gateway receives no revocations, so it must not keep its users. Adding it again ends the drain.
-			drainContext, cancel := context.WithCancel(running.lifetime)
-			var waiter sync.WaitGroup
-			waiter.Go(func() {
-				s.waitForEntry(drainContext)
-				cancel()
-			})
-			running.drainFlows(drainContext)
-			cancel()
-			waiter.Wait()
-			return true
-		} else if entry.ID != running.entry.ID || selectListenAddress(s.node.ListenAddress, entry.Addresses) != selectListenAddress(s.node.ListenAddress, running.entry.Addresses) {
-			return true
+		switch {
+		case s.hasCurrentEntry(running):
+			drainStart = nil
+		case s.store.Get().HasPolicy():
+			drainStart = time.After(0)
+		case drainStart == nil:
+			drainStart = time.After(policyTimeout) // The manifest may be a fork, which the directories then overrule.
 		}
 	}
+}
+
+// hasCurrentEntry reports whether the manifest lists the node with the ID and the listen address of running.
+func (s *gatewaySupervisor) hasCurrentEntry(running *gatewayService) bool {
+	entry := s.findEntry()
+	return entry != nil && entry.ID == running.entry.ID && selectListenAddress(s.node.ListenAddress, entry.Addresses) == selectListenAddress(s.node.ListenAddress, running.entry.Addresses)
 }
 
 // waitForEntry returns nil if ctx ends first.

@@ -54,6 +54,9 @@ func (r *Registry) StartDrain(now machine.Time) {
 	r.balanceCells(now)
 }
 
+// StopDrain reverses StartDrain. The other cells then refill this one.
+func (r *Registry) StopDrain() { r.balancer = balancer{} }
+
 // Close redirects all relays to other cells, which saves them the failover
 // timeout. The gateway calls it just before it exits.
 func (r *Registry) Close(now machine.Time) {
