@@ -5,10 +5,10 @@ import (
 	"strings"
 )
 
-// NormalizeHost returns the form in which host names are compared and resolved: without the trailing
-// dot, and with ASCII letters in lower case. DNS folds the case of no other character (RFC 4343).
+// NormalizeHost returns the form in which host names are compared and resolved: without trailing
+// dots, and with ASCII letters in lower case. DNS folds the case of no other character (RFC 4343).
 func NormalizeHost(host string) string {
-	host = strings.TrimSuffix(host, ".")
+	host = strings.TrimRight(host, ".")
 	if !strings.ContainsAny(host, "ABCDEFGHIJKLMNOPQRSTUVWXYZ") {
 		return host
 	}
