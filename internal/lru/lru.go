@@ -26,8 +26,17 @@ func (c *Cache[K, V]) Get(key K) (value V, found bool) {
 
 // Put sets the value of key.
 func (c *Cache[K, V]) Put(key K, value V) {
-	if _, found := c.current[key]; !found && len(c.current) == c.generationSize {
+	if _, found := c.current[key]; !found && c.IsFull() {
 		c.current, c.previous = map[K]V{}, c.current
 	}
 	c.current[key] = value
 }
+
+// IsFull reports whether the next new key starts a generation, which may evict entries.
+func (c *Cache[K, V]) IsFull() bool { return len(c.current) == c.generationSize }
+
+// GetCapacity returns the most entries that c holds.
+func (c *Cache[K, V]) GetCapacity() int { return 2 * c.generationSize }
+
+// DoubleCapacity keeps all entries.
+func (c *Cache[K, V]) DoubleCapacity() { c.generationSize *= 2 }

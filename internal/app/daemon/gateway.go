@@ -34,7 +34,7 @@ const (
 	pushTimeout = 5 * time.Second
 )
 
-var errUnconfirmedManifest = errors.New("fewer than half of the directories have confirmed that the manifest is current")
+var errUnconfirmedManifest = errors.New("no majority of the directories has confirmed that the manifest is current")
 
 // GatewayConfig holds the parameters of a gateway.
 type GatewayConfig struct {
@@ -150,7 +150,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 	s.allSources = discovery.NewSourceTable()
 	policy := egress.Config{
 		Sources: s.config.EgressSources, AllSources: s.allSources, Allow: s.config.EgressAllow, GetManifest: s.store.Get,
-		Names: dns.NewCache(dns.LookUpSystem), FlowLog: s.flowLog, Logger: s.logger,
+		Names: dns.NewCache(dns.LookUpSystem), Budget: egress.NewBudget(s.config.Limits.GetMemoryBytes()), FlowLog: s.flowLog, Logger: s.logger,
 	}
 	for index, loop := range s.loops {
 		s.dialers = append(s.dialers, egress.NewDialer(loop, policy))

@@ -4,14 +4,10 @@ package egress
 
 import (
 	"cmp"
-	"context"
 	"log/slog"
-	"net"
 	"net/netip"
 	"slices"
 	"time"
-
-	"golang.org/x/net/dns/dnsmessage"
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/gateway/egress/dns"
@@ -22,7 +18,10 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-const defaultTimeout = 8 * time.Second
+const (
+	defaultTimeout     = 8 * time.Second
+	defaultBudgetBytes = 1 << 30
+)
 
 // Config holds the parameters of a Dialer. The zero value allows only public
 // addresses of other hosts. Port 25 is always denied.
@@ -41,6 +40,8 @@ type Config struct {
 	Timeout time.Duration
 	// Names may be shared by several Dialers. The default is a cache of the system's resolver.
 	Names *dns.Cache
+	// Budget is shared by all Dialers of a host. The default has defaultBudgetBytes.
+	Budget *Budget
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -58,10 +59,10 @@ type Dialer struct {
 	policy    *policy
 	connect   connectFunc
 	listenUDP func(source netip.Addr) (packetConn, error)
-	query     func(ctx context.Context, name string, recordType dnsmessage.Type) (*dnsmessage.Message, error)
+	// maxDatagramDelay is the constant of that name, except in tests.
+	maxDatagramDelay time.Duration
 
-	sockets     []*originSocket
-	queryCounts map[wire.UserID]int
+	sockets []*originSocket
 }
 
 // NewDialer returns a Dialer for loop.
@@ -71,10 +72,13 @@ func NewDialer(loop *netio.Loop, config Config) *Dialer {
 	if config.Names == nil {
 		config.Names = dns.NewCache(dns.LookUpSystem)
 	}
+	if config.Budget == nil {
+		config.Budget = NewBudget(defaultBudgetBytes)
+	}
 	config.Sources = slices.DeleteFunc(slices.Clone(config.Sources), netip.Addr.IsUnspecified)
 	return &Dialer{
-		loop: loop, config: config, policy: newPolicy(config, net.InterfaceAddrs),
-		connect: loop.DialTCP, listenUDP: listenUDP, query: dns.QuerySystem, queryCounts: map[wire.UserID]int{},
+		loop: loop, config: config, policy: newPolicy(config, listLocalAddresses),
+		connect: loop.DialTCPOrFinish, listenUDP: listenUDP, maxDatagramDelay: maxDatagramDelay,
 	}
 }
 

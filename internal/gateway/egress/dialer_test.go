@@ -83,7 +83,7 @@ func newFixture(t *testing.T, config Config) *fixture {
 	f := &fixture{t: t}
 	config.Names = dns.NewCache(f.lookUpMock)
 	f.Dialer = NewDialer(loop, config)
-	f.connect, f.query = f.connectMock, f.queryMock
+	f.connect, f.maxDatagramDelay = f.connectMock, time.Hour
 	f.listenUDP = func(netip.Addr) (packetConn, error) { return nil, syscall.EMFILE }
 	f.policy = newPolicy(f.config, func() ([]net.Addr, error) {
 		return []net.Addr{&net.IPNet{IP: net.ParseIP("203.0.113.1"), Mask: net.CIDRMask(24, 32)}}, nil
@@ -211,7 +211,7 @@ func TestTimeout(t *testing.T) {
 	if len(f.canceled) != 1 {
 		t.Errorf("canceled attempts are %v, expected one", f.canceled)
 	}
-	f.checkDial("slow", 80, wire.ReasonNameNotResolved)
+	f.checkDial("slow", 80, wire.ReasonResolverFailed)
 }
 
 func TestUnansweredFamilyDoesNotFailDial(t *testing.T) {

@@ -2,7 +2,10 @@ package egress
 
 import (
 	"cmp"
+	"encoding/binary"
+	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/netip"
 	"slices"
@@ -11,6 +14,7 @@ import (
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
 )
 
 // interfaceRefreshInterval is the maximum age of the list of interface addresses.
@@ -27,11 +31,40 @@ func selectPublicAddresses(pool SourcePool, interfaceAddresses []net.Addr) (addr
 		addresses = append(addresses, address.Unmap())
 	}
 	for _, entry := range interfaceAddresses {
-		prefix, _ := netip.ParsePrefix(entry.String()) // The zero address is not public.
-		addresses = append(addresses, prefix.Addr())
+		addresses = append(addresses, parsePrefix(entry).Addr()) // The zero address is not public.
 	}
 	slices.SortFunc(addresses, netip.Addr.Compare)
-	return slices.DeleteFunc(slices.Compact(addresses), func(address netip.Addr) bool { return !isPublic(address) })
+	return slices.DeleteFunc(slices.Compact(addresses), func(address netip.Addr) bool { return !wire.IsPublicAddress(address) })
+}
+
+func parsePrefix(entry net.Addr) netip.Prefix {
+	prefix, _ := netip.ParsePrefix(entry.String())
+	return prefix
+}
+
+// localRoute is a prefix all of whose addresses the kernel delivers to this host.
+type localRoute struct{ *net.IPNet }
+
+// listLocalAddresses returns the interface addresses and the local routes. After an error it returns those that it has found.
+func listLocalAddresses() ([]net.Addr, error) {
+	interfaceAddresses, interfaceError := net.InterfaceAddrs()
+	routes, routeError := listLocalRoutes()
+	return append(interfaceAddresses, routes...), errors.Join(interfaceError, routeError)
+}
+
+// listOwnPrefixes returns the destinations that reach this host, although they need not be in selectPublicAddresses.
+func listOwnPrefixes(localAddresses []net.Addr) (prefixes []netip.Prefix) {
+	for _, entry := range localAddresses {
+		prefix := parsePrefix(entry)
+		if _, isRoute := entry.(localRoute); isRoute {
+			prefixes = append(prefixes, prefix)
+		} else if prefix.Addr().Is4() && prefix.Bits() < 31 {
+			broadcast := prefix.Addr().As4()
+			binary.BigEndian.PutUint32(broadcast[:], binary.BigEndian.Uint32(broadcast[:])|math.MaxUint32>>prefix.Bits())
+			prefixes = append(prefixes, netip.PrefixFrom(netip.AddrFrom4(broadcast), 32))
+		}
+	}
+	return slices.DeleteFunc(prefixes, func(prefix netip.Prefix) bool { return prefix.IsSingleIP() && !wire.IsPublicAddress(prefix.Addr()) })
 }
 
 // operatorAddresses is the set of the public addresses of this host and of the operator's
@@ -43,9 +76,9 @@ type operatorAddresses struct {
 	logger                 *slog.Logger
 
 	// mutex guards the fields below it.
-	mutex        sync.Mutex
-	ownAddresses []netip.Addr
-	refreshTime  time.Time
+	mutex       sync.Mutex
+	ownPrefixes []netip.Prefix
+	refreshTime time.Time
 	// nodeAddresses is derived from indexedManifest, and from allSources at indexedCursor.
 	nodeAddresses   map[netip.Addr]bool
 	indexedManifest *identity.Manifest
@@ -55,7 +88,7 @@ type operatorAddresses struct {
 func newOperatorAddresses(config Config, listInterfaceAddresses func() ([]net.Addr, error)) *operatorAddresses {
 	o := &operatorAddresses{
 		pool: config.Sources, allSources: cmp.Or(config.AllSources, discovery.NewSourceTable()), listInterfaceAddresses: listInterfaceAddresses, logger: config.Logger,
-		ownAddresses: selectPublicAddresses(config.Sources, nil), refreshTime: time.Now(),
+		refreshTime: time.Now(),
 	}
 	o.refreshOwnAddresses()
 	return o
@@ -71,7 +104,7 @@ func (o *operatorAddresses) contains(manifest *identity.Manifest, address netip.
 	if o.indexedManifest != manifest || o.allSources.GetUpdate(o.indexedCursor).Cursor != o.indexedCursor {
 		o.indexNodeAddresses(manifest)
 	}
-	return o.nodeAddresses[address] || slices.Contains(o.ownAddresses, address)
+	return o.nodeAddresses[address] || containsAddress(o.ownPrefixes, address)
 }
 
 func (o *operatorAddresses) indexNodeAddresses(manifest *identity.Manifest) {
@@ -92,14 +125,21 @@ func (o *operatorAddresses) indexNodeAddresses(manifest *identity.Manifest) {
 	}
 }
 
-// refreshOwnAddresses keeps the previous list on failure.
+// refreshOwnAddresses also keeps the previous prefixes on failure.
 func (o *operatorAddresses) refreshOwnAddresses() {
-	interfaceAddresses, err := o.listInterfaceAddresses()
+	localAddresses, err := o.listInterfaceAddresses()
+	prefixes := listOwnPrefixes(localAddresses)
+	for _, address := range selectPublicAddresses(o.pool, localAddresses) {
+		prefixes = append(prefixes, netip.PrefixFrom(address, address.BitLen()))
+	}
 	if err != nil {
-		o.logger.Warn("egress policy cannot list the interface addresses", "error", err)
-		return
+		o.logger.Warn("egress policy cannot list the local addresses", "error", err)
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.ownAddresses = selectPublicAddresses(o.pool, interfaceAddresses)
+	if err != nil {
+		prefixes = append(prefixes, o.ownPrefixes...)
+	}
+	slices.SortFunc(prefixes, netip.Prefix.Compare)
+	o.ownPrefixes = slices.Compact(prefixes)
 }

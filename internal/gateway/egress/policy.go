@@ -6,25 +6,10 @@ import (
 	"slices"
 
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/wire"
 )
 
 const smtpPort = 25
-
-var (
-	globalIPv6Prefix = netip.MustParsePrefix("2000::/3")
-	// nat64Prefix embeds an IPv4 address in its last 32 bits.
-	nat64Prefix    = netip.MustParsePrefix("64:ff9b::/96")
-	deniedPrefixes = []netip.Prefix{
-		netip.MustParsePrefix("0.0.0.0/8"),        // this network
-		netip.MustParsePrefix("100.64.0.0/10"),    // carrier-grade NAT
-		netip.MustParsePrefix("168.63.129.16/32"), // Azure's host services
-		netip.MustParsePrefix("192.0.0.0/24"),     // protocol assignments
-		netip.MustParsePrefix("198.18.0.0/15"),    // benchmark networks
-		netip.MustParsePrefix("240.0.0.0/4"),      // reserved
-		netip.MustParsePrefix("2001::/32"),        // Teredo tunnels to any IPv4 address
-		netip.MustParsePrefix("2002::/16"),        // 6to4 tunnels to any IPv4 address
-	}
-)
 
 // windowsServicePorts are those of RPC, NetBIOS and SMB. Worms scan them, and hosting providers treat that as an infection.
 var windowsServicePorts = []uint16{135, 137, 138, 139, 445}
@@ -44,19 +29,11 @@ func newPolicy(config Config, listInterfaceAddresses func() ([]net.Addr, error))
 	return result
 }
 
-// translateAddress returns the address at which packets for address arrive.
-func translateAddress(address netip.Addr) netip.Addr {
-	if nat64Prefix.Contains(address) {
-		return netip.AddrFrom4([4]byte(address.AsSlice()[12:]))
-	}
-	return address.Unmap()
-}
-
 func (p *policy) isNameDenied(name string) bool { return p.getManifest().Policy.IsDomainDenied(name) }
 
 func (p *policy) isAddressListed(address netip.Addr) bool {
 	denials := &p.getManifest().Policy
-	return denials.IsAddressDenied(address) || denials.IsAddressDenied(translateAddress(address))
+	return denials.IsAddressDenied(address) || denials.IsAddressDenied(wire.TranslateAddress(address))
 }
 
 // isListed reports whether the deny list has host, or the address or the port of destination.
@@ -69,19 +46,14 @@ func (p *policy) isAddressAllowed(address netip.Addr) bool {
 	if address = address.Unmap(); address.IsUnspecified() || address.Zone() != "" || p.isAddressListed(address) {
 		return false
 	}
-	translated := translateAddress(address)
-	return containsAddress(p.allowedPrefixes, address) || isPublic(translated) && !p.operator.contains(p.getManifest(), translated)
+	translated := wire.TranslateAddress(address)
+	return containsAddress(p.allowedPrefixes, address) || wire.IsPublicAddress(translated) && !p.operator.contains(p.getManifest(), translated)
 }
 
 func (p *policy) isAllowed(destination netip.AddrPort) bool {
 	address, port := destination.Addr().Unmap(), destination.Port()
 	return port != 0 && port != smtpPort && !p.getManifest().Policy.IsPortDenied(port) && p.isAddressAllowed(address) &&
 		(!slices.Contains(windowsServicePorts, port) || containsAddress(p.allowedPrefixes, address))
-}
-
-func isPublic(address netip.Addr) bool {
-	return address.IsGlobalUnicast() && !address.IsPrivate() && !containsAddress(deniedPrefixes, address) &&
-		(address.Is4() || globalIPv6Prefix.Contains(address))
 }
 
 func containsAddress(prefixes []netip.Prefix, address netip.Addr) bool {

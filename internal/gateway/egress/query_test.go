@@ -1,7 +1,6 @@
 package egress
 
 import (
-	"context"
 	"strings"
 	"testing"
 
@@ -56,28 +55,6 @@ func TestOnlyPrivateNamesGetNameErrors(t *testing.T) {
 			t.Errorf("%s gave %v, expected %v", name, code, expectedCode)
 		}
 	}
-}
-
-func TestUnansweredQueriesAreLimitedPerUser(t *testing.T) {
-	f := newFixture(t, Config{})
-	f.loop.Call(func(machine.Time) {
-		for range maxUserQueryCount {
-			f.Dial(f.user, wire.Target{Network: wire.NetworkDNS, Host: "slow", Port: uint16(dnsmessage.TypeTXT)}, func(machine.Time, machine.Socket, wire.Reason) {})
-		}
-	})
-	for _, expected := range []dnsmessage.RCode{dnsmessage.RCodeServerFailure, dnsmessage.RCodeSuccess} {
-		if code := f.sendQuery("name", dnsmessage.TypeTXT).RCode; code != expected {
-			t.Errorf("user %d got %v, expected %v", f.user, code, expected)
-		}
-		f.user++
-	}
-}
-
-func (f *fixture) queryMock(_ context.Context, name string, _ dnsmessage.Type) (*dnsmessage.Message, error) {
-	if name == "slow" {
-		<-f.t.Context().Done()
-	}
-	return &dnsmessage.Message{}, nil
 }
 
 func FuzzParseReverseName(f *testing.F) {

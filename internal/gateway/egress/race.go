@@ -11,38 +11,45 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// The delays are those of RFC 8305.
 const (
-	// attemptDelay is the time after which the next address is tried in parallel.
-	attemptDelay = 250 * time.Millisecond
-	// resolutionDelay is the wait for the preferred family once the other has resolved.
+	// An attempt is abandoned after these timeouts, if another address is available.
+	firstAttemptTimeout    = 500 * time.Millisecond
+	attemptTimeout         = time.Second
+	repeatedAttemptTimeout = 2 * time.Second
+	// resolutionDelay is the wait for the preferred family once the other has resolved (RFC 8305).
 	resolutionDelay = 50 * time.Millisecond
 	maxAttemptCount = 8
 )
 
-// connectRace tries the addresses of one target as they resolve, and keeps the first connection.
+// connectRace tries the addresses of one target as they resolve, until one connects.
+// Its attempts never overlap, because the origin would accept each one that completes.
 type connectRace struct {
 	dialer *Dialer
 	user   wire.UserID
 	host   string
 	port   uint16
 	// done is nil once it has been called.
-	done       doneFunc
-	addresses  []netip.Addr
-	lastFamily wire.Family
+	done doneFunc
+	// abandonedAddresses are tried again after addresses.
+	addresses, abandonedAddresses []netip.Addr
+	lastAddress                   netip.Addr
+	lastFamily                    wire.Family
 	// resolutionReason is reported only if no attempt has started.
 	resolutionReason, connectReason wire.Reason
 
-	resolvedCount, startedCount, failedCount int
-	// cancels holds the cancel functions of the deadline and of all attempts.
-	cancels []func()
+	isNameError bool
+
+	resolvedCount, startedCount int
+	cancelDeadline              func()
+	// cancelAttempt is not nil while an attempt is pending. It may report the attempt's result instead.
+	cancelAttempt func()
 	// cancelDelay is not nil while the next attempt must wait.
 	cancelDelay func()
 }
 
 func (d *Dialer) startConnectRace(user wire.UserID, target wire.Target, done doneFunc) {
 	race := &connectRace{dialer: d, user: user, host: target.Host, port: target.Port, done: done, lastFamily: families[1]}
-	race.cancels = append(race.cancels, d.loop.Schedule(d.config.Timeout, race.handleTimeout))
+	race.cancelDeadline = d.loop.Schedule(d.config.Timeout, race.handleTimeout)
 	d.resolveHost(user, target, func(result resolution) {
 		d.loop.Post(func(now machine.Time) { race.handleResolution(now, result) })
 	})
@@ -52,11 +59,12 @@ func (r *connectRace) handleResolution(now machine.Time, result resolution) {
 	if r.done == nil {
 		return
 	}
-	allowed := r.dialer.removeDenied(result, r.port)
+	allowed := result.selectAddresses(func(address netip.Addr) bool { return r.dialer.policy.isAllowed(netip.AddrPortFrom(address, r.port)) })
 	if len(allowed) == 0 {
 		r.resolutionReason = selectReason(r.resolutionReason, cmp.Or(result.reason, wire.ReasonEgressDenied))
 	}
 	r.addresses = append(r.addresses, allowed...)
+	r.isNameError = r.isNameError || result.isNameError
 	r.resolvedCount++
 	if r.startedCount == 0 {
 		r.stopDelay()
@@ -67,32 +75,52 @@ func (r *connectRace) handleResolution(now machine.Time, result resolution) {
 	r.advance(now)
 }
 
+func (r *connectRace) hasNewAddress() bool {
+	return len(r.addresses) > 0 && r.startedCount < maxAttemptCount
+}
+
 func (r *connectRace) advance(now machine.Time) {
-	switch hasAddress := len(r.addresses) > 0 && r.startedCount < maxAttemptCount; {
+	switch hasAddress := r.hasNewAddress() || len(r.abandonedAddresses) > 0; {
 	case hasAddress && r.cancelDelay == nil:
-		r.startAttempt()
-	case !hasAddress && r.resolvedCount == len(families) && r.failedCount == r.startedCount:
+		if r.abandonAttempt(); r.done != nil {
+			r.startAttempt()
+		}
+	case !hasAddress && r.resolvedCount == len(families) && r.cancelAttempt == nil:
 		r.finish(now, nil, cmp.Or(r.connectReason, r.resolutionReason))
+	}
+}
+
+// abandonAttempt finishes the race if the pending attempt has already connected.
+func (r *connectRace) abandonAttempt() {
+	if cancel := r.cancelAttempt; cancel != nil {
+		r.cancelAttempt, r.abandonedAddresses = nil, append(r.abandonedAddresses, r.lastAddress)
+		cancel()
 	}
 }
 
 // startAttempt alternates the families, so that an unreachable one costs one attempt.
 func (r *connectRace) startAttempt() {
-	index := max(slices.IndexFunc(r.addresses, func(address netip.Addr) bool { return wire.GetFamily(address) != r.lastFamily }), 0)
-	address := r.addresses[index].Unmap()
-	r.addresses, r.lastFamily = slices.Delete(r.addresses, index, index+1), wire.GetFamily(address)
+	candidates, timeout := &r.addresses, attemptTimeout
+	if r.startedCount == 0 {
+		timeout = firstAttemptTimeout
+	} else if !r.hasNewAddress() {
+		candidates, timeout = &r.abandonedAddresses, repeatedAttemptTimeout
+	}
+	index := max(slices.IndexFunc(*candidates, func(address netip.Addr) bool { return wire.GetFamily(address) != r.lastFamily }), 0)
+	address := (*candidates)[index].Unmap()
+	*candidates, r.lastAddress, r.lastFamily = slices.Delete(*candidates, index, index+1), address, wire.GetFamily(address)
 	r.startedCount++
 	source, _ := r.dialer.config.Sources.selectSource(r.user, r.lastFamily)
 	destination := netip.AddrPortFrom(address, r.port)
 	r.dialer.config.FlowLog.Add(flowlog.Record{User: r.user, Network: "tcp", Destination: destination, Source: source})
-	r.cancels = append(r.cancels, r.dialer.connect(destination, source, 0, func(now machine.Time, socket machine.Socket, err error) {
+	r.cancelAttempt = r.dialer.connect(destination, source, 0, func(now machine.Time, socket machine.Socket, err error) {
 		if err != nil {
 			r.handleFailure(now, err)
 		} else {
 			r.handleConnection(now, socket, destination)
 		}
-	}))
-	r.startDelay(attemptDelay)
+	})
+	r.startDelay(timeout)
 }
 
 func (r *connectRace) startDelay(delay time.Duration) {
@@ -120,24 +148,31 @@ func (r *connectRace) handleConnection(now machine.Time, socket machine.Socket, 
 }
 
 func (r *connectRace) handleFailure(now machine.Time, err error) {
-	r.failedCount++
 	r.connectReason = selectReason(r.connectReason, classifySocketError(err))
-	r.stopDelay()
-	r.advance(now)
+	if r.cancelAttempt != nil {
+		r.cancelAttempt = nil
+		r.stopDelay()
+		r.advance(now)
+	}
 }
 
 func (r *connectRace) handleTimeout(now machine.Time) {
-	if r.startedCount == 0 {
-		r.finish(now, nil, selectReason(r.resolutionReason, wire.ReasonNameNotResolved))
-	} else {
-		r.finish(now, nil, selectReason(r.connectReason, wire.ReasonConnectTimeout))
+	switch r.abandonAttempt(); {
+	case r.done == nil:
+	case r.startedCount == 0:
+		r.finish(now, nil, selectReason(r.resolutionReason, wire.ReasonResolverFailed))
+	default:
+		r.finish(now, nil, r.connectReason)
 	}
 }
 
 func (r *connectRace) finish(now machine.Time, socket machine.Socket, reason wire.Reason) {
 	r.stopDelay()
-	for _, cancel := range r.cancels {
-		cancel()
+	r.cancelDeadline()
+	if socket == nil && len(r.abandonedAddresses) > 0 {
+		reason = selectReason(reason, wire.ReasonConnectTimeout)
+	} else if reason == wire.ReasonResolverFailed && r.isNameError {
+		reason = wire.ReasonNameNotResolved
 	}
 	done := r.done
 	r.done = nil

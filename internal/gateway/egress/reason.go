@@ -2,6 +2,7 @@ package egress
 
 import (
 	"errors"
+	"os"
 	"slices"
 	"syscall"
 
@@ -19,7 +20,7 @@ const (
 
 // reasonPrecedence orders the failures of a target's addresses from least to most informative.
 var reasonPrecedence = []wire.Reason{
-	wire.ReasonNetworkUnreachable, wire.ReasonNameNotResolved, wire.ReasonUserLimit, wire.ReasonHostUnreachable, wire.ReasonEgressDenied,
+	wire.ReasonNetworkUnreachable, wire.ReasonNameNotResolved, wire.ReasonResolverFailed, wire.ReasonUserLimit, wire.ReasonHostUnreachable, wire.ReasonEgressDenied,
 	wire.ReasonConnectTimeout, wire.ReasonOverloaded, wire.ReasonConnectionRefused,
 }
 
@@ -31,6 +32,9 @@ func selectReason(first, second wire.Reason) wire.Reason {
 }
 
 func classifySocketError(err error) wire.Reason {
+	if failure, found := errors.AsType[*os.SyscallError](err); found && failure.Syscall == "bind" && errors.Is(err, syscall.EADDRNOTAVAIL) {
+		return wire.ReasonNetworkUnreachable // The source address has been removed.
+	}
 	switch errno, _ := errors.AsType[syscall.Errno](err); errno {
 	case syscall.ECONNREFUSED, winsockConnectionRefused:
 		return wire.ReasonConnectionRefused
@@ -53,11 +57,14 @@ func classifySocketError(err error) wire.Reason {
 
 func classifyResolverError(err error) wire.Reason {
 	switch {
+	case err == nil:
+		return wire.ReasonNameNotResolved
 	case errors.Is(err, dns.ErrQueueFull):
 		return wire.ReasonUserLimit
-	case classifySocketError(err) == wire.ReasonOverloaded:
+	case classifySocketError(err) == wire.ReasonOverloaded && !errors.Is(err, syscall.EADDRNOTAVAIL):
+		// For a UDP socket, EADDRNOTAVAIL means that the host has no address of the server's family.
 		return wire.ReasonOverloaded
 	default:
-		return wire.ReasonNameNotResolved
+		return wire.ReasonResolverFailed
 	}
 }

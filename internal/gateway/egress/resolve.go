@@ -2,7 +2,7 @@ package egress
 
 import (
 	"net/netip"
-	"slices"
+	"strings"
 
 	"lirra.example/lirra/internal/gateway/egress/dns"
 	"lirra.example/lirra/internal/wire"
@@ -13,6 +13,8 @@ type resolution struct {
 	family    wire.Family
 	addresses []netip.Addr
 	reason    wire.Reason
+	// isNameError means that no other family has an address either.
+	isNameError bool
 }
 
 // families is in order of preference. With IPv4 first, no flow waits for an unanswered AAAA query.
@@ -32,9 +34,9 @@ func (d *Dialer) resolveHost(user wire.UserID, target wire.Target, done func(res
 		case d.policy.isNameDenied(name):
 			done(resolution{family: family, reason: wire.ReasonEgressDenied})
 		default:
-			d.config.Names.Resolve(user, dns.Question{Name: name, Family: family}, func(answer dns.Answer) {
+			d.config.Names.Resolve(user, dns.Question{Name: strings.ReplaceAll(name, `\`, `\\`), Family: family}, func(answer dns.Answer) {
 				if len(answer.Addresses) == 0 {
-					done(resolution{family: family, reason: classifyResolverError(answer.Err)})
+					done(resolution{family: family, reason: classifyResolverError(answer.Err), isNameError: answer.IsNameError})
 				} else {
 					done(resolution{family: family, addresses: answer.Addresses})
 				}
@@ -43,9 +45,12 @@ func (d *Dialer) resolveHost(user wire.UserID, target wire.Target, done func(res
 	}
 }
 
-// removeDenied returns the addresses whose port the policy allows. An AAAA record may hold an IPv4 address, which it omits.
-func (d *Dialer) removeDenied(result resolution, port uint16) []netip.Addr {
-	return slices.DeleteFunc(slices.Clone(result.addresses), func(address netip.Addr) bool {
-		return wire.GetFamily(address) != result.family || !d.policy.isAllowed(netip.AddrPortFrom(address, port))
-	})
+// selectAddresses returns the first maxAttemptCount allowed addresses. An AAAA record may hold an IPv4 address, which it omits.
+func (r resolution) selectAddresses(isAllowed func(netip.Addr) bool) (selected []netip.Addr) {
+	for _, address := range r.addresses {
+		if len(selected) < maxAttemptCount && wire.GetFamily(address) == r.family && isAllowed(address) {
+			selected = append(selected, address)
+		}
+	}
+	return selected
 }

@@ -7,13 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"lirra.example/lirra/internal/lru"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/udpframe"
 )
 
 const (
 	maxPinnedNameCount = 256
+	// nameStateBytes is the memory of a pinnedName with maxAttemptCount addresses per family.
+	nameStateBytes = 1 << 10
 	// pinTimeout is the idle time after which a name is resolved again. Doing so
 	// earlier would move an exchange to a server that does not know of it.
 	pinTimeout = 2 * time.Minute
@@ -22,14 +23,19 @@ const (
 	maxWaitingBytes      = 256 << 10
 )
 
+type waitingFrame struct {
+	udpframe.Frame
+	arrivedAt time.Time
+}
+
 // pinnedName holds the addresses that an association uses for one name.
 type pinnedName struct {
 	// addresses is indexed like families.
 	addresses  [len(families)][]netip.Addr
 	isResolved [len(families)]bool
-	// sentAt is the time of the last datagram.
+	// sentAt is the time of the last datagram, or of an answer whose datagrams may have expired.
 	sentAt  time.Time
-	waiting []udpframe.Frame
+	waiting []waitingFrame
 }
 
 func (n *pinnedName) isComplete() bool { return !slices.Contains(n.isResolved[:], false) }
@@ -37,7 +43,7 @@ func (n *pinnedName) isComplete() bool { return !slices.Contains(n.isResolved[:]
 // nameTable holds the names of one association. No datagram waits for the name of another.
 type nameTable struct {
 	mutex        sync.Mutex
-	entries      *lru.Cache[string, *pinnedName]
+	entries      *chargedTable[string, *pinnedName]
 	waitingBytes int
 }
 
@@ -56,7 +62,7 @@ func (a *association) sendOrQueue(frame udpframe.Frame) (created *pinnedName) {
 	table, name := &a.names, wire.NormalizeHost(frame.Host)
 	table.mutex.Lock()
 	defer table.mutex.Unlock()
-	entry, found := table.entries.Get(name)
+	entry, found := table.entries.getEntry(name)
 	if !found || entry.isComplete() && time.Since(entry.sentAt) > pinTimeout {
 		entry = &pinnedName{}
 		created = entry
@@ -64,10 +70,10 @@ func (a *association) sendOrQueue(frame udpframe.Frame) (created *pinnedName) {
 		return nil
 	}
 	// One name takes at most half of the remaining room.
-	if size := getWaitingSize(frame); table.waitingBytes+size*(len(entry.waiting)+1) <= maxWaitingBytes {
+	if size := getWaitingSize(frame); table.waitingBytes+size*(len(entry.waiting)+1) <= maxWaitingBytes && a.socket.memory.acquireAmount(size) {
 		frame.Payload = bytes.Clone(frame.Payload)
-		entry.waiting, table.waitingBytes = append(entry.waiting, frame), table.waitingBytes+size
-		table.entries.Put(name, entry)
+		entry.waiting, table.waitingBytes = append(entry.waiting, waitingFrame{frame, time.Now()}), table.waitingBytes+size
+		table.entries.putEntry(name, entry)
 		return created
 	}
 	return nil
@@ -91,12 +97,20 @@ func (a *association) storeResolution(entry *pinnedName, result resolution) {
 	a.names.mutex.Lock()
 	defer a.names.mutex.Unlock()
 	index := slices.Index(families[:], result.family)
-	entry.addresses[index], entry.isResolved[index] = result.addresses, true
-	entry.waiting = slices.DeleteFunc(entry.waiting, func(frame udpframe.Frame) bool {
-		isDone := a.sendToPinnedName(entry, frame)
+	entry.addresses[index], entry.isResolved[index] = result.selectAddresses(a.dialer.policy.isAddressAllowed), true
+	if len(entry.addresses[index]) > 0 {
+		entry.sentAt = time.Now()
+	}
+	entry.waiting = slices.DeleteFunc(entry.waiting, func(waiting waitingFrame) bool {
+		frame := waiting.Frame
+		isDone := time.Since(waiting.arrivedAt) > a.dialer.maxDatagramDelay || a.sendToPinnedName(entry, frame)
 		if isDone {
 			a.names.waitingBytes -= getWaitingSize(frame)
+			a.socket.memory.releaseAmount(getWaitingSize(frame))
 		}
 		return isDone
 	})
+	if len(entry.waiting) == 0 {
+		entry.waiting = nil
+	}
 }

@@ -5,11 +5,13 @@ package udpframe
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"slices"
 
 	"lirra.example/lirra/internal/wire"
 )
@@ -28,6 +30,8 @@ const (
 	maxBlockSize = 254
 )
 
+var errOversizedFrame = fmt.Errorf("%w: UDP frame exceeds %d bytes", wire.ErrMalformed, MaxEncodedSize)
+
 // Frame is one datagram. Toward the gateway, Host and Port are its destination
 // and Host may be a name. Toward the sender, they are its source.
 type Frame struct {
@@ -43,7 +47,8 @@ func (f Frame) Append(buffer []byte) ([]byte, error) {
 	}
 	header := binary.BigEndian.AppendUint16(wire.AppendShortBytes(make([]byte, 0, maxHeaderSize), f.Host), f.Port)
 	header = binary.BigEndian.AppendUint16(header, uint16(len(f.Payload)))
-	buffer = append(buffer, Delimiter, 1)
+	bodySize := len(header) + len(f.Payload)
+	buffer = append(slices.Grow(buffer, bodySize+bodySize/maxBlockSize+3), Delimiter, 1)
 	codeIndex := len(buffer) - 1
 	for _, part := range [...][]byte{header, f.Payload} {
 		for _, value := range part {
@@ -88,7 +93,7 @@ func (r *Reader) ReadFrame() (Frame, error) {
 		part, err := r.stream.ReadSlice(Delimiter)
 		switch r.encoded = append(r.encoded, part...); {
 		case len(r.encoded) > MaxEncodedSize:
-			return Frame{}, fmt.Errorf("%w: UDP frame exceeds %d bytes", wire.ErrMalformed, MaxEncodedSize)
+			return Frame{}, errOversizedFrame
 		case err == nil:
 			frame, isValid := r.parseBody(decodeBlocks(r.encoded[:len(r.encoded)-1]))
 			if r.encoded = r.encoded[:0]; isValid {
@@ -98,6 +103,20 @@ func (r *Reader) ReadFrame() (Frame, error) {
 			return Frame{}, err
 		}
 	}
+}
+
+// DecodeFrames is ReadFrame for complete frames in memory. It overwrites encoded, and calls handleFrame for each valid frame.
+func DecodeFrames(encoded []byte, handleFrame func(Frame)) error {
+	var reader Reader
+	for part := range bytes.SplitSeq(encoded, []byte{Delimiter}) {
+		if len(part) >= MaxEncodedSize {
+			return errOversizedFrame
+		}
+		if frame, isValid := reader.parseBody(decodeBlocks(part)); isValid {
+			handleFrame(frame)
+		}
+	}
+	return nil
 }
 
 // decodeBlocks reverses COBS in place. It returns nil if the last block is incomplete.

@@ -2,27 +2,34 @@ package dns
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
-
-	"lirra.example/lirra/internal/wire"
+	dnswire "github.com/miekg/dns"
 )
 
 const (
-	// attemptCount covers the three servers that resolv.conf may list.
-	attemptCount = 3
-	// firstRetryDelay doubles with each attempt. Earlier attempts stay open for a late response.
+	// maxServerCount is the number of servers that resolv.conf may list.
+	maxServerCount = 3
+	// After firstRetryDelay a query is repeated, and the next server is asked too. Further copies follow each retryInterval.
 	firstRetryDelay = time.Second
+	retryInterval   = 2 * time.Second
 	// maxUDPResponseSize is the EDNS payload size that needs no IP fragmentation.
 	maxUDPResponseSize = 1232
+	// datagramBufferSize allows for servers that ignore maxUDPResponseSize. A datagram that fills it counts as truncated.
+	datagramBufferSize = 4096
+)
+
+var (
+	errMalformedResponse = errors.New("the name server's response is malformed")
+	errNoRecursion       = errors.New("the name server offers no recursion")
 )
 
 // client is a stub resolver. Unlike net.Resolver it reports TTLs, applies no search domain, and accepts every label.
@@ -31,47 +38,72 @@ type client struct {
 }
 
 type exchangeResult struct {
-	response *dnsmessage.Message
+	response *dnswire.Msg
 	err      error
 }
 
-// query returns the first response of servers that has records or denies their existence.
-func (c client) query(ctx context.Context, servers []netip.AddrPort, question dnsmessage.Question) (*dnsmessage.Message, error) {
+// query returns the first response of servers that has records or denies their existence. It holds at most one socket per server.
+func (c client) query(ctx context.Context, servers []netip.AddrPort, question dnswire.Question) (*dnswire.Msg, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	results := make(chan exchangeResult, attemptCount)
+	servers = servers[:min(len(servers), maxServerCount)]
+	results := make(chan exchangeResult, len(servers))
 	for startedCount, failedCount := 0, 0; ; {
 		var retry <-chan time.Time
-		if startedCount < attemptCount {
-			server := servers[startedCount%len(servers)]
+		if startedCount < len(servers) {
+			server := servers[startedCount]
 			go func() { results <- c.queryServer(ctx, server, question) }()
-			retry = time.After(firstRetryDelay << startedCount)
+			retry = time.After(firstRetryDelay)
 			startedCount++
 		}
 		select {
 		case <-retry:
 		case result := <-results:
-			if failedCount++; result.err == nil || failedCount == attemptCount {
+			if failedCount++; result.err == nil || failedCount == len(servers) {
 				return result.response, result.err
 			}
 		}
 	}
 }
 
-func (c client) queryServer(ctx context.Context, server netip.AddrPort, question dnsmessage.Question) exchangeResult {
-	response, err := c.exchange(ctx, "udp", server, question)
-	if err == nil && response.Truncated {
-		response, err = c.exchange(ctx, "tcp", server, question)
-	}
-	if err == nil && response.RCode != dnsmessage.RCodeSuccess && response.RCode != dnsmessage.RCodeNameError {
-		err = fmt.Errorf("the name server answered %v", response.RCode)
+// queryServer repeats a failed query without EDNS, which servers reject with various codes.
+func (c client) queryServer(ctx context.Context, server netip.AddrPort, question dnswire.Question) exchangeResult {
+	response, err := c.fetchResponse(ctx, server, buildRequest(question).SetEdns0(maxUDPResponseSize, false))
+	if err != nil && ctx.Err() == nil {
+		response, err = c.fetchResponse(ctx, server, buildRequest(question))
 	}
 	return exchangeResult{response, err}
 }
 
-// exchange uses a new socket and a random ID, both of which a forged response must match.
-func (c client) exchange(ctx context.Context, network string, server netip.AddrPort, question dnsmessage.Question) (*dnsmessage.Message, error) {
-	request := buildRequest(question)
+func (c client) fetchResponse(ctx context.Context, server netip.AddrPort, request *dnswire.Msg) (*dnswire.Msg, error) {
+	response, err := c.exchange(ctx, "udp", server, request)
+	if err == nil && response.Truncated {
+		response, err = c.exchange(ctx, "tcp", server, request)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case !isFinalCode(response.Rcode):
+		return nil, fmt.Errorf("the name server answered with code %d", response.Rcode)
+	case isReferral(response):
+		return nil, errNoRecursion
+	default:
+		return response, nil
+	}
+}
+
+func isFinalCode(code int) bool {
+	return code == dnswire.RcodeSuccess || code == dnswire.RcodeNameError
+}
+
+// isReferral reports whether response says nothing about the existence of the records.
+func isReferral(response *dnswire.Msg) bool {
+	return response.Rcode == dnswire.RcodeSuccess && len(response.Answer) == 0 && !response.RecursionAvailable && !response.Authoritative &&
+		!slices.ContainsFunc(response.Ns, func(record dnswire.RR) bool { return record.Header().Rrtype == dnswire.TypeSOA })
+}
+
+// exchange uses a new socket, whose port a forged response must match as well as the random ID.
+func (c client) exchange(ctx context.Context, network string, server netip.AddrPort, request *dnswire.Msg) (*dnswire.Msg, error) {
 	encoded, err := request.Pack()
 	if err != nil {
 		return nil, err
@@ -81,33 +113,45 @@ func (c client) exchange(ctx context.Context, network string, server netip.AddrP
 		return nil, err
 	}
 	defer conn.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	readMessage := readDatagram
 	if network == "tcp" {
 		encoded, readMessage = append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...), readLengthPrefixed
+	} else {
+		defer time.AfterFunc(firstRetryDelay, func() { repeatRequest(ctx, conn, request.Copy()) }).Stop()
 	}
 	for _, err = conn.Write(encoded); err == nil; {
-		encoded, err = readMessage(conn)
-		if response := parseResponse(encoded, &request); err == nil && response != nil {
-			return response, nil
+		if encoded, err = readMessage(conn); err != nil {
+			break
+		}
+		if response, err := parseResponse(encoded, request, network == "udp"); response != nil || err != nil {
+			return response, err
 		}
 	}
 	return nil, errors.Join(ctx.Err(), err)
 }
 
-func buildRequest(question dnsmessage.Question) dnsmessage.Message {
-	var id [2]byte
-	_, _ = rand.Read(id[:]) // crypto/rand.Read never fails.
-	options := dnsmessage.Resource{Body: &dnsmessage.OPTResource{}}
-	_ = options.Header.SetEDNS0(maxUDPResponseSize, dnsmessage.RCodeSuccess, false) // It never fails.
-	return dnsmessage.Message{
-		Header:    dnsmessage.Header{ID: binary.BigEndian.Uint16(id[:]), RecursionDesired: true},
-		Questions: []dnsmessage.Question{question}, Additionals: []dnsmessage.Resource{options},
+// repeatRequest sends request until ctx ends. Every other copy lacks EDNS, because some firewalls drop such queries.
+func repeatRequest(ctx context.Context, conn net.Conn, request *dnswire.Msg) {
+	for otherExtra := []dnswire.RR(nil); ctx.Err() == nil; {
+		request.Extra, otherExtra = otherExtra, request.Extra
+		encoded, _ := request.Pack() // The first copy was encoded.
+		_, _ = conn.Write(encoded)   // The next copy replaces a failed one.
+		select {
+		case <-ctx.Done():
+		case <-time.After(retryInterval):
+		}
 	}
 }
 
+func buildRequest(question dnswire.Question) *dnswire.Msg {
+	return new(dnswire.Msg).SetQuestion(question.Name, question.Qtype)
+}
+
 func readDatagram(conn io.Reader) ([]byte, error) {
-	encoded := make([]byte, maxUDPResponseSize)
+	encoded := make([]byte, datagramBufferSize)
 	size, err := conn.Read(encoded)
 	return encoded[:size], err
 }
@@ -122,38 +166,55 @@ func readLengthPrefixed(conn io.Reader) ([]byte, error) {
 	return encoded, err
 }
 
-// parseResponse returns nil unless encoded answers request. A truncated response may end inside a record.
-func parseResponse(encoded []byte, request *dnsmessage.Message) *dnsmessage.Message {
-	var response dnsmessage.Message
-	if err := response.Unpack(encoded); err != nil && !response.Truncated || !response.Response || response.ID != request.ID || len(response.Questions) != 1 {
-		return nil
+// parseResponse returns neither a response nor an error unless encoded answers request.
+func parseResponse(encoded []byte, request *dnswire.Msg, isDatagram bool) (response *dnswire.Msg, err error) {
+	var message dnswire.Msg
+	unpackError := message.Unpack(encoded)
+	message.Truncated = isDatagram && (message.Truncated || len(encoded) == datagramBufferSize)
+	switch expected := request.Question[0]; {
+	case !message.Response || message.Id != request.Id:
+	case len(message.Question) == 0 && (message.Truncated || !isFinalCode(message.Rcode)):
+		response = &message // A server that cannot parse a request cannot repeat its question.
+	case len(message.Question) != 1 || message.Question[0].Qtype != expected.Qtype || !strings.EqualFold(message.Question[0].Name, expected.Name):
+	case unpackError != nil && !message.Truncated: // A truncated response may end inside a record.
+		err = errMalformedResponse
+	default:
+		response = &message
 	}
-	if actual, expected := response.Questions[0], request.Questions[0]; actual.Type != expected.Type || !isSameName(actual.Name, expected.Name) {
-		return nil
-	}
-	return &response
+	return response, err
 }
 
-func isSameName(first, second dnsmessage.Name) bool {
-	return wire.NormalizeHost(first.String()) == wire.NormalizeHost(second.String())
+// GetAddress returns the address of an A or AAAA record, or the zero value.
+func GetAddress(record dnswire.RR) (address netip.Addr) {
+	switch record := record.(type) {
+	case *dnswire.A:
+		address, _ = netip.AddrFromSlice(record.A.To4())
+	case *dnswire.AAAA:
+		address, _ = netip.AddrFromSlice(record.AAAA)
+	}
+	return address
 }
 
-// extractAnswer returns the addresses of the name in response's question, following CNAME records.
-func extractAnswer(response *dnsmessage.Message) Answer {
-	question, answer := response.Questions[0], Answer{TTL: maxTTL, IsNameError: response.RCode == dnsmessage.RCodeNameError}
-	for _, record := range response.Answers {
-		if !isSameName(record.Header.Name, question.Name) || record.Header.Type != question.Type && record.Header.Type != dnsmessage.TypeCNAME {
+// extractAnswer returns the records of response, and the addresses of the name in its question, following CNAME records.
+func extractAnswer(response *dnswire.Msg) Answer {
+	question, answer := response.Question[0], Answer{TTL: maxTTL, IsNameError: response.Rcode == dnswire.RcodeNameError}
+	for _, record := range response.Answer {
+		header := record.Header()
+		if !strings.EqualFold(header.Name, question.Name) || header.Rrtype != question.Qtype && header.Rrtype != dnswire.TypeCNAME {
 			continue
 		}
-		answer.TTL = min(answer.TTL, time.Duration(record.Header.TTL)*time.Second)
-		switch body := record.Body.(type) {
-		case *dnsmessage.CNAMEResource:
-			question.Name = body.CNAME
-		case *dnsmessage.AResource:
-			answer.Addresses = append(answer.Addresses, netip.AddrFrom4(body.A))
-		case *dnsmessage.AAAAResource:
-			answer.Addresses = append(answer.Addresses, netip.AddrFrom16(body.AAAA))
+		answer.TTL = min(answer.TTL, time.Duration(header.Ttl)*time.Second)
+		if alias, isAlias := record.(*dnswire.CNAME); isAlias {
+			question.Name = alias.Target
+		} else if address := GetAddress(record); address.IsValid() && len(answer.Addresses) < maxAddressCount {
+			answer.Addresses = append(answer.Addresses, address)
 		}
+	}
+	encoded, err := (&dnswire.Msg{Compress: true, Answer: response.Answer, Ns: response.Ns}).Pack()
+	if err == nil {
+		answer.Records = slices.Clone(encoded) // Pack allocates the uncompressed size.
+	} else if len(answer.Addresses) == 0 {
+		answer.Err = err
 	}
 	return answer
 }

@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	dnswire "github.com/miekg/dns"
 	"golang.org/x/net/dns/dnsmessage"
 
 	"lirra.example/lirra/internal/wire"
@@ -20,7 +21,7 @@ import (
 
 var (
 	originAddress = netip.MustParseAddr("192.0.2.1")
-	testQuestion  = dnsmessage.Question{Name: dnsmessage.MustNewName("a-.example.test."), Type: dnsmessage.TypeA, Class: dnsmessage.ClassINET}
+	testQuestion  = dnswire.Question{Name: "a-.example.test.", Qtype: dnswire.TypeA}
 )
 
 // buildResponse has a CNAME with a TTL of 60 s, its address, and an address of an unrelated name.
@@ -103,11 +104,12 @@ func TestQueryEndsWithItsContext(t *testing.T) {
 }
 
 func FuzzParseResponse(f *testing.F) {
-	request := dnsmessage.Message{Questions: []dnsmessage.Question{testQuestion}}
-	encoded, _ := new(buildResponse(request)).Pack()
+	request := dnswire.Msg{Question: []dnswire.Question{testQuestion}}
+	questions := []dnsmessage.Question{{Name: dnsmessage.MustNewName(testQuestion.Name), Type: dnsmessage.TypeA}}
+	encoded, _ := new(buildResponse(dnsmessage.Message{Questions: questions})).Pack()
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if response := parseResponse(encoded, &request); response != nil {
+		if response, _ := parseResponse(encoded, &request, false); response != nil && isFinalCode(response.Rcode) {
 			if answer := extractAnswer(response); answer.TTL > maxTTL || slices.ContainsFunc(answer.Addresses, netip.Addr.Is6) {
 				t.Errorf("answer to an A query = %+v", answer)
 			}

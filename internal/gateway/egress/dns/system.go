@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/dns/dnsmessage"
+	dnswire "github.com/miekg/dns"
 
 	"lirra.example/lirra/internal/wire"
 )
@@ -28,18 +28,32 @@ var hostsFile = &net.Resolver{PreferGo: true, Dial: func(context.Context, string
 	return nil, errors.ErrUnsupported
 }}
 
-// QuerySystem asks the name servers of /etc/resolv.conf for the records of name, which it treats as absolute.
-func QuerySystem(ctx context.Context, name string, recordType dnsmessage.Type) (*dnsmessage.Message, error) {
-	absoluteName, err := dnsmessage.NewName(name + ".")
-	if err != nil {
-		return nil, err
+// NormalizeName returns the unique form of a name in the presentation format of RFC 1035, in which a backslash starts an escape sequence.
+func NormalizeName(name string) (normalized string, isValid bool) {
+	var encoded [wire.MaxHostLength]byte
+	size, err := dnswire.PackDomainName(dnswire.Fqdn(name), encoded[:], 0, nil, false)
+	if err == nil {
+		name, _, err = dnswire.UnpackDomainName(encoded[:min(size, len(encoded))], 0)
+	}
+	return strings.TrimSuffix(strings.ToLower(name), "."), err == nil
+}
+
+// queryNameServers asks the name servers of /etc/resolv.conf.
+func queryNameServers(ctx context.Context, question Question) Answer {
+	name, isValid := NormalizeName(question.Name)
+	if !isValid {
+		return Answer{IsNameError: true}
 	}
 	configuration, err := os.ReadFile("/etc/resolv.conf")
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+		return Answer{Err: err}
 	}
-	question := dnsmessage.Question{Name: absoluteName, Type: recordType, Class: dnsmessage.ClassINET}
-	return client{new(net.Dialer).DialContext}.query(ctx, parseNameServers(string(configuration)), question)
+	servers := parseNameServers(string(configuration))
+	response, err := client{new(net.Dialer).DialContext}.query(ctx, servers, dnswire.Question{Name: name + ".", Qtype: question.getRecordType()})
+	if err != nil {
+		return Answer{Err: err}
+	}
+	return extractAnswer(response)
 }
 
 // parseNameServers returns the servers of a resolv.conf file, or the default of that format.
@@ -59,24 +73,19 @@ func parseNameServers(configuration string) (servers []netip.AddrPort) {
 
 // LookUpSystem is the LookupFunc of the host's hosts file and name servers.
 func LookUpSystem(ctx context.Context, question Question) Answer {
+	// A net.Resolver would answer a name in the form of an address with that address.
+	if _, err := netip.ParseAddr(question.Name); err == nil || question.Family == wire.FamilyAny {
+		return queryNameServers(ctx, question)
+	}
 	addresses, err := hostsFile.LookupNetIP(ctx, "ip", question.Name)
 	if err != nil && runtime.GOOS == "windows" {
 		addresses, err = net.DefaultResolver.LookupNetIP(ctx, "ip", question.Name+".")
 	} else if err != nil {
-		return queryAddresses(ctx, question)
+		return queryNameServers(ctx, question)
+	}
+	if failure, found := errors.AsType[*net.DNSError](err); found && failure.IsNotFound {
+		return Answer{IsNameError: true}
 	}
 	addresses = slices.DeleteFunc(addresses, func(address netip.Addr) bool { return wire.GetFamily(address) != question.Family })
 	return Answer{Addresses: addresses, TTL: assumedTTL, Err: err}
-}
-
-func queryAddresses(ctx context.Context, question Question) Answer {
-	recordType := dnsmessage.TypeA
-	if question.Family == wire.FamilyIPv6 {
-		recordType = dnsmessage.TypeAAAA
-	}
-	response, err := QuerySystem(ctx, question.Name, recordType)
-	if err != nil {
-		return Answer{Err: err}
-	}
-	return extractAnswer(response)
 }
