@@ -43,7 +43,11 @@ const (
 )
 
 // MemoryAccount counts the flow buffers of one user's sessions. It is safe for concurrent use.
-type MemoryAccount struct{ sendBytes, receiveBytes atomic.Int64 }
+type MemoryAccount struct {
+	sendBytes, receiveBytes atomic.Int64
+	// unadmittedFlowCount is the sum of flowTable.unadmittedCount over the sessions.
+	unadmittedFlowCount atomic.Int32
+}
 
 // SetMemoryAccount replaces the session's own account. It must precede the first flow.
 func (s *Session) SetMemoryAccount(account *MemoryAccount) { s.memory = account }
