@@ -16,6 +16,7 @@ import (
 	"net/netip"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
@@ -40,6 +41,8 @@ type Config struct {
 	Store *identity.ManifestStore
 	// Address is used for both HTTPS and UDP.
 	Address netip.AddrPort
+	// FollowsListedPort also binds each port that a later manifest lists for the replica.
+	FollowsListedPort bool
 	// MaxLookupRate is the number of lookups per second beyond which the replica
 	// refuses. Zero selects a default in proportion to the cores.
 	MaxLookupRate int
@@ -53,6 +56,8 @@ type Server struct {
 	config    Config
 	publicKey ed25519.PublicKey
 	listener  net.Listener
+	// portError is that of the last attempt to bind the listed port.
+	portError atomic.Pointer[error]
 	tlsConfig *tls.Config
 	sockets   *socketTable
 	udpLoop   *netio.Loop
@@ -90,7 +95,7 @@ func Listen(config Config) (*Server, error) {
 	if server.udpLoop, err = netio.NewLoop(netio.LoopConfig{}); err != nil {
 		return nil, err
 	}
-	if err := server.bindPorts(config.Address); err != nil {
+	if server.listener, err = server.bindPorts(config.Address); err != nil {
 		server.udpLoop.Close()
 		return nil, err
 	}
@@ -103,21 +108,20 @@ func Listen(config Config) (*Server, error) {
 }
 
 // bindPorts binds one port number in both TCP and UDP.
-func (s *Server) bindPorts(address netip.AddrPort) error {
+func (s *Server) bindPorts(address netip.AddrPort) (net.Listener, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		listener, err := netio.ListenWithSmallSegments(address)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		endpoint, err := s.udpLoop.ListenUDP(listener.Addr().(*net.TCPAddr).AddrPort(), netio.ListenConfig{IsServer: true})
 		if err == nil {
-			s.listener = listener
 			endpoint.Start(nat.NewResponder(endpoint, s.config.Key.Signing))
-			return nil
+			return listener, nil
 		}
 		// A port that the kernel chose for TCP may be taken in UDP.
 		if err = errors.Join(err, listener.Close()); address.Port() != 0 || attemptCount == 20 {
-			return err
+			return nil, err
 		}
 	}
 }
@@ -131,17 +135,20 @@ func (s *Server) Run(ctx context.Context) error {
 	defer group.Wait()
 	loopResult := make(chan error, 1)
 	go func() { loopResult <- s.udpLoop.Run(ctx) }()
-	group.Go(func() { s.acceptConnections(ctx, &group) })
+	group.Go(func() { s.acceptConnections(ctx, s.listener, &group) })
+	if s.config.FollowsListedPort {
+		group.Go(func() { s.followListedPort(ctx, &group) })
+	}
 	s.recordHistory(ctx)
 	defer s.sockets.closeSockets()
 	return errors.Join(s.listener.Close(), <-loopResult)
 }
 
 // acceptConnections serves each connection on a goroutine of group, until the listener closes.
-func (s *Server) acceptConnections(ctx context.Context, group *sync.WaitGroup) {
+func (s *Server) acceptConnections(ctx context.Context, listener net.Listener, group *sync.WaitGroup) {
 	pending := make(chan struct{}, maxPendingPerCore*runtime.GOMAXPROCS(0))
 	for {
-		accepted, err := s.listener.Accept()
+		accepted, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {

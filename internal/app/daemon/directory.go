@@ -29,7 +29,7 @@ func (c *DirectoryConfig) StartService(ctx context.Context, node lifecycle.NodeC
 	}
 	manifest, signingKey := self.store.Get(), identity.GetPublicKey(self.key.Signing)
 	server, err := directory.Listen(directory.Config{
-		Key: self.key, Store: self.store, MaxLookupRate: c.MaxLookupRate, Logger: node.Logger,
+		Key: self.key, Store: self.store, MaxLookupRate: c.MaxLookupRate, Logger: node.Logger, FollowsListedPort: !node.ListenAddress.IsValid(),
 		MaxConnectionCount: min(directory.DefaultMaxConnectionCount, max(1, getDescriptorLimit()-reservedDescriptorCount)),
 		Address:            selectListenAddress(node.ListenAddress, manifest.Directories[manifest.FindDirectoryIndex(signingKey)].Addresses),
 	})
@@ -43,6 +43,9 @@ func (c *DirectoryConfig) StartService(ctx context.Context, node lifecycle.NodeC
 			snapshot := &DirectoryStatus{server.GetStatus()}
 			if status.Details = snapshot; snapshot.CellCount == 0 {
 				status.NotReadyReason = "no gateway has pushed a relay table"
+			}
+			if err := server.GetPortError(); err != nil {
+				status.NotReadyReason = "cannot listen on the manifest's port: " + err.Error()
 			}
 			if self.store.Get().FindDirectoryIndex(signingKey) < 0 {
 				status.NotReadyReason = "the manifest no longer lists this directory's key"
