@@ -39,3 +39,44 @@ func TestChangeOfAGatewaysEntryResetsNoFlow(t *testing.T) {
 		waitUntil(t, func() error { return d.downloadPayload(user, "10kB") })
 	}
 }
+
+func TestDirectoryFollowsAChangeOfItsPort(t *testing.T) {
+	d := newDeployment(newTopology(t))
+	d.addDirectory()
+	online := d.addDirectory()
+	for index, node := range d.directories {
+		d.operator.runScript("lirra network update-directory directory-%d --address '%s'", index, node.getAddress(8443))
+		d.publishManifest()
+		online.waitForOutput("lirra network publish --manifest new-manifest.json | grep -c accepted", "3")
+	}
+}
+
+func TestNodeWithAStoredManifestIgnoresAnUnusableManifestFile(t *testing.T) {
+	node := newDeployment(newTopology(t)).directories[0]
+	for _, script := range []string{"truncate -s 100 manifest.json", "rm manifest.json"} {
+		node.stopGracefully()
+		node.runScript("%s", script)
+		node.startNode()
+	}
+}
+
+func TestInterruptedCommandSignsNoPartialList(t *testing.T) {
+	operator := newLocalHost(t)
+	operator.runScript("lirra network init; mkfifo list")
+	before := operator.readFile(manifestPath)
+	// Opening the pipe waits until the command reads it.
+	operator.runScript("lirra network deny --from-file list & exec 3>list; printf 192.0.2.0/2 >&3; kill $!; sleep 1; exec 3>&-; wait $! || true")
+	if operator.readFile(manifestPath) != before {
+		t.Error("the command signed a change after SIGTERM")
+	}
+}
+
+func TestKeyRotationSyncsItsLastRename(t *testing.T) {
+	operator := newLocalHost(t)
+	if _, err := operator.tryScript("strace -o /dev/null true"); err != nil {
+		t.Skipf("strace is unavailable: %v", err)
+	}
+	for _, command := range []string{"init", "rotate-root"} {
+		requireText(t, operator.runScript(`strace -f -o trace -e trace=/rename,fsync lirra network %s >/dev/null; grep -Eo '(rename\w*|fsync)\(' trace | tail -1`, command), "fsync")
+	}
+}

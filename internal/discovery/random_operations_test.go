@@ -230,7 +230,8 @@ func (r *randomRun) recoverNetwork(*operatorMachine) {
 	for _, node := range r.directories {
 		r.setReachable(node, true)
 	}
-	if r.replicateManifests(); r.gateway.isConfirmed() {
+	// A gateway that knows only the restored directory cannot learn what that has lost.
+	if r.replicateManifests(); r.gateway.isConfirmed() && (!r.hasLostDisk || len(r.gateway.store.Get().Directories) > 1) {
 		expectRevoked(r.t, r.gateway.store.Get(), r.publishedUsers...)
 	}
 	for attempt := 0; attempt < 4 && !r.hasConverged(r.root); attempt++ {
@@ -239,13 +240,19 @@ func (r *randomRun) recoverNetwork(*operatorMachine) {
 			r.pullFile(r.gateway)
 		}
 		if strings.Contains(fmt.Sprint(r.root.pullManifest()), "accepts no key") {
-			r.pullFile(r.directories[attempt%len(r.directories)])
+			for _, node := range r.directories {
+				r.pullFile(node)
+			}
 		}
 		if !r.logCommand("pull", r.root, r.root.pullManifest()) || len(r.root.ListOutdatedKeyFiles()) > 0 || attempt > 1 {
 			r.logCommand("rotate-policy-key", r.root, r.root.RotatePolicyKey())
 			r.pullChanges(r.root)
 		}
-		r.repeatDirectoryChanges()
+		if r.repeatDirectoryChanges(); attempt > 2 {
+			// A node whose list of directories was never published, or is obsolete, has no majority to follow.
+			r.logCommand("publish --force", r.root, r.root.publishManifest(true))
+			r.logCommand("the gateway's --manifest", r.root, r.gateway.store.Update(r.root.readSigned()))
+		}
 		r.publishChanges(r.root)
 	}
 	r.expectConvergence(r.publishedUsers...)

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -35,7 +36,7 @@ func ReplaceFile(path string, data []byte) error {
 }
 
 func replaceFile(path string, data []byte, syncFile func(*os.File) error) error {
-	temporary, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	temporary, err := os.CreateTemp(filepath.Dir(path), getTemporaryPrefix(path)+"*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
@@ -46,6 +47,31 @@ func replaceFile(path string, data []byte, syncFile func(*os.File) error) error 
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, errors.Join(err, os.Remove(temporary.Name())))
 	}
+	return syncParent(path, syncFile)
+}
+
+func getTemporaryPrefix(path string) string { return "." + filepath.Base(path) + "." }
+
+// RemoveTemporaryFiles removes what interrupted writes of path have left. No write may be in progress.
+func RemoveTemporaryFiles(path string) error {
+	entries, err := os.ReadDir(filepath.Dir(path))
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), getTemporaryPrefix(path)) {
+			err = errors.Join(err, os.Remove(filepath.Join(filepath.Dir(path), entry.Name())))
+		}
+	}
+	return err
+}
+
+// RenameFileDurably is os.Rename within one directory. After it returns, the new name survives a power loss.
+func RenameFileDurably(oldPath, newPath string) error {
+	if err := os.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return syncParent(newPath, (*os.File).Sync)
+}
+
+func syncParent(path string, syncFile func(*os.File) error) error {
 	if runtime.GOOS == "windows" {
 		return nil // Windows cannot sync a directory.
 	}

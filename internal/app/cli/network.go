@@ -1,9 +1,13 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"slices"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -48,9 +52,19 @@ func (n *networkCommands) newCommand(usage, summary string, checkArguments cobra
 	}}
 }
 
+// restoreStopSignals lets a stop signal end the process, and fails if one has arrived. The state directory survives that at any point.
+// A command that caught the signal would sign its change, and take the death of its input's producer for the end of the list.
+func restoreStopSignals(command *cobra.Command) error {
+	signal.Reset(os.Interrupt, syscall.SIGTERM, syscall.SIGHUP)
+	return context.Cause(command.Context())
+}
+
 // editNetwork runs edit while the state directory is locked, and returns the closed network. edit must not read
 // input or write output: the other end of a pipe may be a pager, or a command that waits for the lock.
-func (n *networkCommands) editNetwork(edit func(*operator.Network) error) (*operator.Network, error) {
+func (n *networkCommands) editNetwork(command *cobra.Command, edit func(*operator.Network) error) (*operator.Network, error) {
+	if err := restoreStopSignals(command); err != nil {
+		return nil, err
+	}
 	network, err := operator.OpenNetwork(n.stateDirectory)
 	if err != nil {
 		return nil, err
@@ -62,7 +76,7 @@ func (n *networkCommands) editNetwork(edit func(*operator.Network) error) (*oper
 // newEditCommand returns a command that signs a change through editNetwork. Its PreRunE may read input.
 func (n *networkCommands) newEditCommand(usage, summary string, checkArguments cobra.PositionalArgs, edit networkAction) *cobra.Command {
 	return &cobra.Command{Use: usage, Short: summary, Args: checkArguments, RunE: func(command *cobra.Command, arguments []string) error {
-		network, err := n.editNetwork(func(network *operator.Network) error { return edit(command, network, arguments) })
+		network, err := n.editNetwork(command, func(network *operator.Network) error { return edit(command, network, arguments) })
 		if err != nil {
 			return err
 		}

@@ -42,6 +42,9 @@ func readEntries(command *cobra.Command, arguments []string, check func(entry st
 	if len(arguments) > 0 {
 		return arguments, nil
 	}
+	if err := restoreStopSignals(command); err != nil {
+		return nil, err
+	}
 	path, input := command.Flag(entryFileFlag).Value.String(), command.InOrStdin()
 	if path != "-" {
 		file, err := os.Open(path)

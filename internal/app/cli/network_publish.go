@@ -85,7 +85,7 @@ func (n *networkCommands) newPullCommand() *cobra.Command {
 		Use: "pull", Short: "Bring the state directory up to date with the published manifest", Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			var report string
-			_, err := n.editNetwork(func(network *operator.Network) (err error) {
+			_, err := n.editNetwork(command, func(network *operator.Network) (err error) {
 				report, err = n.pullManifest(command.Context(), network, path)
 				return err
 			})

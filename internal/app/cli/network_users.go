@@ -63,7 +63,7 @@ func (n *networkCommands) newInviteCommand() *cobra.Command {
 				return err
 			}
 			var invitations []string
-			network, err := n.editNetwork(func(network *operator.Network) (err error) {
+			network, err := n.editNetwork(command, func(network *operator.Network) (err error) {
 				invitations, err = network.InviteUsers(names, options)
 				return err
 			})

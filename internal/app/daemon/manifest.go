@@ -45,7 +45,7 @@ func (s ManifestSource) loadIdentity(ctx context.Context, role lifecycle.Role, n
 		return nil, err
 	}
 	signingKey := identity.GetPublicKey(key.Signing)
-	store, bootstrap, err := s.openStore(stateDirectory, signingKey)
+	store, bootstrap, err := s.openStore(stateDirectory, signingKey, node.Logger)
 	if err != nil {
 		return nil, err
 	}
@@ -86,7 +86,7 @@ func (o *operatorIdentity) addBackgroundTasks(run func(ctx context.Context) erro
 	}
 }
 
-func (s ManifestSource) openStore(stateDirectory string, signingKey ed25519.PublicKey) (*identity.ManifestStore, []identity.DirectoryEntry, error) {
+func (s ManifestSource) openStore(stateDirectory string, signingKey ed25519.PublicKey, logger *slog.Logger) (*identity.ManifestStore, []identity.DirectoryEntry, error) {
 	var network identity.Network
 	if s.Network != "" {
 		var err error
@@ -102,7 +102,13 @@ func (s ManifestSource) openStore(stateDirectory string, signingKey ed25519.Publ
 	if s.ManifestPath != "" {
 		signed, err := os.ReadFile(s.ManifestPath)
 		if err == nil {
+			_, err = identity.VerifyManifest(signed, nil)
+		}
+		if err == nil {
 			err = store.Update(signed)
+		} else if store.Get() != nil {
+			logger.Warn("cannot read --manifest; starting with the stored manifest", "path", s.ManifestPath, "error", err)
+			err = nil
 		}
 		// The file stays in the node's configuration while newer manifests arrive over the network.
 		if err != nil && !errors.Is(err, identity.ErrOutdatedManifest) && !errors.Is(err, identity.ErrConflict) {

@@ -105,7 +105,7 @@ func (n *Network) promoteKeyFiles() error {
 			continue
 		}
 		for _, suffixes := range [][2]string{{"", oldSuffix}, {newSuffix, ""}} {
-			if err := os.Rename(path+suffixes[0], path+suffixes[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			if err := identity.RenameFileDurably(path+suffixes[0], path+suffixes[1]); err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
 		}
@@ -165,10 +165,26 @@ func (n *Network) RotateRoot(successorPath string) (issuerName string, err error
 		return "", err
 	}
 	issuerName = fmt.Sprint(retiredRootPrefix, n.manifest.RootChain.Len())
-	return issuerName, n.UpdateManifest(func(manifest *identity.Manifest) error {
+	err = n.UpdateManifest(func(manifest *identity.Manifest) error {
 		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: issuerName, Key: manifest.RootKey})
 		return errors.Join(identity.SaveNodeKey(n.getPath(RootKeyFileName+newSuffix), root), n.appendRoot(manifest, root.Signing))
 	})
+	if err != nil {
+		// The write may have failed after its rename, so only the stored manifest shows which keys are needed.
+		if stored, readError := ReadNetwork(n.directory); readError == nil {
+			err = errors.Join(err, stored.removeSuccessorCopy())
+		}
+	}
+	return issuerName, err
+}
+
+// removeSuccessorCopy removes the copy of the offline successor key that an uncommitted RotateRoot has left.
+func (n *Network) removeSuccessorCopy() error {
+	path := n.getPath(RootKeyFileName + newSuffix)
+	if _, err := successorRole.readKey(path, n.manifest); err == nil {
+		return errors.Join(os.Remove(path), identity.RemoveTemporaryFiles(path))
+	}
+	return identity.RemoveTemporaryFiles(path)
 }
 
 // repeatRotation gives manifest keys that outrank both its own and those of the local manifest.

@@ -75,7 +75,7 @@ func OpenNetwork(directory string) (*Network, error) {
 		if n.manifest, n.signed, err = ReadManifest(n.GetManifestPath()); err != nil {
 			return err
 		}
-		return n.promoteKeyFiles()
+		return errors.Join(n.promoteKeyFiles(), n.removeSuccessorCopy())
 	})
 }
 

@@ -68,3 +68,18 @@ func TestLostOrRestoredManifestReplacesNoKey(t *testing.T) {
 	requireSuccess(t, restored.revokeNames("bob"))
 	expectKeys()
 }
+
+func TestUncommittedRootRotationLeavesNoCopyOfTheSuccessor(t *testing.T) {
+	network := createNetwork(t)
+	successorPath, copyName, temporaryName := network.getPath(SuccessorKeyFileName), RootKeyFileName+newSuffix, "."+RootKeyFileName+newSuffix+".123"
+	requireSuccess(t, os.Mkdir(network.getPath(PolicyKeyFileName+newSuffix), 0o700))
+	if _, err := network.RotateRoot(successorPath); err == nil || identity.HasAnyFile(network.directory, copyName) {
+		t.Errorf("the rotation returned %v, expected an error and no %s", err, copyName)
+	}
+	for _, name := range []string{copyName, temporaryName} {
+		requireSuccess(t, os.WriteFile(network.getPath(name), []byte(readTestFile(successorPath)), 0o600))
+	}
+	if identity.HasAnyFile(openCopy(t, network.directory).directory, copyName, temporaryName) {
+		t.Error("the copies of a killed rotation remain after the next command")
+	}
+}
