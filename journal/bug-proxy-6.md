@@ -7,6 +7,6 @@ Found by the proxy tester. A half-closed client got status 202 and EOF while the
 **Fix.** The proxy asks the kernel whether the client's FIN has arrived, and if so sends EOF only after the delivery. It also waits for the delivery before it turns to another origin.
 A request that no origin gets ends with a reset. The bytes before a client's FIN continue to the origin after that client has gone.
 
-**Tests.** `TestHalfClosedHTTPClientGetsNoEOFBeforeDelivery`, `TestUploadOutlivesAnHTTPClientThatClosed`.
+**Tests.** `TestHalfClosedHTTPClientGetsNoEOFBeforeDelivery`, `TestUploadOutlivesAnHTTPClientThatClosed`, `TestPipelinedRequestsOutliveAnHTTPClientThatClosed`.
 
 Outside Linux, the proxy sees a FIN only once it has read the bytes before it.

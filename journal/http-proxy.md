@@ -14,7 +14,7 @@ parsers changed or refused messages that work directly: `/a%2Fb|c`, `/100%`, `Ex
 | Copy responses blindly, and parse a copy only to find their ends | Designed first, and dropped. An origin's excess bytes would become the response to the client's next request, which may be for another origin |
 | Find message boundaries, and copy the original bytes within them | Chosen |
 
-A response is changed in one case: if its length is ambiguous, it gets `Connection: close`. A body that the origin cuts short with a clean EOF now ends the same way
+A response gets `Connection: close` if its length is ambiguous, and in the case of bug-proxy-5.md. A body that the origin cuts short with a clean EOF now ends the same way
 for the client, which has the framing and detects it. Before, it was a reset.
 
 ## Measurements

@@ -154,3 +154,15 @@ func TestDatagramThatWaitedInTheSocketIsDropped(t *testing.T) {
 	reader.Wait()
 	clienttest.WaitUntil(t, func() bool { return user.GetStatus().Destinations[0].FlowCount == 0 })
 }
+
+func TestPipelinedRequestsOutliveAnHTTPClientThatClosed(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	application, first := startExchange(t, server, getRequest)
+	secondURL, secondConns := startManualOrigin(t)
+	writeText(application, strings.Repeat("POST http://"+first.LocalAddr().String()+requestEnding, 2*maxPipelineDepth)+"POST "+secondURL+requestEnding)
+	_ = application.Close()
+	writeText(first, okResponse)
+	checkBytes(t, first, strings.Repeat("POST /"+requestEnding, 2*maxPipelineDepth))
+	clienttest.WaitUntil(t, func() bool { return len(secondConns) > 0 })
+	checkBytes(t, <-secondConns, "POST /"+requestEnding)
+}

@@ -30,6 +30,8 @@ func (u *upstream) runCopier() {
 		if hasFIN, _ := u.application.checkPeer(); !hasFIN {
 			_ = u.application.CloseWrite()
 		}
+	case errors.Is(u.copyError, errUnsolicited) && u.isOrphaned():
+		_, _ = io.Copy(io.Discard, u.stream)
 	case errors.Is(u.copyError, errUnsolicited):
 		u.hasUnsolicitedBytes.Store(true)
 		u.resetAfterResponses()

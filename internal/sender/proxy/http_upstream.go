@@ -172,6 +172,9 @@ func (u *upstream) addExchange(request proxyRequest) *exchange {
 	case <-u.stopped:
 	case <-u.abandoned:
 	}
+	if u.isOrphaned() {
+		return u.latest
+	}
 	return nil
 }
 
@@ -223,6 +226,12 @@ func (u *upstream) checkApplication() {
 	}
 }
 
+// isOrphaned reports whether the application has gone after its FIN. Its requests are then still delivered, and the responses discarded.
+func (u *upstream) isOrphaned() bool {
+	hasFIN, err := u.application.checkPeer()
+	return hasFIN && err != nil && !errors.Is(err, net.ErrClosed)
+}
+
 // waitForEvent returns once event is closed, or no further response can reach the application. It reports the former.
 func (u *upstream) waitForEvent(event <-chan struct{}) bool {
 	select {
@@ -262,9 +271,23 @@ func (u *upstream) waitForDelivery() bool {
 	return true
 }
 
-// detach closes the flow after its last response. It returns false, and leaves the flow
-// to the caller, if the application's connection can carry no further response.
+// detach closes the flow after its last response. It returns false, and leaves the flow to the caller, if no further request may be forwarded.
 func (u *upstream) detach() bool {
+	switch {
+	case u.stopCopying() && u.waitForDelivery():
+		_ = u.flow.Close()
+	case u.isOrphaned():
+		u.sendEOF()
+		u.flow.ResetAfterDelivery()
+	default:
+		return false
+	}
+	u.stopWatching()
+	return true
+}
+
+// stopCopying waits for the last response, and reports whether the application's connection can carry another.
+func (u *upstream) stopCopying() bool {
 	u.isDetaching.Store(true)
 	u.endRequests()
 	select {
@@ -278,12 +301,8 @@ func (u *upstream) detach() bool {
 		return false
 	}
 	_ = u.flow.SetReadDeadline(time.Now())
-	if <-u.stopped; !errors.Is(u.copyError, os.ErrDeadlineExceeded) || u.hasLastResponse || !u.waitForDelivery() {
-		return false
-	}
-	u.stopWatching()
-	_ = u.flow.Close()
-	return true
+	<-u.stopped
+	return errors.Is(u.copyError, os.ErrDeadlineExceeded) && !u.hasLastResponse
 }
 
 // finish sends EOF to the origin, and closes both connections after the origin's, or at once if they are idle.
