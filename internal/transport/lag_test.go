@@ -13,8 +13,8 @@ func TestOnlyPersistentInputLagIsOverload(t *testing.T) {
 	start := machine.Time(time.Hour)
 	for _, pauseEnd := range []machine.Time{start, start.Add(time.Minute)} {
 		for elapsed := time.Duration(0); elapsed < 2*overloadOnset; elapsed += lagInterval {
-			for range minLagSampleCount {
-				lag.add(pauseEnd.Add(elapsed), 5*time.Second, new(machine.Time))
+			for user := range wire.UserID(minLagSampleCount) {
+				lag.add(pauseEnd.Add(elapsed), 5*time.Second, user)
 			}
 			if actual := lag.isOverloaded(pauseEnd.Add(elapsed)); actual != (elapsed >= overloadOnset) {
 				t.Fatalf("isOverloaded = %v after %v of lag", actual, elapsed)
@@ -37,12 +37,27 @@ func TestOneSessionCannotRaiseTheInputLag(t *testing.T) {
 	}
 }
 
+func (*testEnd) GetUserID() wire.UserID { return 1 }
+
+func TestSessionsOfOneUserCannotRaiseTheInputLag(t *testing.T) {
+	resources := NewResources(1 << 20)
+	for range 2 * minLagSampleCount {
+		pair := newTestPair(t)
+		pair.runSteps(100, nil)
+		pair.gateway.session.Resources = resources
+		pair.injectFrames(wire.AckHeader{Time: convertToTicks(pair.now.Add(-time.Minute))}.Append(nil))
+		if lag := resources.inputLag.get(pair.now); lag != 0 {
+			t.Fatalf("input lag = %v, expected 0", lag)
+		}
+	}
+}
+
 func TestInputLagIsMeasuredAtALowAcknowledgmentRate(t *testing.T) {
 	var lag inputLag
 	now := machine.Time(time.Hour)
-	for range 2 * minLagSampleCount {
+	for user := range wire.UserID(2 * minLagSampleCount) {
 		now = now.Add(lagInterval / 2)
-		lag.add(now, time.Second, new(machine.Time))
+		lag.add(now, time.Second, user)
 	}
 	if actual := lag.get(now); actual != time.Second {
 		t.Errorf("input lag = %v, expected 1s", actual)
@@ -96,20 +111,19 @@ func TestLagWithoutDataLeavesEachSessionAMinimumRate(t *testing.T) {
 	}
 }
 
-// Two credentials provide minLagSampleCount sessions, which can fill an interval between two honest acknowledgments.
+// minLagSampleCount colluding users can fill an interval between two honest acknowledgments.
 func TestFalseDelaysDoNotThrottleBesideAnHonestSession(t *testing.T) {
 	var resources Resources
-	var countedUntil [minLagSampleCount + 1]machine.Time
 	for elapsed := time.Duration(0); elapsed < 10*time.Second; elapsed += time.Millisecond {
 		now := machine.Time(time.Hour).Add(elapsed)
 		if elapsed%(70*time.Millisecond) == 0 {
-			resources.inputLag.add(now, time.Millisecond, &countedUntil[minLagSampleCount])
+			resources.inputLag.add(now, time.Millisecond, minLagSampleCount)
 		}
-		for index := range minLagSampleCount {
-			resources.inputLag.add(now, time.Minute, &countedUntil[index])
+		for user := range wire.UserID(minLagSampleCount) {
+			resources.inputLag.add(now, time.Minute, user)
 		}
 		if elapsed%(250*time.Millisecond) == 0 {
-			resources.RecordTick(now, len(countedUntil))
+			resources.RecordTick(now, minLagSampleCount+1)
 		}
 		if resources.IsThrottled() {
 			t.Fatalf("the loop is throttled after %v", elapsed)

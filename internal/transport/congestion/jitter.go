@@ -12,8 +12,8 @@ const (
 	jitterSlotShift = 23 // 8 ms per slot
 	// jitterSlotCount keeps a slot open for about a round trip.
 	jitterSlotCount = 32
-	// minJitterSessionCount sessions must share a delay, so that a few users cannot invent one.
-	minJitterSessionCount = 6
+	// minJitterUserCount users must share a delay, so that a few cannot invent one.
+	minJitterUserCount = 6
 	// jitterDecay is the time in which a peak falls to zero.
 	jitterDecay = 4 * time.Second
 	// maxJitter bounds the real queue that the estimate can hide.
@@ -32,23 +32,23 @@ type CommonJitter struct {
 type jitterSlot struct {
 	number   machine.Time
 	minDelay time.Duration
-	// sessions has one bit for each session with a sample.
-	sessions uint64
+	// users has one bit for each user with a sample.
+	users uint64
 }
 
-// AddSample records the unpredicted delay of a packet that session sent at sendTime.
-func (j *CommonJitter) AddSample(now, sendTime machine.Time, session wire.SessionID, queueDelay time.Duration) {
+// AddSample records the unpredicted delay of a packet that was sent to user at sendTime.
+func (j *CommonJitter) AddSample(now, sendTime machine.Time, user wire.UserID, queueDelay time.Duration) {
 	number := sendTime >> jitterSlotShift
 	slot := &j.slots[number%jitterSlotCount]
 	if number > slot.number {
-		if bits.OnesCount64(slot.sessions) >= minJitterSessionCount && slot.minDelay > max(j.Get(now), ExcessThreshold) {
+		if bits.OnesCount64(slot.users) >= minJitterUserCount && slot.minDelay > max(j.Get(now), ExcessThreshold) {
 			j.peak, j.peakAt = min(slot.minDelay, maxJitter), now
 		}
 		*slot = jitterSlot{number: number, minDelay: queueDelay}
 	}
 	if number == slot.number {
 		slot.minDelay = min(slot.minDelay, queueDelay)
-		slot.sessions |= HashToBit(uint64(session))
+		slot.users |= HashToBit(uint64(user))
 	}
 }
 

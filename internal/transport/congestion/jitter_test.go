@@ -11,7 +11,7 @@ import (
 func TestJitterIsDelayThatAllOfManySessionsShare(t *testing.T) {
 	const delay = 80 * time.Millisecond
 	for name, test := range map[string]struct {
-		sessionCount, delayedCount wire.SessionID
+		sessionCount, delayedCount wire.UserID
 		isJitter                   bool
 	}{
 		"all sessions": {20, 20, true}, "all but one": {20, 19, false}, "few sessions": {3, 3, false},
