@@ -1,6 +1,8 @@
 package relaystate
 
 import (
+	"maps"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -23,8 +25,7 @@ var silenceLimit = machine.RateLimit{PerSecond: 0.15, Burst: 8}
 // It belongs to that session's event loop.
 type Attachment struct {
 	*Relay
-	user       *User
-	activeSlot activitySlot
+	user *attachedUser
 
 	reportedAt machine.Time
 	// Outcomes collects the packets that have not been reported.
@@ -34,14 +35,50 @@ type Attachment struct {
 	uploads        uploadCounts
 }
 
-// Attach counts a new path of user through the relay.
+// attachedUser is what all paths of one credential through one relay share, so that they count as one user.
+type attachedUser struct {
+	*User
+	// activeSlot is the activitySlot of the latest data. The relay's mutex guards its changes, and pathCount.
+	activeSlot atomic.Int64
+	pathCount  int
+}
+
+func (u *attachedUser) getActiveSlot() activitySlot { return activitySlot(u.activeSlot.Load()) }
+
+func (u *attachedUser) isActive(now machine.Time) bool {
+	return u.getActiveSlot() > getActivitySlot(now)-activitySlotCount
+}
+
+// Attach adds a path of user through the relay.
 func (r *Relay) Attach(user *User) Attachment {
-	r.attachmentCount.Add(1)
-	return Attachment{Relay: r, user: user}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	attached := r.attachedUsers[user]
+	if attached == nil {
+		attached = &attachedUser{User: user}
+		r.attachedUsers[user] = attached
+	}
+	if attached.pathCount++; attached.pathCount == 1 {
+		r.attachmentCount.Add(1)
+	}
+	return Attachment{Relay: r, user: attached}
 }
 
 // Detach undoes Attach.
-func (a *Attachment) Detach() { a.attachmentCount.Add(-1) }
+func (a *Attachment) Detach() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.user.pathCount--; a.user.pathCount == 0 {
+		a.attachmentCount.Add(-1)
+	}
+}
+
+// removeDetachedUsers keeps those that still count as active, whose next path would otherwise count again.
+func (r *Relay) removeDetachedUsers(now machine.Time) {
+	if len(r.attachedUsers) > int(r.attachmentCount.Load()) {
+		maps.DeleteFunc(r.attachedUsers, func(_ *User, user *attachedUser) bool { return user.pathCount == 0 && !user.isActive(now) })
+	}
+}
 
 // GetPacer returns the model of the relay's uplink.
 func (a *Attachment) GetPacer() *congestion.Pacer { return &a.Pacer }
@@ -56,7 +93,7 @@ func (a *Attachment) RecordExcessDelay(delay time.Duration) { a.Outcomes.Excess 
 
 // IsAdmitted reports whether the relay is not suspect and its limit on active users lets this user send data.
 func (a *Attachment) IsAdmitted(now machine.Time) bool {
-	return !a.isSuspect() && (!a.hasFlag(flagCrowded) || a.activeSlot > getActivitySlot(now)-activitySlotCount)
+	return !a.isSuspect() && (!a.hasFlag(flagCrowded) || a.user.isActive(now))
 }
 
 // GetRateHint returns the user's share of the relay. A relay that has proved
@@ -73,8 +110,8 @@ func (a *Attachment) GetRateHint(now machine.Time) wire.Rate {
 
 // MarkActive counts the user as active on the relay.
 func (a *Attachment) MarkActive(now machine.Time) {
-	if a.activeSlot < getActivitySlot(now) {
-		a.activeSlot = a.moveActiveUser(now, a.activeSlot)
+	if a.user.getActiveSlot() < getActivitySlot(now) {
+		a.moveActiveUser(now, a.user)
 	}
 }
 
@@ -90,14 +127,23 @@ func (a *Attachment) ReportOutcomes(now machine.Time) {
 	a.reportedAt, a.Outcomes = now, Outcomes{}
 }
 
-// WasSilent reports whether a heartbeat is missing now or the relay recently resumed.
+// WasSilent reports whether a heartbeat is missing or delayed now, or the relay recently resumed.
 // A relay that is silent too often gets false, so that it cannot void all evidence by withholding heartbeats.
 func (r *Relay) WasSilent(now machine.Time) bool {
-	return !r.isSilenceBudgetSpent.Load() && r.hasRecentSilence(now) || now < machine.Time(r.cell.settledAt.Load())
+	return r.isDelayed.Load() || !r.isSilenceBudgetSpent.Load() && r.hasRecentSilence(now) || now < machine.Time(r.cell.settledAt.Load())
+}
+
+// recordDelay receives the delay of both directions of the relay's link above their minimum. Beyond silenceTimeout
+// it can make probes time out. It needs no budget, because the relay has almost no weight until pauseGracePeriod after it.
+func (r *Relay) recordDelay(now machine.Time, delay time.Duration) {
+	if r.isDelayed.Store(delay > silenceTimeout); delay > silenceTimeout {
+		r.delayedAt = now
+		r.resumedAt.Store(int64(now))
+	}
 }
 
 func (r *Relay) chargeSilence(now machine.Time) {
-	r.isSilenceBudgetSpent.Store(r.attachmentCount.Load() > 0 && r.hasRecentSilence(now) &&
+	r.isSilenceBudgetSpent.Store(r.attachmentCount.Load() > 0 && !r.isDelayed.Load() && r.hasRecentSilence(now) &&
 		!r.silenceBudget.Take(now, silenceLimit, UpdateInterval.Seconds()))
 }
 

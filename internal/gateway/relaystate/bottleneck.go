@@ -17,6 +17,8 @@ const (
 	minSharedCount = 24
 	// severeExcess is the common delay that can cause timeouts.
 	severeExcess = 2 * largeExcess
+	// maxCountedLateness bounds the real queue that the gateway's own lateness can hide.
+	maxCountedLateness = 150 * time.Millisecond
 	// maxCommonLossPermille bounds the discount, so that relays still slow down for a congested link of the gateway.
 	maxCommonLossPermille = 100
 	// congestionHoldFactor is the ratio of the time for which a cell counts as congested
@@ -33,6 +35,8 @@ type gatewayBottleneck struct {
 	// pacingPenaltyPercent slows all relays while the gateway's own link is congested.
 	pacingPenaltyPercent   atomic.Int32
 	jitter, congestedUntil atomic.Int64
+	// peakLateness is the decaying maximum of the lateness of Cell.Update.
+	peakLateness atomic.Int64
 }
 
 // heartbeatHistory has one bit for each of the cell's last 64 heartbeats.
@@ -95,6 +99,20 @@ func (b *gatewayBottleneck) updatePacingPenalty(lossPermille int32) {
 // SetJitter sets the delay that all of the gateway's packets have recently met. They
 // then reach a relay in a burst, whose queue is no sign of a wrong rate.
 func (b *gatewayBottleneck) SetJitter(jitter time.Duration) { b.jitter.Store(int64(jitter)) }
+
+// recordLateness samples the time for which the gateway gets no CPU. Heartbeats wait as long in its socket.
+func (b *gatewayBottleneck) recordLateness(lateness time.Duration) {
+	peak := time.Duration(b.peakLateness.Load()) * 15 / 16
+	if lateness > congestion.ExcessThreshold {
+		peak = max(peak, min(lateness, maxCountedLateness))
+	}
+	b.peakLateness.Store(int64(peak))
+}
+
+// getJitter returns the part of a heartbeat's delay that may have arisen at the gateway.
+func (b *gatewayBottleneck) getJitter() time.Duration {
+	return time.Duration(max(b.jitter.Load(), b.peakLateness.Load()))
+}
 
 // IsLinkCongested reports whether the cell is slowing all relays for the gateway's own link.
 func (b *gatewayBottleneck) IsLinkCongested() bool { return b.pacingPenaltyPercent.Load() > 0 }

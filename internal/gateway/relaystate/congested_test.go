@@ -68,7 +68,7 @@ func TestLimitsLearnedInCellCongestionEndWithIt(t *testing.T) {
 		c := newDelayedCell()
 		relay := c.relays[0]
 		for range initialUserLimit {
-			relay.moveActiveUser(c.now, 0)
+			relay.moveActiveUser(c.now, &attachedUser{})
 		}
 		relay.Pacer.SetRate(relay.ceiling / 4)
 		relay.queueLimit.Store(int32(minQueueLimit))

@@ -62,6 +62,9 @@ func (r *Relay) ReportFailure(now machine.Time, user *User) {
 }
 
 func (r *Relay) exclude(now machine.Time) {
+	if now.Sub(machine.Time(r.excludedUntil.Load())) > initialExclusion<<maxExclusionDoublings {
+		r.failures.exclusionCount = 0
+	}
 	duration := initialExclusion << min(r.failures.exclusionCount, maxExclusionDoublings)
 	r.failures = failureHistory{exclusionCount: r.failures.exclusionCount}
 	if r.GetCloseReason(now) == wire.PathOpen && r.cell.exclusionQuota.Add(-1) >= 0 {

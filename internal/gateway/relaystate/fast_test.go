@@ -68,8 +68,8 @@ func TestFastRelayStatesFollowItsActiveUsers(t *testing.T) {
 
 func TestFastRelayIsNotOfferedBeyondItsShareOfAttachments(t *testing.T) {
 	c := newUnevenCell(200*wire.Kbit, 20*time.Millisecond, 5)
-	for range 5000 {
-		c.relays[0].Attach(c.users[0])
+	for id := range wire.UserID(5000) {
+		c.relays[0].Attach(&relaystate.User{ID: id})
 	}
 	if c.runFor(time.Second, func() {}); !c.relays[0].IsFast() || c.relays[0].CanOfferAsFast() {
 		t.Errorf("IsFast = %t and CanOfferAsFast = %t, expected true and false", c.relays[0].IsFast(), c.relays[0].CanOfferAsFast())

@@ -91,18 +91,18 @@ func (u *activeUsers) getCount() float32 {
 	return float32(total)
 }
 
-// moveActiveUser counts a user in the current slot instead of previousSlot, and returns that slot.
-func (r *Relay) moveActiveUser(now machine.Time, previousSlot activitySlot) activitySlot {
+// moveActiveUser counts user in the current slot instead of its previous one.
+func (r *Relay) moveActiveUser(now machine.Time, user *attachedUser) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	users := &r.users
 	users.advanceTo(getActivitySlot(now))
-	if previousSlot > users.newestSlot-activitySlotCount {
+	if previousSlot := user.getActiveSlot(); previousSlot > users.newestSlot-activitySlotCount {
 		users.counts[previousSlot%activitySlotCount]--
 	}
 	users.counts[users.newestSlot%activitySlotCount]++
 	r.publishFlags()
-	return users.newestSlot
+	user.activeSlot.Store(int64(users.newestSlot))
 }
 
 // getLimitWithReserve returns the limit for initial responses. A relay that has proved sensitive to crowding has no reserve.
