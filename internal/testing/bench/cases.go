@@ -14,7 +14,9 @@ import (
 
 const (
 	localCaseTimeout = 4 * time.Minute
-	allRelays        = math.MaxInt
+	// The overload case takes 2 minutes at the relays' full rate. A relay does not make up for time without a CPU, and ioTimeout detects a hang.
+	overloadTimeout = 15 * time.Minute
+	allRelays       = math.MaxInt
 )
 
 var standardSize = clusterSize{relayCount: 32, relayRate: 2000 * wire.Kbit}
@@ -54,7 +56,8 @@ func ListLocalCases() []Case {
 	addBothDirections("tcp-fallback", "one 16 MB flow of a sender without UDP", standardSize, measureTCPFallback)
 	addCase("idle-bursts", "bursts between idle periods of 2 to 35 s cause no lookup", measureIdleBursts)
 	addCase("kill-directory", "SIGKILL of the directory and of the 4 busiest relays", measureDirectoryLoss)
-	cases = append(cases, newLocalCase("overload", "600 flows of 200 KB in 12 s over 8 relays of 1 Mbit/s",
-		clusterSize{relayCount: 8, relayRate: 1000 * wire.Kbit}, measureOverload))
-	return append(cases, listCostCases()...)
+	overload := newLocalCase("overload", "600 flows of 200 KB in 12 s over 8 relays of 1 Mbit/s",
+		clusterSize{relayCount: 8, relayRate: 1000 * wire.Kbit}, measureOverload)
+	overload.timeout = overloadTimeout
+	return append(append(cases, overload), listCostCases()...)
 }

@@ -61,7 +61,8 @@ func expectCasesToPass(t *testing.T, config Config, patterns []string) {
 			t.Errorf("%s has %d measurements and the error %q", result.Case, len(result.Measurements), result.Error)
 		}
 		for _, m := range result.Measurements {
-			if math.IsNaN(m.Value) || math.IsInf(m.Value, 0) || m.Unit == "Gbit/s" && m.Value <= 0 || m.Name == "refused lookups" && m.Value > 0 {
+			if math.IsNaN(m.Value) || math.IsInf(m.Value, 0) || m.Unit == "Gbit/s" && m.Value <= 0 || m.Name == "refused lookups" && m.Value > 0 ||
+				m.Name == "longest wait for a reply or data" && !m.Target.acceptsValue(m.Value) {
 				t.Errorf("%s has the unexpected measurement %+v", result.Case, m)
 			}
 		}
