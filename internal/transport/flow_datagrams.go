@@ -125,7 +125,7 @@ func (f *Flow) handleDatagramSegment(now machine.Time, segment wire.Segment) {
 	if !f.session.hasDatagramReceiveRoom(blockedShare) {
 		buffer.SkipTo(pool, segment.Offset-min(segment.Offset, udpframe.MaxEncodedSize))
 	}
-	if f.socket != nil && !f.receive.isFinWritten && f.session.hasDatagramReceiveRoom(reorderingShare) {
+	if f.socket != nil && !f.receive.isFinWritten && f.session.hasDatagramReceiveRoom(fullShare) {
 		if err := buffer.InsertDatagrams(pool, segment.Offset, segment.Data, f.socket); err != nil && !errors.Is(err, machine.ErrWouldBlock) {
 			f.Fail(now, wire.ReasonConnectionReset)
 		}

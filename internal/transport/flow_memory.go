@@ -26,20 +26,27 @@ const (
 	reserveShareDivisor = 8
 )
 
-// memoryShare is a fraction of the free memory, in units of 1/reorderingShare.
+// memoryShare is a fraction of the free memory, in units of 1/fullShare.
 type memoryShare int64
 
 const (
+	fullShare memoryShare = 32
+
 	// Above readAheadShare of send buffers, flows take turns with small reads, up to readTurnShare.
 	readAheadShare memoryShare = 16
-	readTurnShare  memoryShare = 32
+	readTurnShare              = fullShare
 
 	// Above these shares of receive buffers, a flow whose reader is blocked pauses its peer,
-	// then suspends it, then discards data. Above reorderingShare, every flow does.
-	pauseShare      memoryShare = 1
-	suspendShare    memoryShare = 12
-	blockedShare    memoryShare = 24
-	reorderingShare memoryShare = 32
+	// then suspends it, then discards data.
+	pauseShare   memoryShare = 1
+	suspendShare memoryShare = 12
+	blockedShare memoryShare = 24
+	// A flow with a ready reader may add the following. What it stores remains if the reader blocks, so a flow in its initial
+	// window, which the kernels alone may have taken, leaves room for the established ones, and all leave some for datagrams.
+	establishedShare memoryShare = 4
+	// reorderingShare is for the bytes within minReorderingWindow of the next one to write.
+	reorderingShare     memoryShare = 3
+	minReorderingWindow             = 2 * stream.ChunkSize
 )
 
 // MemoryAccount counts the flow buffers of one user's sessions. It is safe for concurrent use.
@@ -63,7 +70,7 @@ func (s *Session) getShareBytes(share memoryShare) int64 {
 
 func (s *Session) computeShareBytes(freeBytes int64, share memoryShare) int64 {
 	// A read or a segment may straddle a chunk boundary.
-	return min(freeBytes, s.traits.maxUserBytes)*int64(share)/int64(reorderingShare) - 2*stream.ChunkSize
+	return min(freeBytes, s.traits.maxUserBytes)*int64(share)/int64(fullShare) - 2*stream.ChunkSize
 }
 
 // hasDatagramSendRoom counts the whole reserve as free, because datagrams expire.
@@ -92,7 +99,7 @@ func (s *Session) hasChunkForTurn() bool {
 
 // hasMemoryForFlow is false for a user who has used up a share while the loop's memory is low.
 func (s *Session) hasMemoryForFlow() bool {
-	return !s.Resources.IsMemoryLow() || s.getSendRoom(readTurnShare) > 0 && s.hasReceiveRoom(reorderingShare)
+	return !s.Resources.IsMemoryLow() || s.getSendRoom(readTurnShare) > 0 && s.hasReceiveRoom(blockedShare)
 }
 
 // updateHeldBytes follows every change of the flow's buffers.
@@ -156,16 +163,25 @@ func (f *Flow) pauseIfBlocked(now machine.Time) {
 	}
 }
 
+// getReceiveShare returns the share up to which the flow stores bytes at offset.
+func (f *Flow) getReceiveShare(offset wire.Offset) memoryShare {
+	receive, share := &f.receive, blockedShare
+	if receive.isWritable && receive.buffer.GetDrainedOffset() >= initialWindow {
+		share += establishedShare
+	}
+	if receive.isWritable && offset < receive.buffer.GetDrainedOffset()+minReorderingWindow {
+		share += reorderingShare
+	}
+	return share
+}
+
 // storeSegment reports whether the flow has taken all of segment. Without memory, it takes only what its socket does.
 func (f *Flow) storeSegment(now machine.Time, segment wire.Segment) bool {
-	receive, pool, share := &f.receive, f.session.Resources.pool, reorderingShare
-	if !receive.isWritable {
-		share = blockedShare
-	}
-	if f.session.hasReceiveRoom(share) {
+	receive, pool := &f.receive, f.session.Resources.pool
+	data := stream.Range{Start: segment.Offset, End: segment.Offset + wire.Offset(len(segment.Data))}
+	if f.session.hasReceiveRoom(f.getReceiveShare(data.Start)) {
 		return receive.buffer.Insert(pool, segment.Offset, segment.Data)
 	}
-	data := stream.Range{Start: segment.Offset, End: segment.Offset + wire.Offset(len(segment.Data))}
 	f.drainReceiveBuffer(now)
 	if end := receive.buffer.GetContiguousEnd(); receive.isWritable && data.Start <= end && end < data.End {
 		err := receive.buffer.WriteThrough(pool, segment.Data[end-data.Start:], f.socket)

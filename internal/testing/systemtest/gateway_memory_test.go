@@ -53,12 +53,17 @@ func TestPushOnEveryAdmittedFlowNeedsNoChunk(t *testing.T) {
 
 func TestBlockedUploadsDoNotRefuseTheirUsersOtherFlows(t *testing.T) {
 	cluster{relayCount: 12, relayRate: 50 * wire.Mbit, limits: gateway.Limits{MemoryBytes: 48 << 20}}.runTest(t, func(n *network, user *userNode) {
-		for range 100 {
+		datagrams, established := user.openDatagramFlow(), user.openIdleFlow()
+		established.client.expectDelivery(1_000_000, 2*time.Second)
+		for range 200 {
 			user.openFlow(planBlockedUpload(500_000))
 			n.world.RunFor(50 * time.Millisecond)
 		}
 		n.world.RunFor(10 * time.Second)
-		user.openFlow(planUpload(100_000)).expectSuccess(2 * time.Second)
+		datagrams.expectDelays(datagrams.sendFor(time.Second, wire.Mbit)/4, 100, time.Second)
+		user.openFlow(planDownload(100_000)).expectSuccess(2 * time.Second)
+		established.client.expectDelivery(1_000_000, 3*time.Minute)
+		user.openFlow(planUpload(100_000)).expectSuccess(time.Minute)
 	})
 }
 

@@ -30,16 +30,22 @@ func TestUserRateIsSharedByDevicesWithUnequalFlowCounts(t *testing.T) {
 	})
 }
 
+func (u *userNode) openDatagramFlow() *datagramFlow {
+	n := u.network
+	f := &datagramFlow{user: u, client: datagramEnd{network: n}, origin: datagramEnd{network: n}}
+	n.datagramOrigin = &f.origin
+	u.host.Post(func(now machine.Time) { u.sender.Open(now, wire.Target{Network: wire.NetworkUDP}, f) })
+	n.waitUntil(maxStall, "the open", func() bool { return f.client.socket != nil })
+	return f
+}
+
 func TestUserRateCarriesDatagramsBesideDownloads(t *testing.T) {
 	const duration = 20 * time.Second
 	t.Parallel()
 	for _, rate := range []wire.Rate{400 * wire.Kbit, 4 * wire.Mbit} {
 		t.Run(strconv.Itoa(int(rate)), func(t *testing.T) {
 			cluster{limits: gateway.Limits{UserRate: rate}}.runTest(t, func(n *network, user *userNode) {
-				f := &datagramFlow{user: user, client: datagramEnd{network: n}, origin: datagramEnd{network: n}}
-				n.datagramOrigin = &f.origin
-				user.host.Post(func(now machine.Time) { user.sender.Open(now, wire.Target{Network: wire.NetworkUDP}, f) })
-				n.waitUntil(maxStall, "the open", func() bool { return f.client.socket != nil })
+				f := user.openDatagramFlow()
 				f.expectDelays(f.sendFor(duration/4, rate*2/5), 100, 200*time.Millisecond)
 				for range 20 {
 					user.openFlow(planDownload(100_000_000))

@@ -24,8 +24,10 @@ func (b *ReceiveBuffer) InsertDatagrams(pool *Pool, offset wire.Offset, data []b
 		if frames := b.findCompletedFrames(gap); frames.Len() > 1 {
 			_, err = b.writeRange(pool, frames, socket)
 			if frames.End <= b.contiguousEnd {
-				// The last delimiter may be the first byte of the next frame.
-				b.SkipTo(pool, frames.End-1)
+				if b.table.getSlice(frames.End-2, frames.End-1)[0] == udpframe.Delimiter {
+					frames.End-- // The last delimiter is the first byte of the next frame.
+				}
+				b.SkipTo(pool, frames.End)
 			}
 		}
 	}
