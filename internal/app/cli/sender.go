@@ -54,6 +54,9 @@ func checkSenderSettings(settings *daemon.SenderConfig, proxyAddress netip.AddrP
 			return fmt.Errorf("--forward: %w", err)
 		}
 	}
+	if _, err := sender.NormalizeRoutes(settings.Routes); err != nil {
+		return fmt.Errorf("--route: %w", err)
+	}
 	return checkInvitation(settings.Invitation)
 }
 

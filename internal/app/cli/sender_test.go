@@ -19,7 +19,7 @@ func executeArguments(arguments ...string) error {
 
 func TestUnusableSenderSettingsAreUsageErrors(t *testing.T) {
 	defer func(arguments []string) { os.Args = arguments }(os.Args)
-	for _, setting := range []string{"--invitation=lirra-invitation-2-a", "--listen=0.0.0.0:0", "--username=u", "--forward=0.0.0.0:1=h:1"} {
+	for _, setting := range []string{"--invitation=lirra-invitation-2-a", "--listen=0.0.0.0:0", "--username=u", "--route=a=eu,a=us", "--forward=0.0.0.0:1=h:1"} {
 		os.Args = []string{"lirra", "sender", "--state-dir", t.TempDir(), "--admin=127.0.0.1:0", setting}
 		if status := cmdline.Run("", BuildFeatures(nil)); status != 2 {
 			t.Errorf("%s gave the exit status %d, expected 2", setting, status)
