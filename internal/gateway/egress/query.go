@@ -14,6 +14,7 @@ import (
 	"lirra.example/lirra/internal/gateway/egress/dns"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/dnsrecord"
 )
 
 // privateDomains hold the records of the operator's own network.
@@ -56,7 +57,7 @@ func (d *Dialer) answerQuery(user wire.UserID, target wire.Target) *dnswire.Msg 
 		return buildEmptyResponse(dnswire.RcodeNotImplemented)
 	}
 	answer, response := d.waitForAnswer(user, question), new(dnswire.Msg)
-	if answer.Err != nil || answer.Records != nil && response.Unpack(answer.Records) != nil {
+	if answer.Err != nil || answer.Records != nil && dnsrecord.UnpackMessage(response, answer.Records) != nil {
 		return buildEmptyResponse(dnswire.RcodeServerFailure)
 	}
 	isHidden := d.isPrivateName(name) || slices.ContainsFunc(response.Answer, d.hasHiddenName)
@@ -113,6 +114,9 @@ func (d *Dialer) filterRecords(user wire.UserID, records []dnswire.RR) []dnswire
 			d.filterHints(user, record)
 		case *dnswire.HTTPS:
 			d.filterHints(user, &record.SVCB)
+		case *dnswire.RFC3597:
+			// The hints of an invalid record cannot be checked.
+			return record.Hdr.Rrtype == dnswire.TypeSVCB || record.Hdr.Rrtype == dnswire.TypeHTTPS
 		}
 		address := dns.GetAddress(record)
 		return address.IsValid() && (address.Is4In6() || !d.isReachable(user, address))

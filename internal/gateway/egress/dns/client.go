@@ -13,6 +13,8 @@ import (
 	"time"
 
 	dnswire "github.com/miekg/dns"
+
+	"lirra.example/lirra/internal/wire/dnsrecord"
 )
 
 const (
@@ -169,7 +171,7 @@ func readLengthPrefixed(conn io.Reader) ([]byte, error) {
 // parseResponse returns neither a response nor an error unless encoded answers request.
 func parseResponse(encoded []byte, request *dnswire.Msg, isDatagram bool) (response *dnswire.Msg, err error) {
 	var message dnswire.Msg
-	unpackError := message.Unpack(encoded)
+	unpackError := dnsrecord.UnpackMessage(&message, encoded)
 	message.Truncated = isDatagram && (message.Truncated || len(encoded) == datagramBufferSize)
 	switch expected := request.Question[0]; {
 	case !message.Response || message.Id != request.Id:
