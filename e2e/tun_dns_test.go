@@ -106,3 +106,14 @@ func TestTUNAnswersBeforeUnansweredQueriesTimeOut(t *testing.T) {
 		requireText(t, response.String(), d.origin.ip.String())
 	}
 }
+
+func TestTUNResolvesNamesWithAnyBytesInALabel(t *testing.T) {
+	longLabel := strings.Repeat(`\195\169`, 31)
+	names := []string{`a\.b.test.`, `a\ b.test.`, longLabel + "." + longLabel + ".test."}
+	d := newZoneDeployment(t, strings.Join(names, " TXT found\n")+" TXT found\n"+`test. SOA ns.test. dns\.admin.test. 1 60 60 60 60`, "eu")
+	d.startTunnel("")
+	requireText(t, d.user.runScript("dig test MX"), "NOERROR", `dns\.admin.test.`)
+	for _, name := range names {
+		requireText(t, d.user.runScript("dig +noidnin +noidnout +short '%s' TXT", name), "found")
+	}
+}
