@@ -86,6 +86,16 @@ func TestFallingUplinkMTUMovesADownloadToTCP(t *testing.T) {
 	}
 }
 
+func TestLostUploadsLeaveARecheckForBothDirections(t *testing.T) {
+	now := machine.Time(0).Add(time.Hour)
+	c := sizeCheck{isUplinkSuspect: true}
+	for c.takeRecheck(now) {
+	}
+	if c.isSuspect = true; !c.takeRecheck(now) {
+		t.Fatal("no recheck although no full-size datagram arrives")
+	}
+}
+
 func TestTrialOfTCPStillAttachesARelayWithoutTCP(t *testing.T) {
 	f := newFixture(t)
 	f.isTCPBlocked = true

@@ -36,8 +36,9 @@ type sizeCheck struct {
 	// recheckDeadline is zero unless a recheck is in progress.
 	recheckDeadline machine.Time
 	recheckRound    int
-	rechecks        machine.TokenBucket
-	buffer          []byte
+	// Ordinary loss of uploads can use up uplinkRechecks, so they are separate.
+	rechecks, uplinkRechecks machine.TokenBucket
+	buffer                   []byte
 }
 
 func (c *sizeCheck) isVerified(relay netip.AddrPort) bool {
@@ -76,13 +77,18 @@ func (c *sizeCheck) padRequest(relay netip.AddrPort, request []byte) []byte {
 	return c.buffer
 }
 
+func (c *sizeCheck) takeRecheck(now machine.Time) bool {
+	return c.isSuspect && now.Sub(c.arrivalTime) > recheckTimeout && c.rechecks.Take(now, recheckLimit, 1) ||
+		c.isUplinkSuspect && c.uplinkRechecks.Take(now, recheckLimit, 1)
+}
+
 // advanceRecheck finds a path MTU that has fallen, and returns its deadline.
 func (w *SenderWrapper) advanceRecheck(now machine.Time) machine.Time {
 	c := &w.size
-	isSuspect := c.isUplinkSuspect || c.isSuspect && now.Sub(c.arrivalTime) > recheckTimeout
-	if c.isSuspect, c.isUplinkSuspect = false, false; isSuspect && len(c.witnesses) > 0 && c.recheckDeadline == 0 && c.rechecks.Take(now, recheckLimit, 1) {
+	if len(c.witnesses) > 0 && c.recheckDeadline == 0 && c.takeRecheck(now) {
 		c.witnesses, c.recheckRound, c.recheckDeadline = nil, 0, now
 	}
+	c.isSuspect, c.isUplinkSuspect = false, false
 	if c.recheckDeadline != 0 && now >= c.recheckDeadline {
 		w.runRecheckRound(now)
 	}
