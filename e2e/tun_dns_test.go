@@ -4,6 +4,8 @@ package e2e
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"strings"
 	"testing"
 	"time"
@@ -85,6 +87,28 @@ func TestTUNRoutesFollowEveryKindOfAnswer(t *testing.T) {
 			requireText(t, d.user.runScript("curl -fsS %s:8000", d.origin.ip), d.gateways[1].ip.String())
 			requireText(t, d.user.runScript("dig +tcp +keepopen @%s other.test routed.test", d.origin.ip), "NOTAUTH", "NOERROR")
 		})
+	}
+}
+
+func TestTUNKeepsTheEndOfAStreamFromPort53ForAPausedReader(t *testing.T) {
+	const size = 500_000
+	d := newTUNDeployment(t, "eu")
+	listener := d.origin.listenTCP(":53")
+	go func() {
+		if conn, err := listener.Accept(); err == nil {
+			_, _ = conn.Write([]byte(strings.Repeat("x", size)))
+			_ = conn.Close()
+		}
+	}()
+	d.startTunnel("--route routed.test=eu")
+	conn, err := d.user.dialAddress(t.Context(), "tcp", d.origin.getAddress(53).String())
+	requireSuccess(t, err)
+	defer conn.Close()
+	requireSuccess(t, conn.(*net.TCPConn).CloseWrite())
+	time.Sleep(8 * time.Second) // Longer than a mapping outlasts its flow.
+	requireSuccess(t, conn.SetDeadline(time.Now().Add(stepTimeout)))
+	if count, err := io.Copy(io.Discard, conn); count != size || err != nil {
+		t.Fatalf("read %d of %d bytes, error %v", count, size, err)
 	}
 }
 

@@ -70,6 +70,14 @@ func TestTUNWorksBehindAFirewallsReversePathRule(t *testing.T) {
 	}
 }
 
+func TestTUNLeavesOtherPacketsUnmarked(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	d.user.runScript(`echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter
+		nft 'table ip firewall { chain rules { type filter hook prerouting priority mangle; tcp dport 80 mark != 0 drop; }; }'`)
+	d.startTunnel("")
+	requireText(t, d.router.runScript("curl -fsS %s", d.user.startOrigin(d.user.getAddress(80).String())), "Hello")
+}
+
 func TestTUNLeavesTheSubnetOfADHCPv6AddressDirect(t *testing.T) {
 	d := newTUNDeployment(t, "eu")
 	localURL := d.router.startOrigin("[2001:db8:2::1]:80")

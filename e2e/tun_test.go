@@ -179,7 +179,9 @@ func TestTUNBlocksTrafficAndResetsFlowsAfterSIGKILL(t *testing.T) {
 	sender.sendSignal(syscall.SIGKILL)
 	requireReadError(t, conns, syscall.ECONNRESET)
 	checkBlocked()
-	d.user.requireFailure("lirra sender --tun --invitation wrong", "stays blocked")
+	d.user.waitForOutput("ip link show lirra0 2>&1", "does not exist")
+	d.user.requireFailure("lirra sender --tun --invitation wrong", "the invitation must")
+	d.user.requireFailure("lirra sender --tun --udp-listen "+d.origin.getAddress(7000).String(), "stays blocked")
 	checkBlocked()
 
 	sender = d.startTunnel("")

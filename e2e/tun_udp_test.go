@@ -46,7 +46,10 @@ func TestTUNEndsOnlyTheFlowsOfClosedUDPSockets(t *testing.T) {
 		socket := h.dialUDP(address.String())
 		egressAddresses[socket] = exchangeDatagram(t, socket)
 	}
-	for _, h := range []publicHost{container, d.user} {
+	for index, h := range []publicHost{container, d.user, d.user} {
+		if index == 2 {
+			d.user.flushConnections() // As after 30 idle seconds.
+		}
 		socket := h.dialUDP(address.String())
 		egressAddress := netip.MustParseAddrPort(exchangeDatagram(t, socket))
 		requireSuccess(t, socket.Close())

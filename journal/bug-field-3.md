@@ -2,6 +2,7 @@
 
 - **Found by** the field tester. No connection passed in 30 s.
 - **Cause.** Inbound packets were marked only if `rp_filter` was 1.
-- **Fix.** They are always marked, and unmarked after the other prerouting chains. The device's packets get a second mark, because the answers for a local DNS server would fail the same rule.
-- **Test.** `TestTUNWorksBehindAFirewallsReversePathRule`.
-- **Cost.** `--tun` always needs the `fib` expression of nftables.
+- **Fix.** The packets for the sender's own sockets are always marked. DNS answers from the device get a second mark, because those of a local server would fail the same rule.
+- **Test.** `TestTUNWorksBehindAFirewallsReversePathRule`, `TestTUNLeavesOtherPacketsUnmarked`.
+- **Failed attempt.** Marking every inbound packet, as with `rp_filter=1` before. The device tester showed that this breaks the masquerade marks of container networks, and that a saved mark lets a direct connection pass the tunnel.
+- **Not covered.** A kernel without the `socket` expression of nftables keeps the earlier behavior.

@@ -13,6 +13,7 @@ import (
 	"github.com/miekg/dns"
 	"golang.org/x/sync/errgroup"
 
+	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/wire"
 )
@@ -51,7 +52,8 @@ func (r *resolver) serveStream(conn *net.TCPConn, server *client.Conn) error {
 	if err := directions.Wait(); err != nil {
 		return err
 	}
-	return conn.SetLinger(-1)
+	// The mapping ends soon after this call.
+	return errors.Join(netio.WaitUntilAcknowledged(conn, server != nil), conn.SetLinger(-1))
 }
 
 func (s *dnsStream) abortOnError(err error) error {

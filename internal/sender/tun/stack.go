@@ -35,8 +35,8 @@ type Config struct {
 	Server *proxy.Server
 	// IsSystemResolver, which may be nil, reports whether a public address is the machine's own DNS server.
 	IsSystemResolver func(netip.Addr) bool
-	// FindClosedUDPSockets, which may be nil, returns those of sources that are known to have no socket. It may modify sources.
-	FindClosedUDPSockets func(sources []netip.AddrPort) []netip.AddrPort
+	// ClassifyUDPSources, which may be nil, returns those of sources whose socket is closed, and those whose socket is not this machine's. It may modify sources.
+	ClassifyUDPSources func(sources []netip.AddrPort) (closed, foreign []netip.AddrPort)
 }
 
 // Stack handles the packets that the translator has no mapping for. It is safe for concurrent use.

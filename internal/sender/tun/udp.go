@@ -38,6 +38,8 @@ type udpSource struct {
 	// lastDestination and sentAt describe the last datagram that it has sent. The table's mutex guards them.
 	lastDestination netip.AddrPort
 	sentAt          machine.Time
+	// isForeign, under the same mutex, outlasts the NAT entry that has shown it.
+	isForeign bool
 }
 
 type udpTable struct {
@@ -88,7 +90,7 @@ func (t *udpTable) endSource(address netip.AddrPort) {
 
 // scheduleCheck runs with the mutex held.
 func (t *udpTable) scheduleCheck() {
-	if !t.isCheckScheduled && len(t.sources) > 0 && t.config.FindClosedUDPSockets != nil {
+	if !t.isCheckScheduled && t.config.ClassifyUDPSources != nil {
 		t.isCheckScheduled = true
 		time.AfterFunc(socketCheckInterval, t.endClosedSources)
 	}
@@ -96,17 +98,26 @@ func (t *udpTable) scheduleCheck() {
 
 func (t *udpTable) endClosedSources() {
 	t.mutex.Lock()
-	addresses, checkedAt := slices.Collect(maps.Keys(t.sources)), netio.Now()
+	checkedAt := netio.Now()
+	addresses := slices.DeleteFunc(slices.Collect(maps.Keys(t.sources)), func(address netip.AddrPort) bool { return t.sources[address].isForeign })
+	t.isCheckScheduled = false
 	t.mutex.Unlock()
-	addresses = t.config.FindClosedUDPSockets(addresses)
+	if len(addresses) == 0 {
+		return
+	}
+	closed, foreign := t.config.ClassifyUDPSources(addresses)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	for _, address := range addresses {
+	for _, address := range closed {
 		if source := t.sources[address]; source != nil && source.sentAt < checkedAt {
 			t.endSource(address)
 		}
 	}
-	t.isCheckScheduled = false
+	for _, address := range foreign {
+		if source := t.sources[address]; source != nil {
+			source.isForeign = true
+		}
+	}
 	t.scheduleCheck()
 }
 

@@ -26,7 +26,7 @@ const (
 	deviceQueueLength = 16384
 )
 
-// createDevice waits for the supervisor of a killed sender to release the device. The device outlives a crash,
+// createDevice waits for the supervisor of a killed sender to release the device. The device outlives the death of both,
 // because the kernel would delete the NAT entries of containers' connections with it, which their resets need.
 func createDevice() (rewrite.Device, error) {
 	const privilegeHint = "it needs root or CAP_NET_ADMIN"
@@ -48,7 +48,7 @@ func createDevice() (rewrite.Device, error) {
 		}
 		return rewrite.Device{}, fmt.Errorf("create the device %s (%s): %w", deviceName, privilegeHint, err)
 	}
-	_ = unix.IoctlSetInt(fd, unix.TUNSETPERSIST, 1)
+	setPersistence(uintptr(fd), 1)
 	for _, family := range []string{"ipv4", "ipv6"} {
 		// After a crash, applications then get an error instead of a timeout.
 		_ = os.WriteFile("/proc/sys/net/"+family+"/conf/"+deviceName+"/ignore_routes_with_linkdown", []byte("1"), 0)
@@ -58,10 +58,8 @@ func createDevice() (rewrite.Device, error) {
 	return rewrite.Device{File: os.NewFile(uintptr(fd), devicePath), Framing: rewrite.FramingVirtio}, nil
 }
 
-func removeDevice(device rewrite.Device) error {
-	_ = unix.IoctlSetInt(int(device.File.Fd()), unix.TUNSETPERSIST, 0) // It fails if another program has deleted the device.
-	return device.File.Close()
-}
+// setPersistence takes 1 to keep the device after its last descriptor, or 0. It fails only if the device has been deleted.
+func setPersistence(fd uintptr, value int) { _ = unix.IoctlSetInt(int(fd), unix.TUNSETPERSIST, value) }
 
 // configureDevice restores the settings, addresses and default routes that are missing. It omits IPv6 where that is disabled.
 // Applications would take a repeated assignment for a change of network.

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"sync"
 
 	"github.com/google/nftables"
 	"github.com/google/nftables/expr"
@@ -95,7 +96,7 @@ func (f *firewall) installRules(config firewallConfig) error {
 	}
 	batch.FlushTable(batch.AddTable(firewallTable))
 	addFilterChains(batch, config)
-	addReversePathChains(batch, config)
+	addReversePathChains(batch, config, checkSocketExpression())
 	if config.linkLocalResolver != (tun.ResolverPorts{}) {
 		addResolverChain(batch, config.linkLocalResolver)
 	}
@@ -143,19 +144,34 @@ func addFilterChains(batch *nftables.Conn, config firewallConfig) {
 	}
 }
 
-// addReversePathChains marks inbound packets while reverse path filters run. Those would otherwise
-// expect the relays' packets on the TUN device, and the local DNS server's answers on the local network.
-func addReversePathChains(batch *nftables.Conn, config firewallConfig) {
-	isLocal := matchValue(binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL), &expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true})
+// addReversePathChains marks the inbound packets that a reverse path filter would expect on another interface: those for
+// protected sockets, and the answers in the name of a local DNS server. The marks of all others belong to other programs.
+func addReversePathChains(batch *nftables.Conn, config firewallConfig, hasSocketExpression bool) {
 	addRule := addChain(batch, "prerouting", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityRaw)
-	addRule(matchInterface(expr.MetaKeyIIFNAME, deviceName), setMark(tunnelMark))
-	addRule(matchMark(0), isLocal, setMark(bypassMark))
-	addRule = addChain(batch, "prerouting_end", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityLast)
-	addRule(matchMark(tunnelMark), setMark(0))
-	if !config.hasStrictReversePathFilter { // The kernel's own filter runs after this hook.
-		addRule(matchMark(bypassMark), setMark(0))
+	isFromDevice := matchInterface(expr.MetaKeyIIFNAME, deviceName)
+	for _, port := range resolverPorts {
+		sourcePort := &expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Len: 2}
+		addRule(isFromDevice, matchValue(binary.BigEndian.AppendUint16(nil, port), sourcePort), setMark(tunnelMark))
 	}
+	addRule(isFromDevice, accept)
+	if hasSocketExpression {
+		addRule(matchValue(binary.NativeEndian.AppendUint32(nil, bypassMark), &expr.Socket{Key: expr.SocketKeyMark, Register: register}), setMark(bypassMark))
+	} else if config.hasStrictReversePathFilter {
+		addRule(matchValue(binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL), &expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true}), setMark(bypassMark))
+	}
+	// The mark would route a container's answer back to the device.
+	addChain(batch, "prerouting_end", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityLast)(matchMark(tunnelMark), setMark(0))
 }
+
+// checkSocketExpression reports whether the kernel has CONFIG_NFT_SOCKET. Its transaction leaves the ruleset unchanged.
+var checkSocketExpression = sync.OnceValue(func() bool {
+	batch := new(nftables.Conn)
+	table := batch.AddTable(&nftables.Table{Name: firewallTable.Name + "_probe", Family: firewallTable.Family})
+	chain := batch.AddChain(&nftables.Chain{Table: table, Name: "probe"})
+	batch.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: expressions{&expr.Socket{Key: expr.SocketKeyMark, Register: register}}})
+	batch.DelTable(table)
+	return batch.Flush() == nil
+})
 
 // addResolverChain redirects the queries for a link-local DNS server to ports at their own source address.
 // Their sockets are bound to the server's interface, so no route takes them to the TUN device.

@@ -74,29 +74,30 @@ func listTrackedFlows(protocol byte) (flows []trackedFlow, err error) {
 	return flows, err
 }
 
-// findClosedUDPSockets returns those of sources that are addresses of this machine, and whose port neither a socket nor a NAT has.
-func findClosedUDPSockets(sources []netip.AddrPort) []netip.AddrPort {
-	ownAddresses, isPortOpen := tun.ListOwnAddresses(), map[uint16]bool{}
-	mayBeOpen := func(source netip.AddrPort) bool {
-		return isPortOpen[source.Port()] || !slices.Contains(ownAddresses, source.Addr())
-	}
+// classifyUDPSources implements tun.Config.ClassifyUDPSources. A masqueraded source has an address of this machine.
+func classifyUDPSources(sources []netip.AddrPort) (closed, foreign []netip.AddrPort) {
 	sockets, err := listSockets(unix.IPPROTO_UDP)
+	isPortOpen := map[uint16]bool{}
 	for _, socket := range sockets {
 		isPortOpen[socket.Source.Port()] = true
 	}
-	if sources = slices.DeleteFunc(sources, mayBeOpen); err != nil || len(sources) == 0 {
-		return nil
+	sources = slices.DeleteFunc(sources, func(source netip.AddrPort) bool { return isPortOpen[source.Port()] })
+	if err != nil || len(sources) == 0 {
+		return nil, nil
 	}
 	flows, err := listTrackedFlows(unix.IPPROTO_UDP)
-	if err != nil {
-		return nil
-	}
+	ownAddresses, isTranslated := tun.ListOwnAddresses(), map[netip.AddrPort]bool{}
 	for _, flow := range flows {
-		if flow.hasTranslatedSource {
-			isPortOpen[flow.Source.Port()] = true
+		isTranslated[flow.Source] = isTranslated[flow.Source] || flow.hasTranslatedSource
+	}
+	for _, source := range sources {
+		if err != nil || isTranslated[source] || !slices.Contains(ownAddresses, source.Addr()) {
+			foreign = append(foreign, source)
+		} else {
+			closed = append(closed, source)
 		}
 	}
-	return slices.DeleteFunc(sources, mayBeOpen)
+	return closed, foreign
 }
 
 func hasDeviceSource(endpoints rewrite.Endpoints) bool {

@@ -54,7 +54,8 @@ type mappingCommand struct {
 func RunSupervisor() error {
 	signal.Ignore(syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP, syscall.SIGPIPE)
 	input, output := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout)
-	rewriter := rewrite.NewRewriter(rewrite.Device{File: os.NewFile(deviceDescriptor, devicePath), Framing: rewrite.FramingVirtio})
+	device := rewrite.Device{File: os.NewFile(deviceDescriptor, devicePath), Framing: rewrite.FramingVirtio}
+	rewriter := rewrite.NewRewriter(device)
 	// A paused sender must not block the rewriter.
 	rewriter.HandleResetCompleted = func(original rewrite.Endpoints) { go func() { _ = output.Encode(original) }() }
 	// The device's queue may hold packets of the previous process's mappings.
@@ -72,6 +73,7 @@ func RunSupervisor() error {
 		}
 		time.Sleep(supervisorLinger)
 		rewriter.ResetAllConnections()
+		setPersistence(device.File.Fd(), 0)
 		results <- nil
 	}()
 	return <-results

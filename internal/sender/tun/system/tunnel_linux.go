@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"os"
 	"os/signal"
 	"slices"
@@ -44,9 +45,16 @@ type Tunnel struct {
 	stack *tun.Stack
 }
 
+// hasCrashRemains also finds a running sender, for which createDevice then fails. A firewall's reload may have removed the table.
+func hasCrashRemains() bool {
+	_, err := net.InterfaceByName(deviceName)
+	return err == nil || hasFirewall()
+}
+
 // OpenTunnel creates the device and blocks the traffic outside it, except that of
 // protected sockets and local networks. The block outlives the process.
 func OpenTunnel(logger *slog.Logger) (*Tunnel, error) {
+	hasCrashed := hasCrashRemains()
 	device, err := createDevice()
 	if err != nil {
 		return nil, err
@@ -58,7 +66,7 @@ func OpenTunnel(logger *slog.Logger) (*Tunnel, error) {
 	if err := t.installRules(); err != nil {
 		return nil, errors.Join(err, t.Close(false))
 	}
-	if t.wasBlocked {
+	if hasCrashed {
 		abortConnections(device)
 	}
 	configureResolved(logger)
@@ -102,7 +110,7 @@ func (t *Tunnel) GetError() error { return *cmp.Or(t.repairError.Load(), new(err
 func (t *Tunnel) StartStack(opener *client.Opener, server *proxy.Server) error {
 	translator := newSupervisor(t.device, t.logger)
 	stack, err := tun.StartStack(t.lifetime, tun.Config{
-		Device: t.device, Translator: translator, Opener: opener, Server: server, IsSystemResolver: isSystemResolver, FindClosedUDPSockets: findClosedUDPSockets,
+		Device: t.device, Translator: translator, Opener: opener, Server: server, IsSystemResolver: isSystemResolver, ClassifyUDPSources: classifyUDPSources,
 	})
 	if err != nil {
 		return err
@@ -126,7 +134,8 @@ func (t *Tunnel) Close(isRequested bool) (err error) {
 	} else {
 		t.logger.Warn("traffic stays blocked until the sender runs again, or until 'lirra sender restore-network'")
 	}
-	err = errors.Join(err, removeDevice(t.device))
+	setPersistence(t.device.File.Fd(), 0)
+	err = errors.Join(err, t.device.File.Close())
 	// A connect that began during the stop would keep repeating its SYN from the vanished address.
 	destroySockets(hasDeviceSource)
 	return err
@@ -134,11 +143,12 @@ func (t *Tunnel) Close(isRequested bool) (err error) {
 
 // RestoreNetwork removes what a crashed sender has left. It fails while a sender has the device.
 func RestoreNetwork() error {
+	hasCrashed := hasCrashRemains()
 	device, err := createDevice()
 	if err != nil {
 		return err
 	}
-	if hasFirewall() && errors.Join(configureDevice(), installRoutes(listLocalPrefixes())) == nil {
+	if hasCrashed && errors.Join(configureDevice(), installRoutes(listLocalPrefixes())) == nil {
 		abortConnections(device)
 	}
 	return (&Tunnel{device: device, stop: func() {}}).Close(true)
