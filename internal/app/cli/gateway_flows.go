@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/netip"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -47,6 +48,12 @@ func newFlowsCommand(node *lifecycle.NodeConfig) *cobra.Command {
 			t := cmdline.NewTable(command.OutOrStdout())
 			t.AddField("Searched", "%s to %s", formatUTC(center.Add(-window)), formatUTC(center.Add(window)))
 			t.AddRow("Log begins", formatUTC(logStart))
+			records = slices.DeleteFunc(records, func(record flowlog.Record) bool {
+				if !record.LostUntil.IsZero() {
+					t.AddField("Records lost", "%s to %s", formatUTC(record.Time), formatUTC(record.LostUntil))
+				}
+				return !record.LostUntil.IsZero()
+			})
 			t.AddHeader("TIME", "USER ID", "NETWORK", "DESTINATION", "SOURCE")
 			for _, record := range records {
 				t.AddRow(formatUTC(record.Time), record.User, record.Network, record.Destination, string(record.Source.AppendTo(nil)))

@@ -2,6 +2,7 @@
 package flowlog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,8 +27,10 @@ type Record struct {
 	User        wire.UserID    `json:"user,string"`
 	Network     string         `json:"network"`
 	Destination netip.AddrPort `json:"destination"`
-	// Source is the zero value if the kernel has chosen it.
+	// Source is the zero value if the kernel chooses it. The log then adds the address of the route, if there is one.
 	Source netip.Addr `json:"source,omitzero"`
+	// LostUntil, unless zero, means that the record describes no connection, and that the log lacks those from Time to then.
+	LostUntil time.Time `json:"lost_until,omitzero"`
 }
 
 // Log appends records to segment files, and deletes the oldest at the retention or the size limit. It is safe for concurrent use.
@@ -58,11 +61,22 @@ func (l *Log) Add(record Record) {
 	record.Time = time.Now().UTC()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.queueRecord(record)
+}
+
+// queueRecord replaces the records beyond maxPendingCount with one that marks their loss. The caller holds the mutex.
+func (l *Log) queueRecord(record Record) {
 	if len(l.pending) < maxPendingCount {
 		l.pending = append(l.pending, record)
-	} else {
+		return
+	}
+	if len(l.pending) == maxPendingCount {
+		l.pending = append(l.pending, Record{Time: record.Time})
+	}
+	if record.LostUntil.IsZero() {
 		l.droppedCount++
 	}
+	l.pending[maxPendingCount].LostUntil = cmp.Or(record.LostUntil, record.Time)
 }
 
 // AddDatagram is Add, unless it has added an equal record within the current minute.
@@ -86,7 +100,7 @@ func (l *Log) GetError() error {
 	defer l.mutex.Unlock()
 	switch {
 	case l.lastError != nil:
-		return fmt.Errorf("the flow log lacks %d records: %w", l.droppedCount, l.lastError)
+		return fmt.Errorf("the flow log lacks %d records: %w", l.droppedCount+min(len(l.pending), maxPendingCount), l.lastError)
 	case l.droppedCount > 0:
 		return fmt.Errorf("the flow log lacks %d records: the disk of %s was slow or not writable", l.droppedCount, l.directory)
 	case !l.evictedStart.IsZero():
@@ -112,9 +126,10 @@ func (l *Log) flush(now time.Time) {
 	records, retention := l.pending, l.getRetention()
 	l.pending = nil
 	l.mutex.Unlock()
+	var unwritten []Record
 	var writeError error
 	if len(records) > 0 && retention > 0 {
-		writeError = appendRecords(l.directory, records, retention, l.maxBytes)
+		unwritten, writeError = appendRecords(l.directory, records, retention, l.maxBytes)
 	}
 	evictedStart, removeError := removeOldSegments(l.directory, now, retention, l.maxBytes)
 	l.mutex.Lock()
@@ -123,6 +138,10 @@ func (l *Log) flush(now time.Time) {
 		l.evictedStart = evictedStart
 	}
 	if l.lastError = errors.Join(writeError, removeError); writeError != nil {
-		l.droppedCount += len(records)
+		newer := l.pending
+		l.pending = unwritten
+		for _, record := range newer {
+			l.queueRecord(record)
+		}
 	}
 }

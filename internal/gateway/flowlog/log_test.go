@@ -73,7 +73,9 @@ func FuzzCorruptSegmentLosesNoLaterRecord(f *testing.F) {
 	f.Add(make([]byte, 100_000))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		directory, record := t.TempDir(), Record{Time: time.Unix(0, 0).UTC(), User: 7}
-		if err := errors.Join(os.WriteFile(filepath.Join(directory, record.Time.Format(segmentNameLayout)), content, 0o600), appendRecords(directory, []Record{record}, time.Hour, 1<<30)); err != nil {
+		writeError := os.WriteFile(filepath.Join(directory, record.Time.Format(segmentNameLayout)), content, 0o600)
+		_, appendError := appendRecords(directory, []Record{record}, time.Hour, 1<<30)
+		if err := errors.Join(writeError, appendError); err != nil {
 			t.Fatal(err)
 		}
 		if !slices.Contains(searchAll(t, directory, record.Time, record.Time), record) {

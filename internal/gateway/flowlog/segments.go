@@ -3,6 +3,7 @@ package flowlog
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io/fs"
@@ -20,6 +21,8 @@ const (
 	maxSegmentDuration = 10 * time.Minute
 	// minSegmentCount bounds the part of the retention, and of the size limit, that is lost because segments are deleted whole.
 	minSegmentCount = 20
+	// maxWriteSize bounds the work that each attempt repeats while the disk is full.
+	maxWriteSize = 1 << 20
 )
 
 type segment struct {
@@ -55,44 +58,49 @@ func newSegment(directory string, startTime time.Time) segment {
 }
 
 // appendRecords starts a segment at each multiple of the segment duration, and whenever one has its share of maxBytes.
-func appendRecords(directory string, records []Record, retention time.Duration, maxBytes int64) error {
+// After an error it returns the records that it has not written.
+func appendRecords(directory string, records []Record, retention time.Duration, maxBytes int64) (unwritten []Record, _ error) {
 	segments, err := listSegments(directory)
-	if err = errors.Join(err, os.MkdirAll(directory, 0o700)); err != nil {
-		return err
-	}
+	err = errors.Join(err, os.MkdirAll(directory, 0o700))
 	duration := min(retention/minSegmentCount, maxSegmentDuration)
-	intervalStart := records[0].Time.Truncate(duration)
-	current := newSegment(directory, intervalStart)
-	for _, existing := range segments {
-		if existing.startTime.Truncate(duration).Equal(intervalStart) {
-			current = existing
-		}
-	}
 	for len(records) > 0 && err == nil {
+		intervalStart := records[0].Time.Truncate(duration)
+		current := newSegment(directory, intervalStart)
+		for _, existing := range segments {
+			if existing.startTime.Truncate(duration).Equal(intervalStart) {
+				current = existing
+			}
+		}
 		if freeBytes := max(maxBytes/minSegmentCount, 1) - current.getSize(); freeBytes > 0 {
-			records, err = current.writeRecords(records, freeBytes)
+			records, err = current.writeRecords(records, freeBytes, intervalStart.Add(duration))
 		} else {
-			current = newSegment(directory, current.startTime.Add(max(records[0].Time.Sub(current.startTime), time.Nanosecond)))
+			segments = append(segments, newSegment(directory, current.startTime.Add(max(records[0].Time.Sub(current.startTime), time.Nanosecond))))
+			records, err = segments[len(segments)-1].writeRecords(records, 1, intervalStart.Add(duration))
 		}
 	}
-	return err
+	return records, err
 }
 
-// writeRecords appends records until it has written more than freeBytes, and returns the remaining ones.
-func (s segment) writeRecords(records []Record, freeBytes int64) ([]Record, error) {
-	// The first line break ends a record that a crash or a full disk has cut short.
-	content := bytes.NewBufferString("\n")
-	for ; len(records) > 0 && int64(content.Len()) <= freeBytes; records = records[1:] {
-		if err := json.NewEncoder(content).Encode(records[0]); err != nil {
-			return nil, err
+// writeRecords appends records up to endTime until it has written more than freeBytes, and returns the remaining ones.
+func (s segment) writeRecords(records []Record, freeBytes int64, endTime time.Time) ([]Record, error) {
+	// The first line break ends a record that a crash has cut short.
+	content, sources, remaining := bytes.NewBufferString("\n"), sourceCache{}, records
+	for ; len(remaining) > 0 && int64(content.Len()) <= min(freeBytes, maxWriteSize) && !remaining[0].Time.After(endTime); remaining = remaining[1:] {
+		sources.fillSource(&remaining[0])
+		if err := json.NewEncoder(content).Encode(remaining[0]); err != nil {
+			return remaining[1:], err
 		}
 	}
+	previousSize := s.getSize()
 	file, err := os.OpenFile(s.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
-		return nil, err
+		return records, err
 	}
 	_, err = content.WriteTo(file)
-	return records, errors.Join(err, file.Close())
+	if err = errors.Join(err, file.Close()); err != nil {
+		return records, errors.Join(err, os.Truncate(s.path, previousSize))
+	}
+	return remaining, nil
 }
 
 // removeOldSegments keeps the newest segments that are within retention and together within maxBytes.
@@ -114,7 +122,7 @@ func removeOldSegments(directory string, now time.Time, retention time.Duration,
 	return evictedStart, err
 }
 
-// Search returns the records in directory from start to end whose destination isMatch accepts.
+// Search returns the records in directory from start to end whose destination isMatch accepts, and the marks of those that were lost.
 // It also returns the time of the first record in the log, or zero.
 func Search(directory string, start, end time.Time, isMatch func(netip.AddrPort) bool) (records []Record, logStart time.Time, err error) {
 	segments, err := listSegments(directory)
@@ -133,7 +141,7 @@ func Search(directory string, start, end time.Time, isMatch func(netip.AddrPort)
 			continue
 		}
 		err = errors.Join(err, segment.readRecords(isMatch, func(record Record) bool {
-			if !record.Time.Before(start) && !record.Time.After(end) {
+			if !cmp.Or(record.LostUntil, record.Time).Before(start) && !record.Time.After(end) {
 				records = append(records, record)
 			}
 			return true
@@ -163,7 +171,7 @@ func (s segment) readRecords(isMatch func(netip.AddrPort) bool, handleRecord fun
 	lines.Buffer(nil, math.MaxInt) // A power loss can leave a long run of zero bytes.
 	for lines.Scan() {
 		var record Record
-		if isMatch(findDestination(lines.Bytes())) && json.Unmarshal(lines.Bytes(), &record) == nil && !handleRecord(record) {
+		if destination := findDestination(lines.Bytes()); (!destination.IsValid() || isMatch(destination)) && json.Unmarshal(lines.Bytes(), &record) == nil && !handleRecord(record) {
 			break
 		}
 	}
