@@ -18,9 +18,9 @@ const (
 	// drainBurstShare is the fraction that moves as soon as a drain starts,
 	// because new flows go to the other cells from then on.
 	drainBurstShare = 0.25
-	// While it has flows, a draining cell keeps drainHeadroom times its load in
-	// capacity, and up to drainRetainedShare of its relays, in proportion to the
-	// remaining flows but no fewer than minRetainedCount.
+	// A draining cell keeps drainHeadroom times its load in capacity, and up to
+	// drainRetainedShare of its relays, in proportion to the remaining flows.
+	// It keeps minRetainedCount even without flows, because it accepts new ones until it exits.
 	drainHeadroom      = 1.5
 	drainRetainedShare = 0.5
 	minRetainedCount   = 12
@@ -85,9 +85,6 @@ func (r *Registry) computeRetainedCount(now machine.Time) int {
 		return int(maxCount)
 	}
 	flowCount := r.fleet.own.summary.FlowCount
-	if flowCount == 0 {
-		return 0
-	}
 	return int(min(max(maxCount*float64(flowCount)/float64(max(r.balancer.drainFlowCount, 1)), minRetainedCount), maxCount))
 }
 
@@ -159,7 +156,7 @@ func (r *Registry) drainRelays(now machine.Time) {
 	for _, candidate := range movable.candidates {
 		// Bulk flows use any capacity, so the load cannot hold back the first burst.
 		isPastBurst := float64(movable.usableCount) <= (1-drainBurstShare)*initialCount
-		isNeeded := isPastBurst && retainedCount > 0 && movable.capacity-candidate.snapshot.Capacity < movable.load.Scale(drainHeadroom)
+		isNeeded := isPastBurst && movable.capacity-candidate.snapshot.Capacity < movable.load.Scale(drainHeadroom)
 		if movable.usableCount <= retainedCount || isNeeded || now < r.balancer.moves.GetAvailableTime(limit, 1) {
 			return
 		}
