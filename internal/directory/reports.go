@@ -73,18 +73,38 @@ func (b *queryBroker) exchangeAnswers(gateway wire.GatewayID, answers map[discov
 	return unanswered, b.added
 }
 
-// FetchReport asks the live gateways, and merges the answers that arrive within 5 s.
-func (s *Server) FetchReport(ctx context.Context, query discovery.ReportQuery) discovery.Report {
+// askGateways returns the answers of gateways that arrive within reportTimeout.
+func (s *Server) askGateways(ctx context.Context, query discovery.ReportQuery, gateways []wire.GatewayID) []discovery.Report {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	pending := &pendingQuery{ReportQuery: query, isAwaited: map[wire.GatewayID]bool{}, done: make(chan struct{})}
-	for _, cell := range s.cells.listSummaries() {
-		pending.isAwaited[cell.Gateway] = true
+	for _, gateway := range gateways {
+		pending.isAwaited[gateway] = true
 	}
-	if len(pending.isAwaited) == 0 {
+	return s.queries.collectAnswers(ctx, pending)
+}
+
+// FetchReport asks the live gateways, and merges the answers that arrive within 5 s.
+// It asks those gateways again for the ranked users, who may also use other cells.
+func (s *Server) FetchReport(ctx context.Context, query discovery.ReportQuery) discovery.Report {
+	var gateways []wire.GatewayID
+	for _, cell := range s.cells.listSummaries() {
+		gateways = append(gateways, cell.Gateway)
+	}
+	if len(gateways) == 0 {
 		return discovery.Report{}
 	}
-	return discovery.MergeReports(query, s.queries.collectAnswers(ctx, pending)...)
+	answers := s.askGateways(ctx, query, gateways)
+	report := discovery.MergeReports(query, answers...)
+	sharedUsers := findSharedUsers(answers, query.Limit)
+	if ranked := append(listUserIDs(report.HeaviestUsers), sharedUsers...); len(answers) > 1 && len(ranked) > 0 {
+		details := discovery.ReportQuery{Users: ranked}
+		rows := discovery.MergeReports(details, s.askGateways(ctx, details, report.Gateways)...).Users
+		report.HeaviestUsers = replaceWithSums(report.HeaviestUsers, ranked, rows)
+		report.SharedUsers = replaceWithSums(report.SharedUsers, sharedUsers, rows)
+		report = discovery.MergeReports(query, report)
+	}
+	return report
 }
 
 func (r *apiRequest) readJSON(maxSize int64, value any) error {

@@ -26,14 +26,17 @@ type UserError struct {
 	LastTime time.Time `json:"last_time"`
 }
 
-// UserReport describes one user in one cell. It has no address and no destination.
+// UserReport describes one user in one cell, or with a zero Gateway in several. It has no address and no destination.
 type UserReport struct {
 	User wire.UserID `json:"user,string"`
 	// Name is known only where the user was invited.
-	Name         string         `json:"name,omitempty"`
-	Gateway      wire.GatewayID `json:"gateway"`
-	SessionCount int            `json:"session_count"`
-	FlowCount    int            `json:"flow_count"`
+	Name    string         `json:"name,omitempty"`
+	Gateway wire.GatewayID `json:"gateway"`
+	// SessionCount omits the sessions that a sender has replaced.
+	SessionCount int `json:"session_count"`
+	// HasMainSession means that a sender currently opens its flows without a required region here. A sender has one such session.
+	HasMainSession bool `json:"-"`
+	FlowCount      int  `json:"flow_count"`
 	// The rates are means over about a minute.
 	DownloadRate wire.Rate `json:"download_bytes_per_second"`
 	UploadRate   wire.Rate `json:"upload_bytes_per_second"`
@@ -72,11 +75,19 @@ type Report struct {
 	RelayClasses  []RelayReport `json:"relay_classes,omitempty"`
 	BusiestRelays []RelayReport `json:"busiest_relays,omitempty"`
 	FailingRelays []RelayReport `json:"failing_relays,omitempty"`
+	// MainUsers lists the users with UserReport.HasMainSession. Only a single gateway's answer to a query with a limit has it.
+	MainUsers []wire.UserID `json:"main_users,omitempty"`
 }
 
 // BuildReport answers query from all users and relays of a gateway.
 func BuildReport(query ReportQuery, gateway wire.GatewayID, users []UserReport, relays []RelayReport) Report {
-	return MergeReports(query, Report{[]wire.GatewayID{gateway}, users, users, users, users, relays, relays, relays})
+	report := MergeReports(query, Report{[]wire.GatewayID{gateway}, users, users, users, users, relays, relays, relays, nil})
+	for _, user := range users {
+		if user.HasMainSession && query.Limit > 0 {
+			report.MainUsers = append(report.MainUsers, user.User)
+		}
+	}
+	return report
 }
 
 // MergeReports returns the answer to query for all cells of reports.
@@ -85,7 +96,7 @@ func MergeReports(query ReportQuery, reports ...Report) (merged Report) {
 		merged = Report{
 			append(merged.Gateways, r.Gateways...), append(merged.Users, r.Users...), append(merged.HeaviestUsers, r.HeaviestUsers...),
 			append(merged.SlowestUsers, r.SlowestUsers...), append(merged.SharedUsers, r.SharedUsers...), append(merged.RelayClasses, r.RelayClasses...),
-			append(merged.BusiestRelays, r.BusiestRelays...), append(merged.FailingRelays, r.FailingRelays...),
+			append(merged.BusiestRelays, r.BusiestRelays...), append(merged.FailingRelays, r.FailingRelays...), nil,
 		}
 	}
 	return Report{

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// activityTimeConstant is that of the exponential decay with which a user's rates are averaged.
+	// activityTimeConstant is that of the exponential decay of a user's sums, and the length of the rateWindow.
 	activityTimeConstant = time.Minute
 	// minBacklogSeconds keeps the start of a short download from counting as a slow user.
 	minBacklogSeconds = 2
@@ -35,6 +35,8 @@ type userActivity struct {
 	mutex      sync.Mutex
 	totalBytes uint64
 	errors     []errorCounter
+	window     rateWindow
+	sessions   sessionSpans
 	// These sums have decayed up to decayTime.
 	sentBytes, receivedBytes, backloggedBytes, backlogSeconds float64
 	decayTime                                                 machine.Time
@@ -50,6 +52,7 @@ func (a *userActivity) addTraffic(now machine.Time, sample trafficSample, isBack
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.decaySums(now)
+	a.window.addSample(now, sample)
 	a.totalBytes += sample.sentBytes + sample.receivedBytes
 	a.sentBytes += float64(sample.sentBytes)
 	a.receivedBytes += float64(sample.receivedBytes)
@@ -81,8 +84,8 @@ func (a *userActivity) buildReport(now machine.Time) discovery.UserReport {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.decaySums(now)
-	seconds := activityTimeConstant.Seconds()
-	report := discovery.UserReport{DownloadRate: wire.Rate(a.sentBytes / seconds), UploadRate: wire.Rate(a.receivedBytes / seconds), TotalBytes: a.totalBytes}
+	report := discovery.UserReport{TotalBytes: a.totalBytes}
+	report.DownloadRate, report.UploadRate = a.window.getRates(now)
 	if a.backlogSeconds >= minBacklogSeconds {
 		report.BackloggedRate = max(wire.Rate(a.backloggedBytes/a.backlogSeconds), 1)
 	}
@@ -97,7 +100,9 @@ func (s *session) recordTraffic(now machine.Time) {
 	if s.user != nil && s.traffic.sentBytes+s.traffic.receivedBytes > 0 {
 		s.user.activity.addTraffic(now, s.traffic, s.traffic.startTime != 0 && s.GetBacklogDuration(now) > backlogDelay)
 	}
-	s.traffic = trafficSample{startTime: now}
+	if s.traffic = (trafficSample{startTime: now}); s.user != nil {
+		s.user.activity.sessions.recordReception(s.ID, s.GetLastReceiveTime(), s.placement.isPrimary && !s.placement.user.Preference.IsStrict)
+	}
 }
 
 // recordError counts the failure of a flow. It ignores wire.ReasonNone.
@@ -114,7 +119,10 @@ func (g *Gateway) ListUsers(now machine.Time) []discovery.UserReport {
 	reports := make([]discovery.UserReport, 0, len(g.users.users))
 	for id, user := range g.users.users {
 		report := user.activity.buildReport(now)
-		report.User, report.Gateway, report.SessionCount, report.FlowCount = id, g.config.ID, len(user.sessions), int(user.flowCount.Load())
+		report.User, report.Gateway, report.FlowCount = id, g.config.ID, int(user.flowCount.Load())
+		report.SessionCount, report.HasMainSession = user.activity.sessions.countConcurrent(now, func(id wire.SessionID) bool {
+			return slices.ContainsFunc(user.sessions, func(open *session) bool { return open.ID == id })
+		})
 		reports = append(reports, report)
 	}
 	return reports

@@ -41,22 +41,28 @@ const (
 type reportCache struct {
 	source    Source
 	refreshes rate.Sometimes
-	report    atomic.Pointer[discovery.Report]
+	report    atomic.Pointer[datedReport]
 }
 
-func (c *reportCache) getReport() discovery.Report {
+type datedReport struct {
+	discovery.Report
+	arrivalTime time.Time
+}
+
+// getReport returns the previous report, or the zero value, if the gateways need more than reportWaitDuration.
+func (c *reportCache) getReport() datedReport {
 	c.refreshes.Do(func() {
 		done := make(chan struct{})
 		go func() {
 			defer close(done)
-			c.report.Store(new(c.source.FetchReport(context.Background(), discovery.ReportQuery{Limit: rankingLength})))
+			c.report.Store(&datedReport{c.source.FetchReport(context.Background(), discovery.ReportQuery{Limit: rankingLength}), time.Now()})
 		}()
 		select {
 		case <-done:
 		case <-time.After(reportWaitDuration):
 		}
 	})
-	return *cmp.Or(c.report.Load(), &discovery.Report{})
+	return *cmp.Or(c.report.Load(), &datedReport{})
 }
 
 // NewHandler returns the handler of the page. store provides the list of gateways.
@@ -76,7 +82,13 @@ func NewHandler(source Source, store *identity.ManifestStore) http.Handler {
 			content += `<p class="passed">All cells are ready.</p>`
 		}
 		report := reports.getReport()
-		content += renderTables(cells) + chart.RenderCharts(buildCharts(source.GetHistory())) + renderTables(BuildUserTables(manifest, report)...) + renderTables(BuildRelayTables(manifest, report)...)
+		content += renderTables(cells) + chart.RenderCharts(buildCharts(source.GetHistory()))
+		if age := time.Since(report.arrivalTime); report.arrivalTime.IsZero() {
+			content += `<p class="failed">Waiting for the gateways to report their users and relays.</p>`
+		} else if age > 2*reportLifetime {
+			content += fmt.Sprintf(`<p class="failed">Waiting for the gateways. The tables below are %v old.</p>`, age.Round(time.Second))
+		}
+		content += renderTables(BuildUserTables(manifest, report.Report)...) + renderTables(BuildRelayTables(manifest, report.Report)...)
 		content += fmt.Sprintf(`<p>Users and relays are those of %d of %d gateways. <code>lirra network user ID</code> shows a user's name.</p>`, len(report.Gateways), len(manifest.Gateways))
 		fmt.Fprint(writer, strings.NewReplacer("{{head}}", chart.Head, "{{main}}", content).Replace(pageSource))
 	})

@@ -26,6 +26,8 @@ type Table struct {
 func GetGatewayName(manifest *identity.Manifest, id wire.GatewayID) string {
 	if entry := manifest.FindGateway(id); entry != nil {
 		return entry.Name
+	} else if id == 0 {
+		return "several"
 	}
 	return fmt.Sprint(id)
 }
