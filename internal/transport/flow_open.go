@@ -2,7 +2,6 @@ package transport
 
 import (
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/transport/stream"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -78,7 +77,7 @@ func (f *Flow) markAccepted() {
 
 // retireFlowID reports whether id is new at the gateway, and rejects it from now on.
 func (s *Session) retireFlowID(now machine.Time, id wire.FlowID) bool {
-	idRange := stream.Range{Start: wire.Offset(id), End: wire.Offset(id) + 1}
+	idRange := getFlowIDRange(id)
 	if !s.traits.acceptsFlows || s.seenFlowIDs.Contains(idRange) {
 		return false
 	}
@@ -94,19 +93,25 @@ func (s *Session) retireFlowID(now machine.Time, id wire.FlowID) bool {
 // findOrCreateFlow returns the flow with the given ID unless it has ended. A gateway creates it for its first frame.
 func (s *Session) findOrCreateFlow(now machine.Time, id wire.FlowID) *Flow {
 	flow := s.findLiveFlow(id)
-	if flow == nil && s.retireFlowID(now, id) {
+	if flow == nil && !s.lacksRoomForFlow(id) && s.retireFlowID(now, id) {
 		flow = newFlow()
 		s.insertFlow(flow, id)
+		flow.setUnadmitted(true)
 	}
 	return flow
 }
 
-func (s *Session) handleOpen(now machine.Time, open wire.Open) {
+func (s *Session) handleOpen(now machine.Time, open wire.Open) response {
+	if s.lacksRoomForFlow(open.Flow) {
+		return responseDiscard
+	}
 	if flow := s.findOrCreateFlow(now, open.Flow); flow != nil && s.traits.acceptsFlows && !flow.hasOpenArrived {
 		flow.hasOpenArrived, flow.hasOpenCredit = true, open.HasCredit && s.credits.take()
 		flow.setNetwork(open.Target.Network)
+		flow.setUnadmitted(false)
 		s.Acceptor.HandleOpen(now, flow, open.Target)
 	}
+	return responseAck
 }
 
 func (s *Session) handleFlowState(now machine.Time, state wire.FlowState) {

@@ -14,6 +14,13 @@ import (
 // MaxFlowCount is the most flows in one session.
 const MaxFlowCount = 4096
 
+// A gateway's flow is unadmitted before its open, and from its end until the sender confirms that. A session
+// with minUnadmittedCount of them takes no further flow while its user's sessions have maxUserUnadmittedCount.
+const minUnadmittedCount, maxUserUnadmittedCount = 64, MaxFlowCount
+
+// maxQueuedRemovedCount bounds the flows that have left a session's table but not its queues.
+const maxQueuedRemovedCount = 1024
+
 // flowTable holds a session's flows, and the queues of those that have work to do.
 type flowTable struct {
 	// flows is sorted by ID.
@@ -28,8 +35,9 @@ type flowTable struct {
 	credits           openCredits
 	isFastOpenEnabled bool
 	// refusedAt is the last time that a sender's open was refused for overload, or zero.
-	refusedAt  machine.Time
-	nextFlowID wire.FlowID
+	refusedAt       machine.Time
+	nextFlowID      wire.FlowID
+	unadmittedCount int32
 
 	memory *MemoryAccount
 	// extraWindowBytes is the growth of all receive windows beyond their initial size.
@@ -60,9 +68,40 @@ func (t *flowTable) findLiveFlow(id wire.FlowID) *Flow {
 }
 
 func (t *flowTable) removeFlow(flow *Flow) {
-	if index, found := t.searchFlow(flow.id); found {
+	// A session's flows end in ascending order. A small table is cheap to move, and keeps its capacity.
+	const maxMovedCount = 64
+	switch index, found := t.searchFlow(flow.id); {
+	case !found:
+	case index == 0 && len(t.flows) > maxMovedCount:
+		t.flows[0], t.flows = nil, t.flows[1:]
+	default:
 		t.flows = slices.Delete(t.flows, index, index+1)
 	}
+	flow.setUnadmitted(false)
+}
+
+func (f *Flow) setUnadmitted(isUnadmitted bool) {
+	if isUnadmitted == f.isUnadmitted {
+		return
+	}
+	change := int32(1)
+	if f.isUnadmitted = isUnadmitted; !isUnadmitted {
+		change = -1
+	}
+	f.session.unadmittedCount += change
+	f.session.memory.unadmittedFlowCount.Add(change)
+}
+
+// lacksRoomForFlow reports whether a frame for id must be discarded, because it would create one flow too many.
+func (s *Session) lacksRoomForFlow(id wire.FlowID) bool {
+	// A removed flow stays in these queues while the session has no usable path.
+	hasRemovedFlows := max(int(s.controlQueue.length), s.scheduler.getWaitingCount()) > len(s.flows)+maxQueuedRemovedCount
+	isFull := s.unadmittedCount >= minUnadmittedCount && s.memory.unadmittedFlowCount.Load() >= maxUserUnadmittedCount
+	return (isFull || hasRemovedFlows) && s.traits.acceptsFlows && !s.seenFlowIDs.Contains(getFlowIDRange(id))
+}
+
+func getFlowIDRange(id wire.FlowID) stream.Range {
+	return stream.Range{Start: wire.Offset(id), End: wire.Offset(id) + 1}
 }
 
 func (s *Session) insertFlow(flow *Flow, id wire.FlowID) {

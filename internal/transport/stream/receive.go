@@ -1,12 +1,17 @@
 package stream
 
 import (
+	"slices"
+
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
 // MaxDisjointRanges bounds the out-of-order ranges of a ReceiveBuffer.
 const MaxDisjointRanges = 4096
+
+// maxRangesPerChunk occupy an eighth of a chunk's size.
+const maxRangesPerChunk = 128
 
 // ReceiveBuffer reassembles one direction of a flow. Drained bytes stay available
 // for repair until Release. The zero value is empty.
@@ -40,6 +45,11 @@ func (b *ReceiveBuffer) GetHeldBytes() int {
 // Contains reports whether every byte of r has arrived, released or not.
 func (b *ReceiveBuffer) Contains(r Range) bool {
 	return r.End <= b.contiguousEnd || b.outOfOrder.Contains(r)
+}
+
+// IsTooFragmented reports whether r would add a range beyond those that the buffer's chunks pay for.
+func (b *ReceiveBuffer) IsTooFragmented(r Range) bool {
+	return r.Start > b.contiguousEnd && b.outOfOrder.Len() > maxRangesPerChunk*int(b.table.chunkCount) && !b.outOfOrder.canMerge(r)
 }
 
 // Insert stores data at offset, ignoring bytes below the contiguous end, and
@@ -123,6 +133,9 @@ func (b *ReceiveBuffer) Release(pool *Pool, upTo wire.Offset) {
 	}
 	b.table.release(pool, upTo, end)
 	b.discardBlocks(pool, upTo)
+	if ranges := &b.outOfOrder.ranges; cap(*ranges) > 4*max(len(*ranges), maxRangesPerChunk) {
+		*ranges = slices.Clone(*ranges)
+	}
 }
 
 // Clear frees all memory. The offsets stay readable; later calls of Insert,
