@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lirra.example/lirra/internal/machine"
 )
 
 const (
@@ -22,13 +24,29 @@ func enableKeepalive(fd int) {
 	_ = setOption(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, int32(1))
 }
 
-// checkPeerTimeout applies peerTimeout to a connection with unacknowledged bytes, which gets no
-// keepalive probes. TCP_USER_TIMEOUT would also end the connection of a live peer that does not read.
-func checkPeerTimeout(fd int) error {
-	if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && isPeerSilent(info) {
-		return unix.ETIMEDOUT
+// watchPeer follows a write or a FIN, because the kernel sends no keepalive probes until they are acknowledged.
+func (s *tcpSocket) watchPeer() {
+	if !s.isPeerWatched {
+		s.isPeerWatched, s.peerTimer.Owner = true, s.checkPeerTimeout
+		s.loop.timers.Schedule(&s.peerTimer, s.loop.now.Add(keepaliveInterval))
 	}
-	return nil
+}
+
+// checkPeerTimeout applies peerTimeout. TCP_USER_TIMEOUT would also end the connection of a live peer that does not read.
+func (s *tcpSocket) checkPeerTimeout(now machine.Time) {
+	info, err := s.loop.poller.getTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	switch {
+	case err != nil || s.err != nil || info.Unacked == 0 && info.Notsent_bytes == 0:
+		s.isPeerWatched = false
+	case isPeerSilent(info):
+		s.setError(unix.ETIMEDOUT)
+		s.deliverEvents(machine.Failed)
+	default:
+		// Before Linux 6.15, window probes back off to 120 s.
+		_ = setOption(s.fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, int32(keepaliveIdle.Milliseconds()))
+		remaining := peerTimeout - time.Duration(info.Last_ack_recv)*time.Millisecond
+		s.loop.timers.Schedule(&s.peerTimer, now.Add(max(remaining, time.Second)))
+	}
 }
 
 func isPeerSilent(info *unix.TCPInfo) bool {

@@ -30,6 +30,8 @@ type tcpSocket struct {
 	// returns EOF afterward, which err then replaces.
 	err     error
 	buffers kernelBuffers
+	// peerTimer is scheduled while isPeerWatched.
+	peerTimer timer
 	// finishDial is not nil until connect has completed.
 	finishDial func(err error)
 	// pendingEvents occurred while there was no handler.
@@ -37,9 +39,10 @@ type tcpSocket struct {
 	// hasUrgentData means that a read can stop at an urgent mark with data remaining.
 	hasUrgentData bool
 	// hasPeerFIN is set if the FIN arrived before any error.
-	hasPeerFIN  bool
-	writeClosed bool
-	closed      bool
+	hasPeerFIN    bool
+	writeClosed   bool
+	isPeerWatched bool
+	closed        bool
 }
 
 // configureTCP sets the options of every TCP socket. With a linger time of zero,
@@ -91,7 +94,7 @@ func (s *tcpSocket) handleEvents(mask uint32) {
 	var events machine.SocketEvents
 	if mask&(unix.EPOLLIN|unix.EPOLLPRI) != 0 {
 		events |= machine.Readable
-		s.buffers.window.markReadable(s.loop.now)
+		s.recordArrival()
 	}
 	if mask&unix.EPOLLOUT != 0 {
 		events |= machine.Writable
@@ -210,6 +213,7 @@ func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
 	count, err := s.transfer(unix.SYS_SENDMSG, "sendmsg", buffers, machine.Writable)
 	if count > 0 {
 		s.recordWrite(count < countBytes(buffers))
+		s.watchPeer()
 	}
 	if count >= maxUnsentBytes {
 		// Coalescing would limit this connection to one socket buffer per interval.
@@ -222,7 +226,9 @@ func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
 func (s *tcpSocket) CloseWrite() error {
 	if s.err == nil && !s.writeClosed {
 		_, _, errno := unix.RawSyscall(unix.SYS_SHUTDOWN, uintptr(s.fd), unix.SHUT_WR, 0)
-		if s.writeClosed = errno == 0; !s.writeClosed {
+		if s.writeClosed = errno == 0; s.writeClosed {
+			s.watchPeer()
+		} else {
 			s.setError(cmp.Or(s.takeKernelError(), convertErrno("shutdown", errno)))
 		}
 	}
@@ -238,9 +244,6 @@ func (s *tcpSocket) GetUnacknowledgedBytes() (int, error) {
 	count, err := getKernelSendQueueBytes(uintptr(s.fd), s.writeClosed)
 	if s.setError(err); err != nil {
 		return machine.UnknownByteCount, s.err
-	}
-	if count > 0 {
-		s.setError(checkPeerTimeout(s.fd))
 	}
 	return count, s.err
 }
@@ -259,7 +262,9 @@ func (s *tcpSocket) Reset() {
 		return
 	}
 	s.closed, s.handler, s.err = true, nil, net.ErrClosed
+	s.loop.timers.Cancel(&s.peerTimer)
 	s.loop.poller.windowBudget.resizeWindow(s.buffers.receiveBufferSize, 0)
+	s.loop.poller.windowBudget.freeBytes += int64(s.buffers.growthBytes)
 	s.loop.poller.closeDescriptor(s.descriptor)
 }
 

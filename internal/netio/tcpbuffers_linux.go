@@ -18,6 +18,8 @@ const (
 	// The limit halves if a write had to wait for slowWriteDelay, and doubles below fastWriteDelay.
 	slowWriteDelay = time.Second
 	fastWriteDelay = 100 * time.Millisecond
+	// growthCheckEventCount is the number of unread arrivals between two checks of the receive buffer's size.
+	growthCheckEventCount = 8
 )
 
 // kernelBuffers holds the limits of a TCP socket's kernel buffers.
@@ -29,6 +31,12 @@ type kernelBuffers struct {
 	unsentLimit       int32
 	// writeBlockedAt is the time of the last write if that was short, else zero.
 	writeBlockedAt machine.Time
+	// growthBytes is what windowBudget has been charged for the kernel's own enlargement of the buffer.
+	growthBytes int32
+	// unreadEventCount counts the arrivals that found earlier bytes unread.
+	unreadEventCount uint8
+	// isLocked keeps the buffer locked between reads too.
+	isLocked bool
 }
 
 // initializeBuffers leaves the receive buffer to the kernel before Linux 5.14, which cannot unlock it.
@@ -86,10 +94,38 @@ func (s *tcpSocket) advertiseWindow() {
 func (s *tcpSocket) receive(buffers [][]byte) (int, error) {
 	if s.buffers.isLimited() {
 		s.updateReadWindow()
-		_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(unix.SOCK_RCVBUF_LOCK))
-		defer func() { _ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(0)) }()
+		s.lockReceiveBuffer()
+		if s.buffers.isLocked = s.buffers.isLocked && s.buffers.isLimited(); !s.buffers.isLocked {
+			defer func() { _ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(0)) }()
+		}
 	}
 	return s.transfer(unix.SYS_RECVMSG, "recvmsg", buffers, machine.Readable)
+}
+
+func (s *tcpSocket) lockReceiveBuffer() {
+	_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(unix.SOCK_RCVBUF_LOCK))
+}
+
+// recordArrival bounds an unlocked buffer that is not being read. The kernel rounds a window up to the unit of its
+// scale, so smaller segments never close it, and the buffer grows for each. That growth may use the first half
+// of the budget. Beyond it the buffer is locked, and the kernel drops further segments, which their writer resends.
+func (s *tcpSocket) recordArrival() {
+	buffers, budget := &s.buffers, &s.loop.poller.windowBudget
+	if buffers.window.readableSince == 0 || !buffers.isLimited() || buffers.isLocked {
+		buffers.window.markReadable(s.loop.now)
+		return
+	}
+	if buffers.unreadEventCount++; buffers.unreadEventCount%growthCheckEventCount != 0 {
+		return
+	}
+	size, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
+	if growth := size - buffers.receiveBufferSize - int(buffers.growthBytes); growth > 0 {
+		buffers.growthBytes += int32(growth)
+		budget.freeBytes -= int64(growth)
+		if buffers.isLocked = budget.isHalfUsed() && int(buffers.growthBytes) > buffers.receiveBufferSize/8; buffers.isLocked {
+			s.lockReceiveBuffer()
+		}
+	}
 }
 
 func (s *tcpSocket) getRoundTrip() time.Duration {
@@ -126,9 +162,11 @@ func (s *tcpSocket) limitUnsentBytes(limit int32) {
 // windowBudget bounds the sum of a loop's read windows beyond minReceiveBuffer each.
 type windowBudget struct{ totalBytes, freeBytes int64 }
 
+func (b *windowBudget) isHalfUsed() bool { return b.freeBytes < b.totalBytes/2 }
+
 // getFirstWindow leaves half of the budget to the sockets that have shown their rate.
 func (b *windowBudget) getFirstWindow() int {
-	if b.freeBytes < b.totalBytes/2 {
+	if b.isHalfUsed() {
 		return minReceiveBuffer
 	}
 	return initialReadWindow
@@ -138,7 +176,7 @@ func (b *windowBudget) getFirstWindow() int {
 // gets more than remains afterwards, so every socket finds a part of the budget.
 func (b *windowBudget) resizeWindow(current, requested int) int {
 	b.freeBytes += int64(max(current-minReceiveBuffer, 0))
-	granted := int(min(int64(requested), max(int64(current), minReceiveBuffer+b.freeBytes/2)))
+	granted := int(min(int64(requested), max(int64(current), minReceiveBuffer+max(b.freeBytes, 0)/2)))
 	b.freeBytes -= int64(max(granted-minReceiveBuffer, 0))
 	return granted
 }
