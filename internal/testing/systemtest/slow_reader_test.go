@@ -42,3 +42,16 @@ func TestWriterSeesTheProgressOfAReaderThatSlowsDown(t *testing.T) {
 		}
 	})
 }
+
+func TestOutageResetsTheWriterOfASlowReaderButNotOfAStoppedOne(t *testing.T) {
+	cluster{}.runInBothDirections(t, func(n *network, user *userNode, isUpload bool) {
+		slow, stopped := user.openEndlessFlow(isUpload), user.openEndlessFlow(isUpload)
+		slow.peer.readRate, stopped.peer.readDelay = 160*wire.Kbit, time.Minute
+		n.world.RunFor(15 * time.Second)
+		user.allowFailures(0)
+		user.changeAddress(30 * time.Second)
+		slow.flow.waitUntil(maxStall, "the writer's reset", func() bool { return slow.err != nil })
+		n.world.RunFor(40 * time.Second)
+		n.require(!stopped.flow.isResolved() && stopped.peer.readBytes > 1_000_000, "expected the flow to continue: %v", stopped.flow)
+	})
+}
