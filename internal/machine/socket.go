@@ -14,7 +14,7 @@ var ErrFailedAfterEOF = errors.New("socket failed after its peer's EOF")
 // WrapAfterEOF returns an error that matches both err and ErrFailedAfterEOF.
 func WrapAfterEOF(err error) error { return fmt.Errorf("%w: %w", ErrFailedAfterEOF, err) }
 
-// UnknownByteCount is the count of unacknowledged bytes of a failed Socket that can no longer determine it.
+// UnknownByteCount is the count of unacknowledged bytes of a Socket that cannot determine it after an error or after CloseWrite.
 const UnknownByteCount = -1
 
 // SocketEvents is a set of edge-triggered readiness notifications.
@@ -31,6 +31,12 @@ const (
 	// Failed reports a reset or another fatal error.
 	Failed
 )
+
+// PeerInspector is a Socket that may know more of its peer than has arrived.
+type PeerInspector interface {
+	// IsPeerClosing reports whether the peer has certainly queued a FIN behind its bytes.
+	IsPeerClosing() bool
+}
 
 // SocketHandler receives a Socket's events on the event loop, never from
 // inside a call of one of that Socket's methods.
@@ -56,7 +62,7 @@ type Socket interface {
 	CloseWrite() error
 	// GetUnacknowledgedBytes returns how many written bytes, not counting the
 	// FIN, the peer's TCP has not acknowledged. With an error, the count
-	// includes the bytes that were discarded, or is UnknownByteCount.
+	// includes the bytes that were discarded. It may be UnknownByteCount.
 	GetUnacknowledgedBytes() (int, error)
 	// Close releases a socket whose flow has finished cleanly.
 	Close()

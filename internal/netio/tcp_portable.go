@@ -43,9 +43,9 @@ type tcpSocket struct {
 	writeClosed            atomic.Bool
 	readerDone, writerDone chan struct{}
 	// writeMutex is held during each write to conn, and guards writeError.
-	writeMutex sync.Mutex
-	writeError error
-	released   bool
+	writeMutex            sync.Mutex
+	writeError            error
+	released, isFINQueued bool
 }
 
 func (l *Loop) adoptConn(conn *net.TCPConn) (machine.Socket, error) {
@@ -221,6 +221,12 @@ func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
 	return count, err
 }
 
+// CloseWrite implements machine.Socket.
+func (s *tcpSocket) CloseWrite() error {
+	s.isFINQueued = true
+	return s.PipeSocket.CloseWrite()
+}
+
 // GetUnacknowledgedBytes implements machine.Socket. It reads the counts in the order
 // in which bytes move, so a concurrent write can only make the result too large.
 func (s *tcpSocket) GetUnacknowledgedBytes() (int, error) {
@@ -239,8 +245,10 @@ func (s *tcpSocket) GetUnacknowledgedBytes() (int, error) {
 
 func (s *tcpSocket) countUnacknowledgedBytes() (count int, err error) {
 	count, kernelCount := int(s.unwrittenBytes.Load()), 0
-	controlError := s.rawConn.Control(func(fd uintptr) { kernelCount, err = getKernelSendQueueBytes(fd, s.writeClosed.Load()) })
-	if err = errors.Join(controlError, err); err != nil {
+	// Linux subtracts a FIN that its kernel has. Windows waits for it also while it is in the pipe.
+	hasFIN := s.writeClosed.Load() || s.isFINQueued && !isLinuxKernel
+	controlError := s.rawConn.Control(func(fd uintptr) { kernelCount, err = getKernelSendQueueBytes(fd, hasFIN) })
+	if err = errors.Join(controlError, err); err != nil || kernelCount == machine.UnknownByteCount {
 		return machine.UnknownByteCount, err
 	}
 	return count + kernelCount, nil

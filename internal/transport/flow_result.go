@@ -19,8 +19,6 @@ type FlowResult struct {
 	DeliveredOffset wire.Offset
 	// ReadOffset counts the local bytes that the flow took. They may have reached the origin even without Opened.
 	ReadOffset wire.Offset
-	// IsResetByGateway reports to a sender that Reason comes from the far end.
-	IsResetByGateway bool
 	// IsRefused reports that the open failed and the origin cannot have a byte, so that a retry is safe.
 	IsRefused bool
 	// HasLostBytes reports to a sender that bytes of an application which did not abort may be undelivered.
@@ -41,9 +39,8 @@ func (f *Flow) buildResult() FlowResult {
 	mayHaveDelivered := end > 0 && (f.isAccepted || !f.isResetByPeer)
 	return FlowResult{
 		Opened: f.isOpenReported, Reason: f.reason, DeliveredOffset: f.send.deliveredOffset, ReadOffset: end,
-		IsResetByGateway: f.isResetByPeer && isSender,
-		IsRefused:        !f.isAcceptReported && !mayHaveDelivered,
-		HasLostBytes:     isSender && f.reason != wire.ReasonNone && f.datagrams == nil && !f.isAbortedLocally() && f.hasUndeliveredBytes(),
+		IsRefused:    !f.isAcceptReported && !mayHaveDelivered,
+		HasLostBytes: isSender && f.reason != wire.ReasonNone && f.datagrams == nil && !f.isAbortedLocally() && f.hasUndeliveredBytes(),
 	}
 }
 
@@ -86,7 +83,7 @@ func (s *sendSide) isDeliveredExceptAlert() bool {
 	return s.deliveredOffset+wire.Offset(s.trailingAlertSize) >= s.buffer.GetEnd()
 }
 
-// hasUndeliveredBytes includes the bytes that the flow has not read yet, one of which it consumes.
+// hasUndeliveredBytes includes the bytes that the flow has not read yet, some of which it consumes.
 func (f *Flow) hasUndeliveredBytes() bool {
 	send := &f.send
 	isDelivered := send.deliveredOffset == send.buffer.GetEnd() || f.reason == wire.ReasonConnectionReset && send.isDeliveredExceptAlert()
@@ -96,8 +93,10 @@ func (f *Flow) hasUndeliveredBytes() bool {
 	if f.socket == nil {
 		return false
 	}
-	count, _ := f.socket.Read([][]byte{{0}})
-	return count > 0
+	unread := make([]byte, maxTLSAlertSize+1)
+	count, _ := f.socket.Read([][]byte{unread})
+	isFinalAlert := f.reason == wire.ReasonConnectionReset && send.deliveredOffset == send.buffer.GetEnd() && isTLSAlert(unread, count)
+	return count > 0 && !isFinalAlert
 }
 
 // A TLS client answers an origin's close with an alert, which the origin need not
@@ -118,8 +117,13 @@ func (s *sendSide) recordTrailingAlert(count int) {
 	}
 	var header [tlsHeaderSize]byte
 	s.buffer.CopyTo(header[:], s.buffer.GetEnd()-wire.Offset(count))
-	isOneRecord := header[1] == 3 && header[2] <= 3 && int(binary.BigEndian.Uint16(header[3:])) == count-tlsHeaderSize
-	if isOneRecord && (header[0] == tlsAlert || header[0] == tlsApplicationData && count == tls13AlertSize) {
+	if isTLSAlert(header[:], count) {
 		s.trailingAlertSize = uint8(count)
 	}
+}
+
+// isTLSAlert reports whether the size bytes that start with header are exactly one alert record.
+func isTLSAlert(header []byte, size int) bool {
+	isOneRecord := header[1] == 3 && header[2] <= 3 && int(binary.BigEndian.Uint16(header[3:])) == size-tlsHeaderSize
+	return isOneRecord && (header[0] == tlsAlert && size <= maxTLSAlertSize || header[0] == tlsApplicationData && size == tls13AlertSize)
 }

@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// inspectedSocket is an application's socket that reports PeerClosed only once all bytes are read.
+type inspectedSocket struct {
+	*scriptedSocket
+	isClosing          bool
+	unacknowledgedSize int
+}
+
+func (s *inspectedSocket) IsPeerClosing() bool                  { return s.isClosing }
+func (s *inspectedSocket) GetUnacknowledgedBytes() (int, error) { return s.unacknowledgedSize, nil }
+
+// openInspectedFlow returns an accepted flow whose origin has sent 10 bytes and its FIN.
+func (s *scriptedSession) openInspectedFlow(socket *inspectedSocket, uploadBytes int) *scriptedFlow {
+	flow := &scriptedFlow{}
+	flow.ends[0], s.flows = NewFlow(s.now, wire.Target{Port: uint16(len(s.flows))}, flow, &Counters{}), append(s.flows, flow)
+	flow.sockets = [2]scriptedSocket{{availableBytes: uploadBytes, hasEOF: uploadBytes == 0, roomBytes: 10}, {availableBytes: 10, hasEOF: true}}
+	socket.scriptedSocket = &flow.sockets[0]
+	flow.ends[0].Attach(s.now, socket)
+	s.sender.session.AddFlow(s.now, flow.ends[0])
+	s.runFor(time.Second, 0)
+	flow.acceptOpen(s.now)
+	s.runFor(3*time.Second, 0)
+	return flow
+}
+
+func TestEOFIsWithheldOnlyIfAFINWaitsBehindTheUpload(t *testing.T) {
+	for _, isClosing := range []bool{false, true} {
+		s := newScriptedSession(t, nil)
+		flow := s.openInspectedFlow(&inspectedSocket{isClosing: isClosing}, 2*initialWindow)
+		if hasEOF := flow.sockets[0].isFinWritten; hasEOF == isClosing {
+			t.Errorf("the application's EOF is %t while its blocked upload's FIN is %t", hasEOF, isClosing)
+		}
+		if s.finishFlows(); !flow.sockets[0].isFinWritten {
+			t.Error("the application got no EOF after its upload")
+		}
+	}
+}
+
+func TestFlowDoesNotFinishWhileItsDeliveryIsUnknown(t *testing.T) {
+	s, socket := newScriptedSession(t, nil), &inspectedSocket{unacknowledgedSize: machine.UnknownByteCount}
+	flow := s.openInspectedFlow(socket, 0)
+	hadEnded := flow.ends[0].HasEnded() || flow.ends[1].IsFinishDelivered()
+	socket.unacknowledgedSize = 0
+	if s.runFor(3*time.Second, 0); hadEnded || !flow.ends[0].HasEnded() {
+		t.Errorf("the flow's end is %t before the acknowledgment and %t after it", hadEnded, flow.ends[0].HasEnded())
+	}
+}
