@@ -54,3 +54,18 @@ func TestFlowDoesNotFinishWhileItsDeliveryIsUnknown(t *testing.T) {
 		t.Errorf("the flow's end is %t before the acknowledgment and %t after it", hadEnded, flow.ends[0].HasEnded())
 	}
 }
+
+func TestSuspendedUploadEndsDuringAnOutage(t *testing.T) {
+	const dropBothDirections = 3
+	for blockedDuration, timeout := range map[time.Duration]time.Duration{0: 10 * time.Second, 2 * stoppedReaderAge: linkDownTimeout + 2*maxKeepaliveInterval} {
+		s := newScriptedSession(t, nil)
+		s.gateway.session.Resources.memoryLimit = 256 << 10
+		sender := s.openInspectedFlow(&inspectedSocket{}, 2*initialWindow).ends[0]
+		if s.runFor(blockedDuration, 0); !sender.send.isSuspended() || sender.HasEnded() {
+			t.Fatalf("expected a suspended upload: %+v", sender)
+		}
+		if s.runFor(timeout, dropBothDirections); !sender.isClosed {
+			t.Errorf("an upload that was blocked for %v is open after an outage of %v", blockedDuration, timeout)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -66,6 +67,8 @@ func (s *scriptedSocket) CloseWrite() error {
 	s.isFinWritten = s.err == nil
 	return s.err
 }
+
+func (s *scriptedSocket) GetUnacknowledgedBytes() (int, error) { return 0, s.err }
 
 func (s *scriptedSocket) sendEvents(now machine.Time) {
 	switch events := machine.Readable | machine.Writable; {
@@ -183,6 +186,8 @@ func (s *scriptedSession) changeSocket() {
 	flow := s.flows[len(s.flows)-1-s.readChoice(min(len(s.flows), 6))]
 	socket := &flow.sockets[s.readChoice(2)]
 	switch choice := s.readChoice(20); {
+	case choice == 0 && socket.hasEOF:
+		socket.err = cmp.Or(socket.err, machine.WrapAfterEOF(errors.ErrUnsupported))
 	case choice == 0:
 		socket.err = errors.ErrUnsupported
 	case choice == 1:
@@ -238,9 +243,18 @@ func (s *scriptedSession) finishFlows() {
 				flow.sockets[index].sendEvents(s.now)
 			}
 		}
-		// Nothing replaces failed paths here. Like a sender's link test, this ends a session that has lost them all.
-		s.sender.session.role.(*SenderSession).RecordLocalLink(s.now)
 		s.runFor(time.Second, 0)
+	}
+	// Nothing replaces failed paths here. Only a flow that has nothing to receive or send may then wait for the end of its session.
+	for port, flow := range s.flows {
+		end := flow.ends[0]
+		isIdle := end.receive.isFinWritten && !end.send.hasPendingBytes() && end.endedAt == 0
+		if !end.isClosed && (!isIdle || s.sender.session.monitor.outageSince == 0) {
+			s.t.Fatalf("flow %d has outlived its timers: %+v", port, flow)
+		}
+	}
+	if s.sender.session.monitor.outageSince != 0 {
+		s.runFor(linkDownTimeout, 0)
 	}
 	if reason := s.sender.session.closeReason; reason == wire.ReasonProtocolViolation || s.gateway.session.closeReason == wire.ReasonProtocolViolation {
 		s.t.Fatal("an honest peer violated the protocol")
