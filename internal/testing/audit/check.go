@@ -18,6 +18,9 @@ type flow struct {
 func (f flow) isComplete() bool { return f.client.Outcome == OutcomeEOF && f.client.Error == "" }
 
 func (f flow) isBroken() bool {
+	if f.client.Outcome == OutcomeClosed {
+		return f.origin.Outcome != OutcomeEOF
+	}
 	isPlanned := f.client.Plan.EndsWithReset && f.origin.EndTime != 0 && f.origin.Error == ""
 	return !isPlanned && (f.client.Outcome == OutcomeReset || f.client.Outcome == OutcomeEOF && f.client.Error != "")
 }

@@ -85,8 +85,8 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 		"directory breaks":   {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleDirectory, AllHosts, ActionKill).breakFlow() }},
 		"short pause breaks": {RuleSurvival, func(r *testRun) { r.addFault(101, 106, RoleGateway, testGateway, ActionPause).breakFlow() }},
 		"other gateway":      {RuleSurvival, func(r *testRun) { r.addFault(10, 120, RoleGateway, "198.18.0.2", ActionKill).breakFlow() }},
-		"own gateway":        {"", func(r *testRun) { r.addFault(101, 127, RoleGateway, testGateway, ActionKill).breakFlow() }},
-		"late reset":         {RuleReset, func(r *testRun) { r.addFault(101, 126.9, RoleGateway, testGateway, ActionKill).breakFlow() }},
+		"own gateway":        {"", func(r *testRun) { r.addFault(101, 127.9, RoleGateway, testGateway, ActionKill).breakFlow() }},
+		"late reset":         {RuleReset, func(r *testRun) { r.addFault(101, 127.7, RoleGateway, testGateway, ActionKill).breakFlow() }},
 		"overload breaks":    {RuleSurvival, func(r *testRun) { r.addFault(101, 120, RoleSender, AllHosts, ActionOverload).breakFlow() }},
 		"overload refuses": {"", func(r *testRun) {
 			r.addFault(99, 120, RoleSender, AllHosts, ActionOverload).refuseFlow(replyOverloaded)
@@ -125,6 +125,11 @@ func TestEveryRuleFindsItsViolation(t *testing.T) {
 			r.delayEOF(125)
 			r.origin.Outcome, r.origin.Gaps = OutcomeReset, []Gap{{119.9, 125, 1000}}
 		}},
+
+		"closed client":              {"", func(r *testRun) { r.client.Outcome = OutcomeClosed }},
+		"closed client loses upload": {RuleSurvival, func(r *testRun) { r.client.Outcome, r.origin.Outcome = OutcomeClosed, OutcomeReset }},
+		"timely revocation":          {"", func(r *testRun) { r.addFault(124.6, 200, RoleSender, "user", ActionRevoke) }},
+		"late revocation":            {RuleRevocation, func(r *testRun) { r.addFault(124.4, 200, RoleSender, "user", ActionRevoke) }},
 
 		"answer at 19 s": {"", func(r *testRun) { r.delayOpen(119) }},
 		"late answer":    {RuleResolution, func(r *testRun) { r.delayOpen(119.1) }},

@@ -34,6 +34,8 @@ type Plan struct {
 	RespondsAfterEOF bool `json:",omitempty"`
 	// EndsWithReset makes the origin reset the connection instead of sending a FIN.
 	EndsWithReset bool `json:",omitempty"`
+	// IsOneWay makes the only end with bytes close right after them. The other end sends no FIN before its EOF.
+	IsOneWay bool `json:",omitempty"`
 }
 
 func newContent(id FlowID, isUpload bool) *rand.ChaCha8 {
@@ -49,6 +51,18 @@ func (r *Record) isClient() bool { return r.Client != "" }
 
 // exchangeContent runs one end of the flow and fills in the record.
 func (r *Record) exchangeContent(conn *net.TCPConn) {
+	byteCount := r.Plan.UploadBytes
+	if !r.isClient() {
+		byteCount = r.Plan.DownloadBytes
+	}
+	if r.Plan.IsOneWay && byteCount > 0 {
+		r.Outcome = OutcomeClosed
+		if err := r.writeContent(conn, byteCount); err != nil {
+			r.Outcome, r.Error = OutcomeReset, err.Error()
+		}
+		r.EndTime = GetTime()
+		return
+	}
 	readDone := make(chan struct{})
 	go func() {
 		defer close(readDone)
@@ -59,12 +73,10 @@ func (r *Record) exchangeContent(conn *net.TCPConn) {
 			resetConnection(conn)
 		}
 	}()
-	byteCount := r.Plan.UploadBytes
+	if r.Plan.IsOneWay || r.Plan.RespondsAfterEOF && !r.isClient() {
+		<-readDone
+	}
 	if !r.isClient() {
-		byteCount = r.Plan.DownloadBytes
-		if r.Plan.RespondsAfterEOF {
-			<-readDone
-		}
 		time.Sleep(r.Plan.ResponseDelay)
 	}
 	err := r.writeContent(conn, byteCount)

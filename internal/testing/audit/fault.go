@@ -64,9 +64,9 @@ type Fault struct {
 	// EarlyBytes entered a blackhole within EvictionLimit of Start, and LateBytes after it.
 	// For ActionRandomLoss, EarlyBytes counts all dropped bytes.
 	EarlyBytes, LateBytes int64
-	// LateUserBytes is the largest UDP payload total, of any packet size, that one sender sent to one blackhole after EvictionLimit.
+	// LateUserBytes is the largest UDP payload total, of any packet size, that one blackhole got from or for one sender after EvictionLimit.
 	LateUserBytes int64
-	// LateExcessBytes of senders' dropped packets exceeded the token bucket of their sender and blackhole after EvictionLimit.
+	// LateExcessBytes of large packets, in both directions, exceeded the token bucket of their sender and blackhole after EvictionLimit.
 	LateExcessBytes int64
 }
 

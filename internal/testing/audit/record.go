@@ -37,6 +37,8 @@ const (
 	OutcomeReset   Outcome = "reset"
 	OutcomeRefused Outcome = "refused"
 	OutcomeCorrupt Outcome = "corrupt"
+	// OutcomeClosed means that the end closed without reading, as planned.
+	OutcomeClosed Outcome = "closed"
 	// OutcomeTimeout means that the recorder stopped waiting.
 	OutcomeTimeout Outcome = "timeout"
 )

@@ -15,12 +15,12 @@ const (
 	// idleOutageLimit is the longest outage of the user's link that an idle flow must survive.
 	idleOutageLimit Seconds = 60
 	drainTimeout    Seconds = 60
-	// resetLimit is the documented "at once" for a sender whose next packet is a keepalive, up to 2 s later.
-	resetLimit Seconds = 3
+	// resetLimit is the documented "at once" for a sender whose next packet is a keepalive, up to 2 s later, plus a round trip.
+	resetLimit Seconds = 2.2
 	// confirmationMargin is the time after which a sender must know that the origin has read its FIN.
 	confirmationMargin Seconds = 1
-	// revocationLimit is the documented "about 5 s" plus the manifest's propagation.
-	revocationLimit Seconds = 7
+	// revocationLimit is the documented "about 5 s" plus the time to publish the manifest.
+	revocationLimit Seconds = 5.5
 	// harmlessPause is the documented 5 s plus the latency of the signals.
 	harmlessPause Seconds = 5.2
 	// injectionDelay bounds the time from the logged start of a fault to its effect.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/testing/audit"
+	"lirra.example/lirra/internal/wire"
 )
 
 // minDataLength separates data packets from heartbeats, receipts and acknowledgments.
@@ -59,8 +60,8 @@ func (l *lab) filterPackets(ctx context.Context, fault *audit.Fault, inner step,
 		audit.ActionDropInbound:  inbound + " drop",
 		audit.ActionDropOutbound: outbound + " drop",
 		audit.ActionPartition:    inbound + " drop; " + outbound + " drop",
-		audit.ActionBlackhole: fmt.Sprintf("%s meta length > %d counter; %s meta length > %[2]d drop; ", inbound, minDataLength, outbound) +
-			l.buildUserCounterRules(nodes),
+		audit.ActionBlackhole: fmt.Sprintf("%s meta length > %d counter; %s; %s meta length > %[2]d drop",
+			inbound, minDataLength, l.buildUserCounterRules(nodes), outbound),
 		audit.ActionBlockUDP: inbound + " ip protocol udp drop; " + outbound + " ip protocol udp drop",
 	}
 	err := l.addFilterTable(table, rules[fault.Action])
@@ -94,15 +95,17 @@ func (l *lab) readCounters(table string) ([]counter, error) {
 	return counters, err
 }
 
-// buildUserCounterRules has two counters for each sender and each of relays:
-// all datagrams, and the dropped ones beyond the token bucket. The size of an nftables bucket is its burst plus one second of its rate.
+// buildUserCounterRules has three counters for each sender and each of relays: the sender's datagrams, the gateways' that the relay forwards
+// to it, and the large ones of both beyond the token bucket. The size of an nftables bucket is its burst plus one second of its rate.
 func (l *lab) buildUserCounterRules(relays []*node) string {
 	var rules []string
 	for _, sender := range l.hosts[audit.RoleSender] {
 		for _, relay := range relays {
-			match := fmt.Sprintf("ip saddr %v ip daddr %v ip protocol udp", sender, relay.ip)
-			rules = append(rules, match+" counter", fmt.Sprintf("%s meta length > %d limit rate over %d bytes/second burst %d bytes counter",
-				match, minDataLength, audit.BudgetBytesPerSecond, audit.BudgetBurstBytes-audit.BudgetBytesPerSecond))
+			rules = append(rules,
+				fmt.Sprintf("ip saddr %v ip daddr %v ip protocol udp counter", sender, relay.ip),
+				fmt.Sprintf("ip saddr %v ip daddr %v ip protocol udp @th,64,8 %d counter", relay.ip, sender, wire.TypeData),
+				fmt.Sprintf("ip saddr {%v,%v} ip daddr {%[1]v,%v} ip protocol udp meta length > %d limit rate over %d bytes/second burst %d bytes counter",
+					sender, relay.ip, minDataLength, audit.BudgetBytesPerSecond, audit.BudgetBurstBytes-audit.BudgetBytesPerSecond))
 		}
 	}
 	return strings.Join(rules, "; ")
@@ -122,10 +125,12 @@ func (l *lab) measureBlackhole(ctx context.Context, table string, fault *audit.F
 		return err
 	}
 	fault.EarlyBytes, fault.LateBytes = early[0].byteCount, total[0].byteCount-early[0].byteCount
-	for index := 1; index < len(total); index += 2 {
-		fault.LateExcessBytes += total[index+1].byteCount - early[index+1].byteCount
-		payloadBytes := total[index].byteCount - early[index].byteCount - headerSize*(total[index].packetCount-early[index].packetCount)
-		fault.LateUserBytes = max(fault.LateUserBytes, payloadBytes)
+	getPayloadBytes := func(index int) int64 {
+		return total[index].byteCount - early[index].byteCount - headerSize*(total[index].packetCount-early[index].packetCount)
+	}
+	for index := 1; index < len(total); index += 3 {
+		fault.LateUserBytes = max(fault.LateUserBytes, getPayloadBytes(index)+getPayloadBytes(index+1))
+		fault.LateExcessBytes += total[index+2].byteCount - early[index+2].byteCount
 	}
 	return nil
 }

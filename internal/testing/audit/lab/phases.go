@@ -25,7 +25,7 @@ const (
 // PhaseNames lists all phases in their default order.
 var PhaseNames = []string{
 	"directory", "relay", "gateway", "sender", "rollback", "overload",
-	"restart", "drain", "address", "slow-reader", "recovery", "outage", "no-gateway", "eviction", "window", "fallback", "fallback-outage",
+	"restart", "drain", "address", "slow-reader", "closed-writer", "recovery", "outage", "no-gateway", "eviction", "window", "fallback", "fallback-outage",
 	"fallback-address", "roaming", "rebinding", "drain-no-directory", "flapping", "nginx", "full-disk", "slow-disk", "power-loss",
 }
 
@@ -40,6 +40,7 @@ var phases = map[string]func(*lab) step{
 	"drain":              (*lab).planDrainPhase,
 	"address":            (*lab).planAddressPhase,
 	"slow-reader":        (*lab).planSlowReaderPhase,
+	"closed-writer":      (*lab).planClosedWriterPhase,
 	"outage":             (*lab).planOutagePhase,
 	"window":             (*lab).planWindowPhase,
 	"recovery":           (*lab).planRecoveryPhase,
@@ -190,6 +191,24 @@ func (l *lab) planAddressPhase() step {
 func (l *lab) planSlowReaderPhase() step {
 	plan := audit.Plan{UploadBytes: 6 << 20, DownloadBytes: 6 << 20, ReadDelay: longFault + shortFault}
 	return combineSerial(recoveryDelay, planFlows(l.listNodes(audit.RoleSender)[0], 1, plan))
+}
+
+// planClosedWriterPhase shortens the life of closed sockets, so that the first keepalive probe
+// after 15 s draws a reset. The bytes fit a flow's buffers, but not those of the reader's kernel.
+func (l *lab) planClosedWriterPhase() step {
+	const byteCount, readDelay = 450_000, 25 * time.Second
+	sender := l.listNodes(audit.RoleSender)[0]
+	planFINTimeout := func(seconds string) step {
+		return func(context.Context) error {
+			return applyToNodes(append(l.listNodes(audit.RoleOrigin), sender), func(n *node) error {
+				_, err := runCommand("ip", "netns", "exec", n.getNamespace(), "sh", "-c", "echo $1 >/proc/sys/net/ipv4/tcp_fin_timeout", "sh", seconds)
+				return err
+			})
+		}
+	}
+	return combineSerial(recoveryDelay, planFINTimeout("1"), combineParallel(
+		planFlows(sender, 2, audit.Plan{UploadBytes: byteCount, ReadDelay: readDelay, IsOneWay: true}),
+		planFlows(sender, 2, audit.Plan{DownloadBytes: byteCount, ReadDelay: readDelay, IsOneWay: true})), planFINTimeout("60"))
 }
 
 func (l *lab) planOutagePhase() step {
