@@ -17,6 +17,7 @@ import (
 
 	"lirra.example/lirra/internal/sender/tun/packet"
 	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/dnsrecord"
 )
 
 const (
@@ -129,7 +130,7 @@ func unescapeName(name string) string {
 func (r *resolver) queryGateway(question dns.Question) (response dns.Msg) {
 	target := wire.Target{Network: wire.NetworkDNS, Host: unescapeName(question.Name), Port: question.Qtype}
 	encoded, err, _ := r.lookups.Do(fmt.Sprint(target.Port, " ", target.Host), func() (any, error) { return r.runLookup(target) })
-	if err != nil || response.Unpack(encoded.([]byte)) != nil {
+	if err != nil || dnsrecord.UnpackMessage(&response, encoded.([]byte)) != nil {
 		return dns.Msg{MsgHdr: dns.MsgHdr{Rcode: dns.RcodeServerFailure}}
 	}
 	for _, record := range response.Answer {
