@@ -215,6 +215,9 @@ func (c *Conn) WaitForEnd(ctx context.Context) error {
 	}
 }
 
+// IsBroken reports whether the flow has ended with a loss or a failure of the network.
+func (c *Conn) IsBroken() bool { return isClosed(c.closed) && c.result.IsBroken() }
+
 // LocalAddr returns 0.0.0.0:0, because callers expect a *net.TCPAddr although a flow has no local socket.
 func (*Conn) LocalAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4zero} }
 

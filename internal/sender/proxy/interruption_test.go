@@ -169,3 +169,27 @@ func fillConn(conn net.Conn) {
 		_, err = conn.Write(data)
 	}
 }
+
+func TestResetAfterTheOriginsEOFFailsStreamsOnlyWithFurtherInput(t *testing.T) {
+	t.Parallel()
+	user := clienttest.StartClient(t)
+	for _, laterInput := range []string{"", "data"} {
+		input, inputWriter := io.Pipe()
+		outputReader, output := io.Pipe()
+		target := startTarget(t, func(origin *net.TCPConn) {
+			_ = origin.CloseWrite()
+			_, _ = io.ReadAll(outputReader)
+			_ = origin.SetLinger(0)
+		})
+		resetCount, results := user.GetStatus().Counters.Transport.ResetFlows, make(chan error, 1)
+		go func() { results <- RelayStreams(t.Context(), user.Opener, target, input, output) }()
+		clienttest.WaitUntil(t, func() bool { return user.GetStatus().Counters.Transport.ResetFlows > resetCount })
+		go func() {
+			_, _ = io.Copy(inputWriter, strings.NewReader(laterInput))
+			_ = inputWriter.Close()
+		}()
+		if err := <-results; (err == nil) != (laterInput == "") {
+			t.Errorf("the input %q after the reset gave the error %v", laterInput, err)
+		}
+	}
+}

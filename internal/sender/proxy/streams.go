@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/sender/client"
@@ -34,6 +33,14 @@ type localFlow struct {
 	senderLifetime context.Context
 }
 
+// WaitForEnd follows the origin's EOF. It accepts a reset that loses no byte, with which an origin answers long after its close.
+func (f localFlow) WaitForEnd(ctx context.Context) error {
+	if err := f.Conn.WaitForEnd(ctx); ctx.Err() != nil || f.IsBroken() {
+		return err
+	}
+	return nil
+}
+
 // Abort does not discard input silently, because its producer may have finished before the interruption.
 // Input that has ended continues to the origin while the sender runs, and any loss is reported.
 func (f localFlow) Abort() {
@@ -60,7 +67,7 @@ type streamFlow interface {
 func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output io.WriteCloser) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	var hasInputEnded atomic.Bool
+	inputEnded := make(chan struct{})
 	abort := sync.OnceFunc(conn.Abort)
 	defer abort()
 	context.AfterFunc(ctx, abort)
@@ -70,7 +77,7 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 			// The bytes that have arrived precede the failure, unless their reader is blocked in its write to input.
 			time.AfterFunc(failureFlushTimeout, func() { fail(err) })
 		} else if ctx.Err() == nil {
-			hasInputEnded.Store(true)
+			close(inputEnded)
 			_ = conn.CloseWrite()
 		}
 	}()
@@ -86,12 +93,19 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 		err = ctx.Err()
 	}
 	// A reader that has finished writing would take EOF as proof of delivery.
-	withholdsEOF := hasInputEnded.Load()
+	withholdsEOF := isClosed(inputEnded)
 	if err == nil && !withholdsEOF {
 		err = output.Close()
 	}
 	if err == nil {
 		err = conn.WaitForEnd(ctx)
+	}
+	if err == nil && !isClosed(inputEnded) {
+		select {
+		case <-inputEnded:
+		case <-ctx.Done(): // Further input fails.
+			err = ctx.Err()
+		}
 	}
 	if err == nil && withholdsEOF {
 		err = output.Close()
