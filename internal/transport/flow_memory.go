@@ -180,7 +180,7 @@ func (f *Flow) storeSegment(now machine.Time, segment wire.Segment) bool {
 	receive, pool := &f.receive, f.session.Resources.pool
 	data := stream.Range{Start: segment.Offset, End: segment.Offset + wire.Offset(len(segment.Data))}
 	if f.session.hasReceiveRoom(f.getReceiveShare(data.Start)) {
-		return receive.buffer.Insert(pool, segment.Offset, segment.Data)
+		return !receive.buffer.IsTooFragmented(data) && receive.buffer.Insert(pool, segment.Offset, segment.Data)
 	}
 	f.drainReceiveBuffer(now)
 	if end := receive.buffer.GetContiguousEnd(); receive.isWritable && data.Start <= end && end < data.End {
