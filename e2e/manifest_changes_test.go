@@ -5,6 +5,9 @@ package e2e
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/testing/knownbug"
 )
 
 func TestUnconfirmedManifestDeletesNoFlowLog(t *testing.T) {
@@ -79,4 +82,21 @@ func TestKeyRotationSyncsItsLastRename(t *testing.T) {
 	for _, command := range []string{"init", "rotate-root"} {
 		requireText(t, operator.runScript(`strace -f -o trace -e trace=/rename,fsync lirra network %s >/dev/null; grep -Eo '(rename\w*|fsync)\(' trace | tail -1`, command), "fsync")
 	}
+}
+
+func TestGatewayInAMinorityPartitionRefusesARevokedUser(t *testing.T) {
+	knownbug.AllowFailure(t, "operator-21", "the revoked user is served", func(t *testing.T) {
+		d := newDeployment(newTopology(t), "eu")
+		majority, user := []*operatorNode{d.addDirectory(), d.addDirectory()}, d.addPublicHost().host
+		d.startPublicRelays(2)
+		d.startSender(user, "")
+		for _, node := range majority {
+			node.runScript("ip route add prohibit %s; ip route add prohibit %s", d.directories[0].ip, d.gateways[0].ip)
+		}
+		d.operator.runScript("lirra network revoke %s", user.namespace)
+		d.publishManifest()
+		if time.Sleep(7 * time.Second); d.downloadPayload(user, "1kB") == nil {
+			t.Error("the revoked user is served")
+		}
+	})
 }

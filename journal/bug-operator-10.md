@@ -7,3 +7,4 @@
 - **Test.** `TestIssuingKeyCanPullButAReplacedRootKeyCannot`, `TestOnlyAnUnpublishedRevocationCoversAPostdatedInvitation`.
 - **Cost.** A leaked issuing key can read the policy, of which its machine already had a copy.
 - **No fix is possible without that `pull`.** An invitation from after the revocation has the same bytes as an earlier one from a clock that is ahead, which must be refused.
+  `TestInvitationWithoutAPullAfterARevocationByIDIsValid` is marked as expected to fail.

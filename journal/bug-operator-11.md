@@ -7,3 +7,5 @@
 - **Test.** `TestDirectoryKeyFromAnOutdatedMachineErasesNoRevocation`, and `TestRandomOperationsLoseNoPublishedChange`, which runs the real operator, directory and replication code in a seeded order.
 - **Cost.** A revocation whose `publish` failed takes effect once a node has it. A directory that took it stays in conflict until the next `pull` and `publish`.
 - **Still open.** If the outdated machine also rotates a key, and that manifest gains a majority through a replaced or restored directory, nodes take it for `publish --force` and discard the revocation. The two cases have the same signed bytes: `--force` is not signed, because `publish` needs no key.
+  Letting directories record `--force` was designed and rejected: a leaked key's revocations at a minority, followed by an ordinary rotation, give the same state, and there the rotation must win.
+  `TestRotationFromAnOutdatedMachineAtAReplacedDirectoryErasesNoRevocation` is marked as expected to fail.

@@ -7,6 +7,7 @@ import (
 	"lirra.example/lirra/internal/app/operator"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -166,4 +167,16 @@ func TestNodeBeyondTheHistoryCatchesUp(t *testing.T) {
 	requireSuccess(t, d.root.publishManifest(false))
 	d.setReachable(d.directories[2], true)
 	d.expectConvergence(7)
+}
+
+func TestRotationFromAnOutdatedMachineAtAReplacedDirectoryErasesNoRevocation(t *testing.T) {
+	knownbug.ExpectFailure(t, "operator-11", "does not revoke user 7", func(t *testing.T) {
+		d := startDeployment(t, 1)
+		d.createDailyMachine().publishRevocation(7)
+		d.replicateManifests()
+		requireSuccess(t, d.root.RotatePolicyKey())
+		d.replaceDirectoryKey(d.directories[0])
+		d.replicateManifests()
+		expectRevoked(t, d.gateway.store.Get(), 7)
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/testing/knownbug"
 )
 
 // importDiverged imports published, and expects a result that a node with published accepts.
@@ -110,5 +111,15 @@ func FuzzLoadChangeLog(f *testing.F) {
 		if stored := identitytest.RequireValue(network.loadChangeLog()); !slices.Equal(stored.Pulled, log.Pulled) || len(stored.Signed) != len(log.Signed) {
 			t.Errorf("stored %+v, and loaded %+v", log, stored)
 		}
+	})
+}
+
+func TestInvitationWithoutAPullAfterARevocationByIDIsValid(t *testing.T) {
+	knownbug.ExpectFailure(t, "operator-10", "returned the invitation is revoked", func(t *testing.T) {
+		revoking := createNetwork(t)
+		revoking.inviteUser("alice", InviteOptions{ExpiryTime: time.Now()})
+		inviting := openCopy(t, revoking.directory)
+		identitytest.RequireValue(revoking.RevokeUsers([][]User{{{ID: identitytest.RequireValue(revoking.ListUsers())[0].ID}}}))
+		revoking.expectResults(t, time.Now(), nil, inviting.inviteUser("alice", InviteOptions{}))
 	})
 }

@@ -1,0 +1,13 @@
+# operator-21, known-5: a gateway without a majority of the directories serves revoked users (open)
+
+- **Found by** the operator tester. The case without any directory was a known limit.
+- **Symptom.** A running gateway in a partition with one of three directories serves a user who was revoked on the other side.
+- **Cause.** A gateway needs a majority only at its start.
+- **Why it stays open.** The gateway receives the same messages whether the other directories are down, or have accepted a
+  revocation behind a partition. In the first case its flows must continue and new ones must open; in the second, that user's must
+  end within 5 s. No rule satisfies both.
+- **Rejected without a trial.** Refusing only new sessions would leave the revoked user's session open, and would turn an outage of two
+  directories into one for every user who reconnects or fails over.
+- **Restored disks.** If a gateway and a majority of the directories have all lost a change and reach no node that has it, nothing
+  tells them that it existed.
+- **Test.** `TestGatewayInAMinorityPartitionRefusesARevokedUser`, marked as expected to fail.
