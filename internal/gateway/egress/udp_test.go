@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/udpframe"
 )
@@ -140,4 +141,16 @@ func TestAssociationKeepsTheAddressOfAName(t *testing.T) {
 	flow.expectDatagram("rotating", 443, "192.0.2.1:443")
 	flow.expectDatagram("Rotating.", 444, "192.0.2.1:444")
 	flow.loop.Post(func(machine.Time) { flow.socket.Reset() })
+}
+
+func TestReplyHasTheRequestedName(t *testing.T) {
+	knownbug.ExpectFailure(t, "field-14", "the reply lacks the name", func(t *testing.T) {
+		flow := openUDPFlow(t)
+		flow.expectDatagram("rotating", 443, "192.0.2.1:443")
+		flow.conn.incoming <- mockDatagram{"192.0.2.1:443", "reply"}
+		if actual := receiveValue(t, flow.received); !bytes.Equal(actual, encodeFrame("rotating", 443, "reply")) {
+			t.Errorf("the reply lacks the name: %q", actual)
+		}
+		flow.resetSockets(flow.socket)
+	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -50,21 +51,52 @@ func TestFurtherSessionsDoNotMultiplyTheOpenRate(t *testing.T) {
 	})
 }
 
-func TestUsersWithManyFlowsLeaveRoomForOthers(t *testing.T) {
-	const userCount, holderCount = 120, 4
+// runCrowdedTest gives test a gateway with 120 users and room for 800 flows.
+func runCrowdedTest(t *testing.T, test func(n *network)) {
 	cluster{relayRate: 20 * wire.Mbit, limits: gateway.Limits{MaxFlowCount: 800}}.runTest(t, func(n *network, user *userNode) {
-		for len(n.users) < userCount {
+		for len(n.users) < 120 {
 			n.addUser(user.link)
 		}
 		n.world.RunFor(3 * time.Second)
-		for range 250 {
-			for _, holder := range n.users[1:][:holderCount] {
-				holder.openFlow(idlePlan)
-			}
-			n.world.RunFor(5 * time.Millisecond)
+		test(n)
+	})
+}
+
+// requestIdleFlows lets each of users open flowCount flows, which may be refused.
+func (n *network) requestIdleFlows(users []*userNode, flowCount int) {
+	for range flowCount {
+		for _, user := range users {
+			user.openFlow(idlePlan)
 		}
+		n.world.RunFor(5 * time.Millisecond)
+	}
+	n.world.RunFor(maxStall)
+}
+
+func TestUsersWithManyFlowsLeaveRoomForOthers(t *testing.T) {
+	runCrowdedTest(t, func(n *network) {
+		n.requestIdleFlows(n.users[1:5], 250)
 		for range 20 {
-			user.openIdleFlow().origin.expectDelivery(100, time.Second)
+			n.users[0].openIdleFlow().origin.expectDelivery(100, time.Second)
 		}
+	})
+}
+
+func TestEarlyUsersWithManyFlowsLeaveRoomForThePeak(t *testing.T) {
+	knownbug.ExpectFailure(t, "known-6", "Reason:overloaded", func(t *testing.T) {
+		runCrowdedTest(t, func(n *network) {
+			n.requestIdleFlows(n.users[1:2], 250)
+			n.requestIdleFlows(n.users, 5)
+			n.users[0].openFlow(planDownload(100)).expectSuccess(maxStall)
+		})
+	})
+}
+
+func TestFlowTableHasRoomAfterASurge(t *testing.T) {
+	knownbug.ExpectFailure(t, "known-16", "Reason:overloaded", func(t *testing.T) {
+		runCrowdedTest(t, func(n *network) {
+			n.requestIdleFlows(n.users, 10)
+			n.users[0].openFlow(planDownload(100)).expectSuccess(maxStall)
+		})
 	})
 }
