@@ -107,13 +107,15 @@ func TestClientResolvesDespiteFaultyServers(t *testing.T) {
 			return buildReply(request, 0, `test. 60 SOA ns.test. dns\.admin.test. 1 2 3 4 5`)
 		}}, 0, 0},
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			startTime := time.Now()
-			answer := queryMockServers(t, test.servers...)
-			if answer.Err != nil || len(answer.Addresses) != test.expectedCount || time.Since(startTime) != test.expectedDelay {
-				t.Errorf("%s: %d addresses and error %v after %v, expected %d after %v",
-					name, len(answer.Addresses), answer.Err, time.Since(startTime), test.expectedCount, test.expectedDelay)
-			}
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				startTime := time.Now()
+				answer := queryMockServers(t, test.servers...)
+				if answer.Err != nil || len(answer.Addresses) != test.expectedCount || time.Since(startTime) != test.expectedDelay {
+					t.Errorf("%d addresses and error %v after %v, expected %d after %v",
+						len(answer.Addresses), answer.Err, time.Since(startTime), test.expectedCount, test.expectedDelay)
+				}
+			})
 		})
 	}
 }
