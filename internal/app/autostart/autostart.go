@@ -3,9 +3,6 @@ package autostart
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -13,7 +10,6 @@ import (
 	"github.com/kardianos/service"
 
 	"lirra.example/lirra/internal/app/lifecycle"
-	"lirra.example/lirra/internal/identity"
 )
 
 // Service describes the service of one role. It is system-wide for root and on Windows, and otherwise the user's.
@@ -49,65 +45,8 @@ func (s Service) openManager(program service.Interface) (service.Service, error)
 	return service.New(program, &service.Config{
 		Name: s.GetName(), DisplayName: "Lirra " + string(s.Role), Description: "Lirra " + string(s.Role), Executable: s.ExecutablePath,
 		Arguments: []string{"service", "run", string(s.Role), "--config", s.ConfigPath, "--state-dir", s.StateDirectory},
-		Option: service.KeyValue{
-			"UserService": !s.IsSystemWide, "SystemdScript": s.buildSystemdUnit(),
-			"RunAtLoad": true, "KeepAlive": true, "OnFailure": "restart",
-		},
+		Option:    service.KeyValue{"UserService": !s.IsSystemWide, "RunAtLoad": true, "KeepAlive": true, "OnFailure": "restart"},
 	})
-}
-
-// Install starts the service with the TOML document settings, now and at every boot or login. It replaces an earlier installation.
-func (s Service) Install(settings []byte) error {
-	manager, err := s.openManager(nil)
-	if err != nil {
-		return err
-	}
-	program, err := readExecutable()
-	if err != nil {
-		return err
-	}
-	if err := s.Uninstall(); err != nil && !errors.Is(err, service.ErrNotInstalled) {
-		return err
-	}
-	if err = errors.Join(installFile(s.ConfigPath, settings, 0o700), installFile(s.ExecutablePath, program, 0o755), os.Chmod(s.ExecutablePath, 0o755)); err == nil {
-		if err = manager.Install(); err == nil {
-			err = manager.Start()
-		}
-	}
-	if err != nil {
-		_ = s.Uninstall() // A part of the installation may exist.
-		return fmt.Errorf("install %s with %s: %w", s.GetName(), manager.Platform(), err)
-	}
-	return nil
-}
-
-func readExecutable() ([]byte, error) {
-	path, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	return os.ReadFile(path)
-}
-
-// installFile writes a file that only its owner can read.
-func installFile(path string, content []byte, directoryMode fs.FileMode) error {
-	if err := os.MkdirAll(filepath.Dir(path), directoryMode); err != nil {
-		return err
-	}
-	return identity.WriteFileAtomically(path, content)
-}
-
-// Uninstall stops and removes the service. It keeps the state directory.
-func (s Service) Uninstall() error {
-	manager, err := s.openManager(nil)
-	if err != nil {
-		return err
-	}
-	if _, err := os.Stat(s.ConfigPath); errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s: %w for this user", s.GetName(), service.ErrNotInstalled)
-	}
-	_ = manager.Stop() // The service need not be running.
-	return errors.Join(manager.Uninstall(), os.Remove(s.ExecutablePath), os.Remove(s.ConfigPath))
 }
 
 // Run calls runNode, and ends its context when the service manager requests a stop.
