@@ -10,30 +10,30 @@ import (
 )
 
 // requestPortMappings runs on the event loop whenever the gateway finds the relay filtered. If there already
-// are mappings, the router has lost them or the host has another router.
+// are mappings, the router has lost them or the host has another address or router.
 func (r *Relay) requestPortMappings(ctx context.Context) {
-	if r.core.GetStatus(netio.Now()).ObservedAddress.Addr().IsLoopback() {
-		return
+	switch {
+	case r.core.GetStatus(netio.Now()).ObservedAddress.Addr().IsLoopback():
+	case r.mapping != nil:
+		r.mapping.Refresh()
+	default:
+		r.startPortMapping(ctx)
 	}
-	for _, mapping := range r.mappings {
-		mapping.Refresh()
-	}
-	if r.mappings != nil {
-		return
-	}
-	r.startPortMapping(ctx, portmap.UDP, r.reportPortMapping)
-	// Users whose network blocks UDP connect to the same port.
-	r.startPortMapping(ctx, portmap.TCP, func(portmap.Result) {})
 }
 
-func (r *Relay) startPortMapping(ctx context.Context, protocol portmap.Protocol, report func(portmap.Result)) {
-	request := portmap.Request{Protocol: protocol, Port: r.config.ListenAddress.Port()}
+func (c *Config) allowsPortMapping() bool {
+	return c.EnablePortMapping && !c.ListenAddress.Addr().IsLoopback()
+}
+
+func (r *Relay) startPortMapping(ctx context.Context) {
+	request := portmap.Request{Protocol: portmap.UDP, Port: r.config.ListenAddress.Port()}
 	digest := sha256.Sum256(append([]byte("lirra port mapping nonce"), r.state.key.Private[:]...))
 	copy(request.Nonce[:], digest[:])
-	mapping := portmap.NewMapping(request, portmap.FindDefaultRouter)
-	r.mappings = append(r.mappings, mapping)
+	// Users whose network blocks UDP connect to the same port.
+	r.mapping = portmap.NewMapping(request, portmap.FindDefaultRouter, portmap.TCP)
+	r.mapping.AdoptLeases(r.state.settings.stored.Leases, r.state.settings.storeLeases)
 	r.tasks.Go(func() {
-		if err := mapping.Maintain(ctx, report); err != nil {
+		if err := r.mapping.Maintain(ctx, r.reportPortMapping); err != nil {
 			r.config.Logger.Warn("the port mapping remains on the router", "error", err)
 		}
 	})
@@ -41,9 +41,6 @@ func (r *Relay) startPortMapping(ctx context.Context, protocol portmap.Protocol,
 
 func (r *Relay) reportPortMapping(result portmap.Result) {
 	r.config.Logger.Info("port mapping", "result", result.String())
-	if result.Err == nil {
-		r.state.settings.storeMappedPort(r.config.ListenAddress.Port())
-	}
 	r.loop.Post(func(now machine.Time) {
 		r.portMapping = result.String()
 		r.core.SetMappedPort(now, result.ExternalPort)

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"reflect"
+	"slices"
 	"sync/atomic"
 
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/relay/portmap"
 )
 
 const settingsFormatVersion = 1
@@ -32,9 +35,11 @@ type storedSettings struct {
 	DataCapPeriod      Period `json:"data_cap_period"`
 	MaxSenderCount     int    `json:"max_users"`
 	EnablePortMapping  bool   `json:"port_mapping"`
-	// MappedPort is the local port of the last port mapping. A start that reuses it
+	// MappedPort is the local port of a port mapping that has not been deleted. A start that reuses it
 	// replaces the mapping of a killed process, instead of adding another.
 	MappedPort uint16 `json:"mapped_port,omitempty"`
+	// Leases describes that mapping. The files of earlier releases have only MappedPort.
+	Leases []portmap.Lease `json:"port_mapping_leases,omitempty"`
 }
 
 type settingsFile struct {
@@ -75,7 +80,7 @@ func (f *settingsFile) load(config *Config) (hasChanged bool, err error) {
 	if err := config.validate(); err != nil {
 		return false, fmt.Errorf("settings file %s: %w", f.path, err)
 	}
-	return *s != previous, nil
+	return !reflect.DeepEqual(*s, previous), nil
 }
 
 // write records a failure for listWarnings, because a full disk must not stop the relay.
@@ -87,9 +92,13 @@ func (f *settingsFile) write() {
 	f.writeError.Store(&err)
 }
 
-func (f *settingsFile) storeMappedPort(port uint16) {
-	if port != f.stored.MappedPort {
-		f.stored.MappedPort = port
+func (f *settingsFile) storeLeases(leases []portmap.Lease) {
+	var port uint16
+	if len(leases) > 0 {
+		port = leases[0].Target.Port()
+	}
+	if port != f.stored.MappedPort || !slices.Equal(leases, f.stored.Leases) {
+		f.stored.MappedPort, f.stored.Leases = port, leases
 		f.write()
 	}
 }

@@ -55,7 +55,7 @@ type Relay struct {
 	isPaused    bool
 	joinTime    machine.Time
 	portMapping string
-	mappings    []*portmap.Mapping
+	mapping     *portmap.Mapping
 }
 
 // Start loads or creates the relay's identity, binds its UDP port and joins the
@@ -93,6 +93,10 @@ func Start(config Config) (*Relay, error) {
 	ports.SetMachine(wrapper)
 	endpoint.Start(ports)
 	r.applyPause(r.joinTime)
+	// A mapping that an earlier process has left lets the gateway's probes pass.
+	if config.allowsPortMapping() && state.settings.stored.MappedPort != 0 {
+		r.startPortMapping(ctx)
+	}
 	r.tasks.Go(func() { r.pollManifest(ctx) })
 	go r.runLoop(ctx)
 	return r, nil
@@ -120,7 +124,7 @@ func (r *Relay) buildCoreConfig(ctx context.Context) relay.Config {
 	rand.Read(config.Seed[:])
 	fetches := rate.Sometimes{Interval: 5 * time.Second}
 	config.OnUnknownGateway = func() { fetches.Do(func() { r.tasks.Go(func() { r.fetchManifest(ctx) }) }) }
-	if r.config.EnablePortMapping && !r.config.ListenAddress.Addr().IsLoopback() {
+	if r.config.allowsPortMapping() {
 		config.OnFiltered = func() { r.requestPortMappings(ctx) }
 	}
 	return config

@@ -14,8 +14,8 @@ type natpmpClient struct {
 	internalPort, externalPort uint16
 }
 
-func newNATPMPClient(router Router, request Request) *natpmpClient {
-	return &natpmpClient{natpmp.NewClientWithTimeout(router.Address.AsSlice(), requestTimeout), strings.ToLower(string(request.Protocol)), request.Port, request.Port}
+func newNATPMPClient(router Router, request Request, externalPort uint16) *natpmpClient {
+	return &natpmpClient{natpmp.NewClientWithTimeout(router.Address.AsSlice(), requestTimeout), strings.ToLower(string(request.Protocol)), request.Port, externalPort}
 }
 
 func (*natpmpClient) getName() string { return "NAT-PMP" }

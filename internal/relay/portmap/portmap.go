@@ -4,13 +4,13 @@ package portmap
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"net"
 	"net/netip"
-	"strings"
 	"time"
 
 	"github.com/jackpal/gateway"
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -39,6 +39,16 @@ func FindDefaultRouter() (Router, error) {
 	}
 	address, _ := netip.AddrFromSlice(ip)
 	return Router{address.Unmap(), netip.AddrPortFrom(netip.AddrFrom4([4]byte{239, 255, 255, 250}), ssdpPort)}, nil
+}
+
+// findLocalIP returns this host's current address toward r. Connecting a UDP socket sends nothing.
+func (r Router) findLocalIP() (netip.Addr, error) {
+	route, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(r.Address, ssdpPort)))
+	if err != nil {
+		return netip.Addr{}, err
+	}
+	defer route.Close()
+	return route.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap(), nil
 }
 
 // Result is the state of the mapping: either Err or the other fields are set.
@@ -88,19 +98,44 @@ type client interface {
 	deleteMapping(ctx context.Context) error
 }
 
-// Mapping maintains one port mapping.
+// Mapping maintains the mappings of one port.
 type Mapping struct {
-	request    Request
-	findRouter func() (Router, error)
-	refreshes  chan struct{}
-	// active is nil unless router has granted the mapping.
-	active client
-	router Router
+	// entries has one element per protocol. The first is that of the request.
+	entries     []*entry
+	findRouter  func() (Router, error)
+	storeLeases func([]Lease)
+	refreshes   chan struct{}
 }
 
 // NewMapping returns a Mapping that calls findRouter before each request, because the host may have moved.
-func NewMapping(request Request, findRouter func() (Router, error)) *Mapping {
-	return &Mapping{request: request, findRouter: findRouter, refreshes: make(chan struct{}, 1)}
+// It also maps otherProtocols, at the same external port.
+func NewMapping(request Request, findRouter func() (Router, error), otherProtocols ...Protocol) *Mapping {
+	m := &Mapping{findRouter: findRouter, storeLeases: func([]Lease) {}, refreshes: make(chan struct{}, 1)}
+	for _, request.Protocol = range append([]Protocol{request.Protocol}, otherProtocols...) {
+		m.entries = append(m.entries, &entry{request: request})
+	}
+	return m
+}
+
+// AdoptLeases takes over the leases of an earlier process. Maintain then passes the current ones to storeLeases after its requests.
+func (m *Mapping) AdoptLeases(leases []Lease, storeLeases func([]Lease)) {
+	m.storeLeases = storeLeases
+	for _, lease := range leases {
+		for _, e := range m.entries {
+			if e.request.Protocol == lease.Protocol {
+				e.lease = lease
+			}
+		}
+	}
+}
+
+func (m *Mapping) listLeases() (leases []Lease) {
+	for _, e := range m.entries {
+		if e.lease != (Lease{}) {
+			leases = append(leases, e.lease)
+		}
+	}
+	return leases
 }
 
 // Refresh makes Maintain repeat its request now. It is safe for concurrent use and does not block.
@@ -116,13 +151,20 @@ func (m *Mapping) Refresh() {
 func (m *Mapping) Maintain(ctx context.Context, report func(Result)) error {
 	var previous grant
 	for retryInterval, isFirst := minRetryInterval, true; ctx.Err() == nil; isFirst = false {
-		granted, err := m.requestMapping(ctx)
-		result, delay := Result{Err: err}, retryInterval
-		if retryInterval = min(2*retryInterval, maxRetryInterval); err == nil {
-			result = Result{Protocol: m.active.getName(), ExternalPort: granted.externalPort}
-			delay, retryInterval = max(min(granted.lease, leaseDuration)/2, time.Second), minRetryInterval
+		previousLease := m.entries[0].lease
+		granted, err := m.requestMappings(ctx)
+		m.storeLeases(m.listLeases())
+		result, delay := Result{Err: err}, maxRetryInterval
+		if granted.externalPort != 0 {
+			result = Result{Protocol: m.entries[0].lease.Method, ExternalPort: granted.externalPort}
+			delay = max(min(granted.lease, leaseDuration)/2, time.Second)
 		}
-		if isFirst || granted.externalPort != previous.externalPort || granted.epoch < previous.epoch {
+		if err == nil {
+			retryInterval = minRetryInterval
+		} else {
+			delay, retryInterval = min(delay, retryInterval), min(2*retryInterval, maxRetryInterval)
+		}
+		if isFirst || granted.externalPort != previous.externalPort || granted.epoch < previous.epoch || m.entries[0].lease != previousLease {
 			report(result)
 		}
 		previous = granted
@@ -132,41 +174,46 @@ func (m *Mapping) Maintain(ctx context.Context, report func(Result)) error {
 		case <-ctx.Done():
 		}
 	}
-	if m.active == nil {
-		return nil
+	var deletions errgroup.Group
+	router, routerError := m.findRouter()
+	for _, e := range m.entries {
+		if e.lease != (Lease{}) {
+			deletions.Go(func() error {
+				if routerError != nil && e.active == nil {
+					return routerError
+				}
+				return e.deleteMapping(ctx, router)
+			})
+		}
 	}
-	if err := m.active.deleteMapping(context.WithoutCancel(ctx)); err != nil {
-		return fmt.Errorf("delete the %s mapping of %s port %d: %w", m.active.getName(), m.request.Protocol, m.request.Port, err)
-	}
-	return nil
+	err := deletions.Wait()
+	m.storeLeases(m.listLeases())
+	return err
 }
 
-// requestMapping renews the mapping, or else tries every protocol.
-func (m *Mapping) requestMapping(ctx context.Context) (grant, error) {
+// requestMappings returns the grant of the first entry, also beside the error of another one.
+func (m *Mapping) requestMappings(ctx context.Context) (grant, error) {
 	router, err := m.findRouter()
 	if err != nil {
 		return grant{}, err
 	}
-	if m.active != nil && router == m.router {
-		// An interrupted renewal would lose track of the mapping.
-		if granted, err := m.active.addMapping(context.WithoutCancel(ctx)); err == nil {
+	first, previousLease := m.entries[0], m.entries[0].lease
+	for externalPort, conflictCount := uint16(0), 0; ; conflictCount++ {
+		granted, err := first.requestMapping(ctx, router, externalPort)
+		if err != nil {
+			return grant{}, err
+		}
+		externalPort = granted.externalPort
+		for _, e := range m.entries[1:] {
+			other, err := e.requestMapping(ctx, router, granted.externalPort)
+			if err != nil {
+				return granted, err
+			}
+			externalPort, granted.lease = other.externalPort, min(granted.lease, other.lease)
+		}
+		// Only a new mapping follows another protocol's port, because a renewed one has users.
+		if externalPort == granted.externalPort || first.lease == previousLease || conflictCount == maxConflictCount {
 			return granted, nil
 		}
 	}
-	m.active, m.router = nil, router
-	var failures []string
-	for _, candidate := range [...]client{
-		&pcpClient{router.Address, m.request, m.request.Port}, newNATPMPClient(router, m.request), &upnpClient{router: router, request: m.request, externalPort: m.request.Port},
-	} {
-		if ctx.Err() != nil {
-			return grant{}, ctx.Err()
-		}
-		granted, err := candidate.addMapping(ctx)
-		if err == nil {
-			m.active = candidate
-			return granted, nil
-		}
-		failures = append(failures, candidate.getName()+": "+err.Error())
-	}
-	return grant{}, errors.New("no port mapping: " + strings.Join(failures, "; "))
 }

@@ -1,15 +1,15 @@
 package portmap
 
 import (
+	"cmp"
 	"context"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
-	"net/netip"
 	"net/url"
+	"slices"
 	"time"
 
 	"github.com/huin/goupnp"
@@ -23,8 +23,11 @@ const (
 	// codeOnlyPermanentLeases is the UPnP error of a router that cannot expire mappings.
 	codeOnlyPermanentLeases = 725
 	// codeConflict is the UPnP error for an external port that another host has. Up to maxConflictCount following ports are tried.
-	codeConflict       = 718
-	maxConflictCount   = 4
+	codeConflict     = 718
+	maxConflictCount = 4
+	// codeNoSuchEntry is the UPnP error for a mapping that does not exist.
+	codeNoSuchEntry    = 714
+	maxServiceCount    = 8
 	maxDescriptionSize = 256 << 10
 )
 
@@ -45,8 +48,10 @@ type upnpClient struct {
 	router       Router
 	request      Request
 	externalPort uint16
-	service      *goupnp.Service
-	localIP      string
+	// service is nil until it has granted the mapping to this client.
+	service *goupnp.Service
+	// localIP is the target of the mapping.
+	localIP string
 }
 
 func (c *upnpClient) isOnRouter(location *url.URL) bool {
@@ -54,16 +59,11 @@ func (c *upnpClient) isOnRouter(location *url.URL) bool {
 }
 
 func (c *upnpClient) searchDevices(ctx context.Context) ([]*http.Response, error) {
-	// Connecting a UDP socket selects the source address and sends nothing.
-	route, err := net.DialUDP("udp4", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(c.router.Address, ssdpPort)))
+	localIP, err := c.router.findLocalIP()
 	if err != nil {
 		return nil, err
 	}
-	defer route.Close()
-	if c.localIP, _, err = net.SplitHostPort(route.LocalAddr().String()); err != nil {
-		return nil, err
-	}
-	searcher, err := httpu.NewHTTPUClientAddr(c.localIP)
+	searcher, err := httpu.NewHTTPUClientAddr(localIP.String())
 	if err != nil {
 		return nil, err
 	}
@@ -94,11 +94,11 @@ func fetchDescription(location *url.URL) (*goupnp.RootDevice, error) {
 	return root, err
 }
 
-// discoverService ignores descriptions and services that are not on the router.
-func (c *upnpClient) discoverService(ctx context.Context) error {
+// discoverServices ignores descriptions and services that are not on the router.
+func (c *upnpClient) discoverServices(ctx context.Context) (services []*goupnp.Service, err error) {
 	responses, err := c.searchDevices(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	failure := errors.New("the router did not answer the search")
 	for _, response := range responses {
@@ -108,48 +108,77 @@ func (c *upnpClient) discoverService(ctx context.Context) error {
 		}
 		root, err := fetchDescription(location)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		failure = errors.New("the router has no WAN connection service")
+		failure = errors.New("the router has no connected WAN connection service")
 		for _, serviceType := range serviceTypes {
 			for _, service := range root.Device.FindService(serviceType) {
-				if c.isOnRouter(&service.ControlURL.URL) {
-					c.service = service
-					return nil
+				if c.isOnRouter(&service.ControlURL.URL) && len(services) < maxServiceCount {
+					services = append(services, service)
 				}
 			}
 		}
+		if len(services) > 1 {
+			services = slices.DeleteFunc(services, func(service *goupnp.Service) bool { return isDisconnected(ctx, service) })
+		}
+		if len(services) > 0 {
+			return services, nil
+		}
 	}
-	return failure
+	return nil, failure
+}
+
+// isDisconnected detects an unused WAN connection, which may accept mappings that have no effect.
+func isDisconnected(ctx context.Context, service *goupnp.Service) bool {
+	var status struct{ NewConnectionStatus string }
+	err := performAction(ctx, service, "GetStatusInfo", nil, &status)
+	return err == nil && status.NewConnectionStatus != "" && status.NewConnectionStatus != "Connected"
 }
 
 // performAction is not interrupted by ctx, because the router might still apply the request.
-func (c *upnpClient) performAction(ctx context.Context, action string, arguments any) error {
-	client := c.service.NewSOAPClient()
+func performAction(ctx context.Context, service *goupnp.Service, action string, arguments, results any) error {
+	client := service.NewSOAPClient()
 	client.HTTPClient = routerClient
-	return client.PerformActionCtx(context.WithoutCancel(ctx), c.service.ServiceType, action, arguments, nil)
+	return client.PerformActionCtx(context.WithoutCancel(ctx), service.ServiceType, action, arguments, results)
+}
+
+// getFaultCode returns the UPnP error code in err, or zero.
+func getFaultCode(err error) int {
+	if fault, isFault := errors.AsType[*soap.SOAPFaultError](err); isFault {
+		return fault.Detail.UPnPError.Errorcode
+	}
+	return 0
 }
 
 func (*upnpClient) getName() string { return "UPnP" }
 
-func (c *upnpClient) addMapping(ctx context.Context) (grant, error) {
-	if c.service == nil {
-		if err := c.discoverService(ctx); err != nil {
-			return grant{}, err
+func (c *upnpClient) addMapping(ctx context.Context) (granted grant, err error) {
+	if c.service != nil {
+		return c.addMappingAt(ctx, c.service)
+	}
+	services, err := c.discoverServices(ctx)
+	for _, service := range services {
+		if granted, err = c.addMappingAt(ctx, service); err == nil {
+			break
 		}
 	}
-	for lease, conflictCount := leaseDuration, 0; ; {
-		err := c.performAction(ctx, "AddPortMapping", &struct {
+	return granted, err
+}
+
+func (c *upnpClient) addMappingAt(ctx context.Context, service *goupnp.Service) (grant, error) {
+	for externalPort, lease, conflictCount := c.externalPort, leaseDuration, 0; ; {
+		err := performAction(ctx, service, "AddPortMapping", &struct {
 			NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort               string
 			NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
-		}{"", fmt.Sprint(c.externalPort), string(c.request.Protocol), fmt.Sprint(c.request.Port), c.localIP, "1", "Lirra relay", fmt.Sprint(int(lease.Seconds()))})
-		switch fault, isFault := errors.AsType[*soap.SOAPFaultError](err); {
+		}{"", fmt.Sprint(externalPort), string(c.request.Protocol), fmt.Sprint(c.request.Port), c.localIP, "1", "Lirra relay", fmt.Sprint(int(lease.Seconds()))}, nil)
+		switch code := getFaultCode(err); {
 		case err == nil:
-			return grant{externalPort: c.externalPort, lease: leaseDuration}, nil
-		case isFault && fault.Detail.UPnPError.Errorcode == codeOnlyPermanentLeases && lease > 0:
+			c.service, c.externalPort = service, externalPort
+			return grant{externalPort: externalPort, lease: leaseDuration}, nil
+		case code == codeOnlyPermanentLeases && lease > 0:
 			lease = 0
-		case isFault && fault.Detail.UPnPError.Errorcode == codeConflict && conflictCount < maxConflictCount:
-			c.externalPort, conflictCount = max(c.externalPort+1, 1024), conflictCount+1
+		case code == codeConflict && conflictCount < maxConflictCount:
+			externalPort, conflictCount = max(externalPort+1, 1024), conflictCount+1
 		default:
 			return grant{}, err
 		}
@@ -157,5 +186,24 @@ func (c *upnpClient) addMapping(ctx context.Context) (grant, error) {
 }
 
 func (c *upnpClient) deleteMapping(ctx context.Context) error {
-	return c.performAction(ctx, "DeletePortMapping", &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", fmt.Sprint(c.externalPort), string(c.request.Protocol)})
+	key := &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", fmt.Sprint(c.externalPort), string(c.request.Protocol)}
+	deleteAt := func(service *goupnp.Service) error {
+		if err := performAction(ctx, service, "DeletePortMapping", key, nil); getFaultCode(err) != codeNoSuchEntry {
+			return err
+		}
+		return nil
+	}
+	if c.service != nil && deleteAt(c.service) == nil {
+		return nil
+	}
+	// A restarted router may have another control URL, and another host may have got the port of an expired lease.
+	services, err := c.discoverServices(ctx)
+	for _, service := range services {
+		var target struct{ NewInternalClient string }
+		_ = performAction(ctx, service, "GetSpecificPortMappingEntry", key, &target) // Without an answer the lease's record applies.
+		if cmp.Or(target.NewInternalClient, c.localIP) == c.localIP {
+			err = errors.Join(err, deleteAt(service))
+		}
+	}
+	return err
 }
