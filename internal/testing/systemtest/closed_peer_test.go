@@ -4,11 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
 )
 
 const (
-	// closedPeerBytes fits into a flow's buffers, and takes slowReader over twice as long as a kernel keeps a closed socket.
+	// closedPeerBytes fits into a flow's buffers, and takes a reader at slowReadRate over twice as long as a kernel keeps a closed socket.
 	closedPeerBytes = 500_000
 	slowReadRate    = 24 * wire.Kbit
 )
@@ -87,5 +88,21 @@ func TestOriginThatNeverReadsCannotWriteToAClosedClientForEver(t *testing.T) {
 		n.world.RunFor(3 * time.Second)
 		f.origin.appendBytes(1 << 30)
 		f.expectLoss(2*time.Minute, true)
+	})
+}
+
+// The upload fills every buffer up to the client's own, where its FIN waits.
+func TestEOFIsWithheldFromARemoteClientWhoseFINIsBlocked(t *testing.T) {
+	knownbug.ExpectFailure(t, "known-3", "EOF before the blocked upload's delivery", func(t *testing.T) {
+		cluster{}.runTest(t, func(n *network, user *userNode) {
+			f := user.openFlow(flowPlan{client: script{writeBytes: 1 << 30}, origin: script{staysOpen: true, readDelay: time.Minute}})
+			n.world.RunFor(5 * time.Second)
+			f.client.appendBytes(f.client.writtenBytes - f.client.writeBytes)
+			f.origin.staysOpen = false
+			f.origin.appendBytes(0)
+			n.world.RunFor(5 * time.Second)
+			n.require(f.client.finTime != 0, "expected a half-closed client: %v", f)
+			n.require(!f.client.hasEOF, "EOF before the blocked upload's delivery: %v", f)
+		})
 	})
 }
