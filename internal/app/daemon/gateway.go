@@ -21,6 +21,7 @@ import (
 	"lirra.example/lirra/internal/gateway/flowlog"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/netio"
 )
 
@@ -41,7 +42,7 @@ type GatewayConfig struct {
 	ManifestSource
 	// LoopCount is the number of event loops. Zero selects one per core, up to 4.
 	LoopCount int
-	// ProbePort defaults to the port after the listen port.
+	// ProbePort is zero for a changing port.
 	ProbePort        int
 	CoalesceInterval time.Duration
 	// DrainTimeout bounds the wait for open flows at shutdown.
@@ -135,7 +136,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		return address, fmt.Errorf("--listen: %w", err)
 	}
 	address = endpoints[0].GetLocalAddress()
-	probeAddress := netip.AddrPortFrom(address.Addr(), cmp.Or(uint16(s.config.ProbePort), address.Port()+1))
+	probeAddress := netip.AddrPortFrom(address.Addr(), uint16(s.config.ProbePort))
 	probeEndpoint, err := s.loops[0].ListenUDP(probeAddress, netio.ListenConfig{})
 	if err != nil {
 		return address, fmt.Errorf("--probe-port: %w", err)
@@ -146,6 +147,9 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		ProbeHost: probeEndpoint, ReadWallClock: time.Now,
 		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
 		HandleUnknownMessage: s.config.HandleUnknownMessage,
+	}
+	if s.config.ProbePort == 0 {
+		config.ProbeHost = nat.NewProbeHost(probeEndpoint, probeEndpoint, netio.Now)
 	}
 	s.allSources = discovery.NewSourceTable()
 	policy := egress.Config{
