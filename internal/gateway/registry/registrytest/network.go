@@ -139,7 +139,7 @@ func (n *Network) GetRelayCounts() (counts []int) {
 // AllocateIP returns an address in an unused /24 prefix.
 func (n *Network) AllocateIP() netip.Addr {
 	n.addressCount++
-	return netip.AddrFrom4([4]byte{100, 64 + byte(n.addressCount>>8), byte(n.addressCount), 1})
+	return netip.AddrFrom4([4]byte{100, 128 + byte(n.addressCount>>8), byte(n.addressCount), 1})
 }
 
 // Peer is an endpoint that records what it receives.
