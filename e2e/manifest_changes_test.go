@@ -54,6 +54,14 @@ func TestDirectoryFollowsAChangeOfItsPort(t *testing.T) {
 	}
 }
 
+func TestOnlyDirectoryFollowsAChangeOfItsPort(t *testing.T) {
+	knownbug.ExpectFailure(t, "operator-7", "0 of 1 directories can accept it", func(t *testing.T) {
+		d := newDeployment(newTopology(t))
+		d.operator.runScript("lirra network update-directory directory-0 --address '%s'", d.directories[0].getAddress(8443))
+		d.publishManifest()
+	})
+}
+
 func TestNodeWithAStoredManifestIgnoresAnUnusableManifestFile(t *testing.T) {
 	node := newDeployment(newTopology(t)).directories[0]
 	for _, script := range []string{"truncate -s 100 manifest.json", "rm manifest.json"} {

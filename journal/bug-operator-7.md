@@ -8,3 +8,4 @@
 - **Cost.** None.
 - **Limit.** `publish` knows only the new address. If the other directories are no majority, the directory needs a restart with the new manifest.
   Publishing through the old address was rejected: a mistyped address of the only directory would then be published, and cut every node off.
+  `TestOnlyDirectoryFollowsAChangeOfItsPort` is marked as expected to fail.

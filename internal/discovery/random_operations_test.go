@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomOperationsLoseNoPublishedChange")
-	seedCount = flag.Uint64("seed-count", 8, "number of seeds of TestRandomOperationsLoseNoPublishedChange")
+	seedCount = flag.Uint64("seed-count", 12, "number of seeds of TestRandomOperationsLoseNoPublishedChange")
 )
 
 // randomRun applies random commands and faults to a deployment, and records what they have confirmed.
@@ -36,6 +36,7 @@ type randomRun struct {
 	firstManifest []byte
 	// With losesDisk, at most one directory loses its disk.
 	losesDisk, hasLostDisk bool
+	hasChangedDirectories  bool
 
 	publishedUsers, usersAtGatewayStart []wire.UserID
 	publishedPorts                      []uint16
@@ -93,6 +94,15 @@ func (r *randomRun) startPublication(machine *operatorMachine) {
 	}
 	if 2*len(uploads) > len(manifest.Directories) {
 		r.uploads = append(r.uploads, uploads...)
+	}
+}
+
+// racePublications lets all machines publish a change of their own at once.
+func (r *randomRun) racePublications(*operatorMachine) {
+	for _, step := range []func(*operatorMachine){r.pullChanges, r.signChange, r.startPublication} {
+		for _, machine := range r.machines {
+			step(machine)
+		}
 	}
 }
 
@@ -184,6 +194,7 @@ func (r *randomRun) changeDirectories(*operatorMachine) {
 	case r.mayLoseDisk(node):
 		r.replaceDirectoryKey(node)
 	}
+	r.hasChangedDirectories = true
 	r.logCommand("change of directories", r.root, nil)
 	r.publishChanges(r.root)
 }
@@ -240,15 +251,15 @@ func (r *randomRun) recoverNetwork(*operatorMachine) {
 			r.pullFile(r.gateway)
 		}
 		if strings.Contains(fmt.Sprint(r.root.pullManifest()), "accepts no key") {
-			for _, node := range r.directories {
+			for _, node := range slices.Backward(r.directories) { // An added directory may have an unpublished manifest.
 				r.pullFile(node)
 			}
 		}
-		if !r.logCommand("pull", r.root, r.root.pullManifest()) || len(r.root.ListOutdatedKeyFiles()) > 0 || attempt > 1 {
+		if !r.logCommand("pull", r.root, r.root.pullManifest()) || len(r.root.ListOutdatedKeyFiles()) > 0 || attempt > 1 && r.hasChangedDirectories {
 			r.logCommand("rotate-policy-key", r.root, r.root.RotatePolicyKey())
 			r.pullChanges(r.root)
 		}
-		if r.repeatDirectoryChanges(); attempt > 2 {
+		if r.repeatDirectoryChanges(); attempt > 2 && r.hasChangedDirectories {
 			// A node whose list of directories was never published, or is obsolete, has no majority to follow.
 			r.logCommand("publish --force", r.root, r.root.publishManifest(true))
 			r.logCommand("the gateway's --manifest", r.root, r.gateway.store.Update(r.root.readSigned()))
@@ -268,7 +279,7 @@ func runRandomOperations(t *testing.T, seed uint64) {
 	type actions = []func(*operatorMachine)
 	choices := slices.Concat(
 		slices.Repeat(actions{r.pollOnce, r.deliverUpload}, 10), slices.Repeat(actions{r.signChange, r.startPublication, r.pullChanges}, 4),
-		actions{r.publishChanges, r.backUpMachine, r.restoreMachine, r.restartNode, r.changePartition, r.changeDirectories})
+		actions{r.racePublications, r.racePublications, r.publishChanges, r.backUpMachine, r.restoreMachine, r.restartNode, r.changePartition, r.changeDirectories})
 	if !r.losesDisk {
 		// A rotation that gains its majority through a lost disk cannot be told from a forced one: see journal/bug-operator-11.md.
 		choices = append(choices, r.rotateKey, r.root.copyPolicyKey, r.root.copyPolicyKey)
