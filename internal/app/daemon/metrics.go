@@ -32,7 +32,7 @@ func collectTransport(s admin.Samples, counters transport.Counters) {
 	s.AddCounter("opened_flows", counters.OpenedFlows, "Flows that an origin accepted.")
 	s.AddCounter("finished_flows", counters.FinishedFlows, "Flows that ended cleanly.")
 	s.AddCounter("refused_flows", counters.RefusedFlows, "Flows that failed before an origin accepted them.")
-	s.AddCounter("broken_flows", counters.BrokenFlows, "Accepted flows that the network ended, or whose bytes the origin did not all receive.")
+	s.AddCounter("broken_flows", counters.BrokenFlows, "Flows that the network ended after their open, or that lost bytes of an application which did not abort. A refusal that loses bytes counts here too.")
 	s.AddCounter("reset_flows", counters.ResetFlows, "Other accepted flows that the application or the origin reset.")
 }
 
