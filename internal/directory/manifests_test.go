@@ -101,10 +101,7 @@ func TestPublishNeedsADurableMajorityAndRefusesForks(t *testing.T) {
 func TestOnlyAKeyRotationCanBeForced(t *testing.T) {
 	c, base := startThreeReplicas(t)
 	leaked := c.SignChange(base, func(manifest *identity.Manifest) { manifest.Policy.Serial = math.MaxUint32 })
-	for _, replica := range c.replicas {
-		// An upload cannot skip serials, but a directory may have stored one that did under an earlier release.
-		identitytest.RequireValue(0, replica.store.Overrule(leaked, openStore("", leaked).Get().GetVersion()))
-	}
+	identitytest.RequireValue(0, c.publishToMajority(leaked))
 	store := openStore("", leaked)
 	c.startReplicator(c.Gateways[0].Signing, store)
 	for keyIndex := range uint16(2) {

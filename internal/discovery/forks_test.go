@@ -156,16 +156,29 @@ func TestRemovedGatewayReceivesThePolicyOrKnowsThatItLacksIt(t *testing.T) {
 	}
 }
 
-func TestNodeBeyondTheHistoryCatchesUp(t *testing.T) {
-	d := startDeployment(t, 3)
-	d.setReachable(d.directories[2], false)
-	d.root.publishRevocation(7)
-	requireSuccess(t, d.root.UpdateManifest(func(manifest *identity.Manifest) error {
-		manifest.Policy.History = manifest.Policy.History[len(manifest.Policy.History)-8:]
+// exceedHistory has the effect of more changes than a history holds.
+func (m *operatorMachine) exceedHistory() error {
+	return m.UpdateManifest(func(manifest *identity.Manifest) error {
+		manifest.Policy.Serial += 1 << 15
 		return nil
-	}))
-	requireSuccess(t, d.root.publishManifest(false))
-	d.setReachable(d.directories[2], true)
+	})
+}
+
+func TestRevocationsDecideBeyondTheHistory(t *testing.T) {
+	d := startDeployment(t, 1)
+	outdated, node := d.root.copyMachine(), d.directories[0]
+	backup := node.readStored()
+	d.root.publishRevocation(7)
+	if err := errors.Join(outdated.exceedHistory(), outdated.publishManifest(false)); !errors.Is(err, identity.ErrConflict) {
+		t.Fatalf("a manifest without the published revocation returned %v, expected a conflict", err)
+	}
+	requireSuccess(t, errors.Join(d.root.denyPort(6667), d.root.exceedHistory()))
+	d.root.pullAndPublish()
+	if d.expectConvergence(7); !d.root.GetManifest().Policy.IsPortDenied(6667) {
+		t.Error("pull discarded the unpublished denial")
+	}
+	node.stateDirectory = t.TempDir()
+	d.startNode(node, backup)
 	d.expectConvergence(7)
 }
 

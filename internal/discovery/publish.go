@@ -87,8 +87,8 @@ func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed 
 			return err
 		case version == identity.Version{}:
 			return errors.New("the directory has not yet received the policy")
-		case manifest.DescendsFrom(version):
-			return nil
+		case manifest.DescendsFrom(version) || manifest.IsBeyondHistory(version):
+			return nil // The directory compares the revocations.
 		case version.Serial > manifest.GetLatestSerial():
 			return fmt.Errorf("%w, which has serial %d", identity.ErrOutdatedManifest, version.Serial)
 		default:

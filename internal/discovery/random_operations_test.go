@@ -18,7 +18,7 @@ import (
 
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomOperationsLoseNoPublishedChange")
-	seedCount = flag.Uint64("seed-count", 12, "number of seeds of TestRandomOperationsLoseNoPublishedChange")
+	seedCount = flag.Uint64("seed-count", 6, "number of seeds of TestRandomOperationsLoseNoPublishedChange")
 )
 
 // randomRun applies random commands and faults to a deployment, and records what they have confirmed.

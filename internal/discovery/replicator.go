@@ -163,7 +163,8 @@ func (r *Replicator) reconcile(ctx context.Context, replica *Replica, version id
 	isDownload := input.reportedRevision > input.ownRevision || !manifest.DescendsFrom(version)
 	if isDownload {
 		err = r.download(ctx, replica, manifest, input.decided)
-	} else if version != input.own {
+	}
+	if !isDownload && version != input.own || errors.Is(err, identity.ErrOutdatedManifest) && manifest.IsBeyondHistory(version) {
 		_, err = replica.Call(ctx, http.MethodPut, ManifestPath+"?"+AsyncParameter, r.store.GetSigned())
 	}
 	if errors.Is(err, identity.ErrConflict) || errors.Is(err, identity.ErrOutdatedManifest) || err == nil && isDownload && r.store.Get() == manifest {

@@ -53,7 +53,7 @@ func (n *nodePolicy) checkPublicUpdate(next *Manifest) error {
 // checkUpdate fails unless next may replace the accepted manifest.
 func (n *nodePolicy) checkUpdate(next *Manifest, isDecided bool) error {
 	current := n.accepted.manifest
-	isAcceptable := isDecided || next.GetRevision() >= current.GetRevision() && next.DescendsFrom(n.complete.GetVersion())
+	isAcceptable := isDecided || next.GetRevision() >= current.GetRevision() && next.Succeeds(n.complete)
 	switch {
 	case !next.HasPolicy():
 		return n.checkPublicUpdate(next)

@@ -11,7 +11,7 @@ import (
 
 const (
 	versionHashSize = 8
-	// maxHistoryLength bounds the predecessors that a policy names. An older one counts as a fork.
+	// maxHistoryLength bounds the predecessors that a policy names. Older ones are judged by their revocations.
 	maxHistoryLength = 1 << 14
 	// maxMergedCount bounds Policy.Merged.
 	maxMergedCount = 256
@@ -70,16 +70,23 @@ func (m *Manifest) DescendsFrom(version Version) bool {
 	if version.Serial >= own.Serial || version.Epoch > own.Epoch {
 		return version == own
 	}
-	distance := own.Serial - version.Serial
-	if distance > uint64(len(history)/versionHashSize) {
+	if m.IsBeyondHistory(version) {
 		return version.Hash == 0
 	}
-	return binary.BigEndian.Uint64(history[len(history)-int(distance)*versionHashSize:]) == version.Hash
+	return binary.BigEndian.Uint64(history[len(history)-int(own.Serial-version.Serial)*versionHashSize:]) == version.Hash
+}
+
+// IsBeyondHistory reports whether version is older than the manifest's history, which then cannot show whether it is a predecessor.
+func (m *Manifest) IsBeyondHistory(version Version) bool {
+	own := m.GetVersion()
+	return version.Epoch <= own.Epoch && version.Serial < own.Serial && own.Serial-version.Serial > uint64(len(m.Policy.History)/versionHashSize)
 }
 
 // Succeeds reports whether the manifest descends from other and has no lower revision.
+// Beyond the history, it takes the presence of other's revocations for descent.
 func (m *Manifest) Succeeds(other *Manifest) bool {
-	return m.GetRevision() >= other.GetRevision() && m.DescendsFrom(other.GetVersion())
+	version := other.GetVersion()
+	return m.GetRevision() >= other.GetRevision() && (m.DescendsFrom(version) || m.RootChain != nil && m.IsBeyondHistory(version) && m.HasRevocationsOf(other))
 }
 
 // HasRevocationsOf reports whether the manifest revokes every unexpired certificate that other revokes.
@@ -92,9 +99,9 @@ func (m *Manifest) HasChangesOf(other *Manifest) bool {
 	return m.Succeeds(other) && m.HasRevocationsOf(other)
 }
 
-// Extends is HasChangesOf, but false if other is a merged fork, of whose changes only the revocations are certain.
+// Extends is HasChangesOf, but false if other is a merged fork or beyond the history, so that only its revocations are certain.
 func (m *Manifest) Extends(other *Manifest) bool {
-	return m.HasChangesOf(other) && !slices.Contains(m.Policy.Merged, other.GetVersion())
+	return m.HasChangesOf(other) && m.DescendsFrom(other.GetVersion()) && !slices.Contains(m.Policy.Merged, other.GetVersion())
 }
 
 // MergeFork adds the revocations of fork, and makes the policy descend from it.
@@ -111,7 +118,7 @@ func (p *Policy) MergeFork(fork *Manifest) {
 func (m *Manifest) checkSuccessor(next *Manifest) error {
 	cause := ErrConflict
 	switch {
-	case next.GetRevision() >= m.GetRevision() && (!next.HasPolicy() || next.DescendsFrom(m.GetVersion())):
+	case next.GetRevision() >= m.GetRevision() && !next.HasPolicy() || next.Succeeds(m):
 		return nil
 	case !m.HasPolicy() || next.getEpoch() < m.getEpoch() || !next.HasPolicy() || m.DescendsFrom(next.GetVersion()):
 		cause = ErrOutdatedManifest

@@ -88,7 +88,8 @@ func (n *Network) selectBase(received []signedManifest, isUndecided bool) merge 
 	return merge{base: base, isUndecided: isUndecided, forks: slices.DeleteFunc(slices.Clone(received), func(fork signedManifest) bool {
 		// Only the machine that signed an unpublished rotation can succeed it.
 		version := fork.manifest.GetVersion()
-		return base.manifest.HasRevocationsOf(fork.manifest) && (base.manifest.DescendsFrom(version) || version.Epoch > max(base.manifest.GetVersion().Epoch, n.manifest.GetVersion().Epoch))
+		return base.manifest.HasRevocationsOf(fork.manifest) &&
+			(base.manifest.DescendsFrom(version) || base.manifest.Succeeds(fork.manifest) || version.Epoch > max(base.manifest.GetVersion().Epoch, n.manifest.GetVersion().Epoch))
 	})}
 }
 
