@@ -48,7 +48,10 @@ func createDevice() (rewrite.Device, error) {
 		}
 		return rewrite.Device{}, fmt.Errorf("create the device %s (%s): %w", deviceName, privilegeHint, err)
 	}
-	setPersistence(uintptr(fd), 1)
+	// Any user could attach to a persistent device without an owner.
+	if unix.IoctlSetInt(fd, unix.TUNSETOWNER, os.Geteuid()) == nil {
+		setPersistence(uintptr(fd), 1)
+	}
 	for _, family := range []string{"ipv4", "ipv6"} {
 		// After a crash, applications then get an error instead of a timeout.
 		_ = os.WriteFile("/proc/sys/net/"+family+"/conf/"+deviceName+"/ignore_routes_with_linkdown", []byte("1"), 0)
