@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -94,6 +95,33 @@ func TestLostUploadsLeaveARecheckForBothDirections(t *testing.T) {
 	if c.isSuspect = true; !c.takeRecheck(now) {
 		t.Fatal("no recheck although no full-size datagram arrives")
 	}
+}
+
+// runPolicedUpload offers 40 datagrams per second, of which UDP passes 6.
+func runPolicedUpload(t *testing.T, policesSignals bool) {
+	f := newFixture(t)
+	for index, address := range relayAddresses {
+		f.relayWrappers[address].SetMachine(&countingRelay{streamingRelay{host: f.relayWrappers[address], sendTime: machine.Never}})
+		f.sendAttaches(index, sendInterval)
+	}
+	var policer machine.TokenBucket
+	f.Filter = func(_, _ netip.AddrPort, datagram []byte) bool {
+		return !policesSignals && wire.Type(datagram[0]) != wire.TypeData ||
+			policer.Take(f.Now(), machine.RateLimit{PerSecond: 6, Burst: 6}, float64(len(datagram))/wire.MaxDatagramSize)
+	}
+	for index := range 800 {
+		f.senderWrapper.Post(func(machine.Time) { f.senderWrapper.Send(relayAddresses[index%2], fullSizeData) })
+		f.RunFor(25 * time.Millisecond)
+	}
+	if f.senderWrapper.trial.state != stateTCP {
+		t.Fatal("the sender prefers UDP, which delivers a seventh of its upload")
+	}
+}
+
+func TestPolicedUploadStaysOnTCP(t *testing.T) { runPolicedUpload(t, false) }
+
+func TestPolicedUploadStaysOnTCPDespiteLostReceipts(t *testing.T) {
+	knownbug.ExpectFailure(t, "core-4", "the sender prefers UDP", func(t *testing.T) { runPolicedUpload(t, true) })
 }
 
 func TestTrialOfTCPStillAttachesARelayWithoutTCP(t *testing.T) {

@@ -40,6 +40,8 @@ type lossMeter struct {
 	attachments []*meteredAttachment
 	// lossySamples has one bit per sample, newest lowest.
 	lossySamples uint8
+	// countedBytes is the sender's own count in the samples since restartSamples, and missingBytes the part that the relays lack.
+	countedBytes, missingBytes uint64
 	// hasNewLoss is set by a sample that lacks several full-size datagrams, and hasNewUploadLoss if the relay lacks them.
 	hasNewLoss, hasNewUploadLoss bool
 }
@@ -112,7 +114,10 @@ func (m *lossMeter) addSample(a *meteredAttachment, reportedBytes uint64) {
 	m.hasNewUploadLoss = m.hasNewUploadLoss || own >= reported+minSampleBytes
 	if a.discardsSample {
 		a.discardsSample = false
-	} else if m.lossySamples <<= 1; larger-min(own, reported) >= max(larger/lossDivisor, wire.MaxDatagramSize/2) {
+		return
+	}
+	m.countedBytes, m.missingBytes = m.countedBytes+own, m.missingBytes+own-min(own, reported)
+	if m.lossySamples <<= 1; larger-min(own, reported) >= max(larger/lossDivisor, wire.MaxDatagramSize/2) {
 		m.lossySamples++
 	}
 }
@@ -130,9 +135,14 @@ func (m *lossMeter) selectAttachment() *meteredAttachment {
 
 func (m *lossMeter) isLossy() bool { return bits.OnesCount8(m.lossySamples) >= minLossySampleCount }
 
+// getArrivedFraction excludes the lost uploads from the sender's own count.
+func (m *lossMeter) getArrivedFraction() float64 {
+	return 1 - float64(m.missingBytes)/float64(max(m.countedBytes, 1))
+}
+
 // restartSamples forgets all loss up to the next receipt of each attachment.
 func (m *lossMeter) restartSamples() {
-	m.lossySamples = 0
+	m.lossySamples, m.countedBytes, m.missingBytes = 0, 0, 0
 	for _, a := range m.attachments {
 		a.discardsSample = true
 	}

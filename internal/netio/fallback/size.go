@@ -52,6 +52,8 @@ func (c *sizeCheck) acceptsAnswer(now machine.Time, relay netip.AddrPort, datagr
 		if c.arrivalTime = now; !datagramType.IsForwarded() && !c.isVerified(relay) {
 			c.witnesses = append(c.witnesses, relay)
 		}
+		// An outage may have taken all answers of the last recheck.
+		c.isUplinkSuspect = c.isUplinkSuspect || !c.isVerified(relay)
 	}
 	return !datagramType.IsForwarded() && c.isVerified(relay) || datagramType == wire.TypeAttached
 }
@@ -85,7 +87,7 @@ func (c *sizeCheck) takeRecheck(now machine.Time) bool {
 // advanceRecheck finds a path MTU that has fallen, and returns its deadline.
 func (w *SenderWrapper) advanceRecheck(now machine.Time) machine.Time {
 	c := &w.size
-	if len(c.witnesses) > 0 && c.recheckDeadline == 0 && c.takeRecheck(now) {
+	if wasVerified := len(c.witnesses) > 0 || c.recheckRound > 0; wasVerified && c.recheckDeadline == 0 && c.takeRecheck(now) {
 		c.witnesses, c.recheckRound, c.recheckDeadline = nil, 0, now
 	}
 	c.isSuspect, c.isUplinkSuspect = false, false

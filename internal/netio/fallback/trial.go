@@ -67,7 +67,7 @@ func (w *SenderWrapper) prefersTCP() bool { return w.trial.state != stateUDP }
 func (w *SenderWrapper) advanceTrial(now machine.Time) {
 	t := &w.trial
 	w.size.isSuspect, w.loss.hasNewLoss = w.size.isSuspect || w.loss.hasNewLoss, false
-	w.size.isUplinkSuspect, w.loss.hasNewUploadLoss = w.loss.hasNewUploadLoss, false
+	w.size.isUplinkSuspect, w.loss.hasNewUploadLoss = w.size.isUplinkSuspect || w.loss.hasNewUploadLoss, false
 	if t.state == stateUDP && w.loss.isLossy() && now.Sub(t.lossTime) > confirmationTimeout {
 		t.lossTime, t.udpRate = now, 0
 		w.loss.restartSamples()
@@ -116,6 +116,7 @@ func (w *SenderWrapper) measureUDP(now machine.Time, rate wire.Rate) {
 	}
 	if w.loss.isLossy() && t.udpRate <= maxPolicedRate {
 		t.state, t.endTime = stateTrial, now.Add(trialDuration)
+		t.udpRate = t.udpRate.Scale(w.loss.getArrivedFraction())
 		w.requestAllReceipts()
 		return
 	}
