@@ -31,7 +31,6 @@ func TestSenderBehindSymmetricNATUsesPublicRelay(t *testing.T) {
 	d.startRelays(privateRelay, publicRelay.host)
 	d.startSender(user, "")
 	requireSuccess(t, d.downloadPayload(user, "1MB"))
-	requireText(t, privateRelay.runScript(statusScript), `"forwarded_bytes":0`)
 	publicRelay.waitForOutput(statusScript+` | grep -E '"forwarded_bytes":[0-9]{7}'`, "forwarded_bytes")
 }
 

@@ -8,6 +8,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lirra.example/lirra/internal/testing/knownbug"
 )
 
 const gatewayIPv6 = "2001:db8:3::2"
@@ -84,6 +86,14 @@ func TestTUNLeavesTheSubnetOfADHCPv6AddressDirect(t *testing.T) {
 	d.user.runScript("ip address delete 2001:db8:2::2/64 dev wan; ip address add 2001:db8:2::2/128 dev wan; ip route add 2001:db8:2::/64 dev wan")
 	d.startTunnel("")
 	requireText(t, d.user.runScript("curl -fsS -w %%{local_ip} %s", localURL), "2001:db8:2::2")
+}
+
+func TestConnectWorksBesideAnotherUsersTunnel(t *testing.T) {
+	knownbug.ExpectFailure(t, "client-3", "lirra connect --state-dir other .*: exit status 1", func(t *testing.T) {
+		d := newTUNDeployment(t, "eu")
+		d.startTunnel("")
+		requireText(t, d.user.runScript(`printf 'GET / HTTP/1.0\r\n\r\n' | lirra connect --state-dir other %s 80`, d.origin.ip), "Hello")
+	})
 }
 
 func TestTUNRestoresTheNetworkDespiteRepeatedSignals(t *testing.T) {
