@@ -28,8 +28,8 @@ type Conn struct {
 	target                   wire.Target
 	opened, accepted, closed chan struct{}
 	// result is valid once closed is closed.
-	result                   transport.FlowResult
-	hasWrittenEOF, isAborted atomic.Bool
+	result                                 transport.FlowResult
+	hasWrittenEOF, hasOriginEOF, isAborted atomic.Bool
 
 	// These fields are accessed only on the loop.
 	flow       *sender.Flow
@@ -168,6 +168,9 @@ func (c *Conn) ResetAfterDelivery() {
 	_ = c.Close()
 	c.PipeConn.Abort()
 }
+
+// HasOriginEOF reports whether Read will return all of the origin's bytes and io.EOF, however the flow ends.
+func (c *Conn) HasOriginEOF() bool { return c.hasOriginEOF.Load() }
 
 // HasWrittenEOF reports whether Close or CloseWrite has been called.
 func (c *Conn) HasWrittenEOF() bool { return c.hasWrittenEOF.Load() }

@@ -20,6 +20,11 @@ type lingeringSocket struct {
 	cancelTimer func()
 }
 
+func (s *lingeringSocket) CloseWrite() error {
+	s.conn.hasOriginEOF.Store(true)
+	return s.PipeSocket.CloseWrite()
+}
+
 func (s *lingeringSocket) closeConn() error {
 	hasUnreadInput := s.conn.DiscardBuffered() > 0
 	if err := s.conn.PipeConn.Close(); err != nil || isClosed(s.conn.closed) {

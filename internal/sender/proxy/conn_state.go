@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 
 	"lirra.example/lirra/internal/netio"
 )
@@ -19,6 +20,7 @@ type resetReportingConn struct {
 	// writeMutex is held from a write until its error is recorded, and guards isWriteClosed.
 	writeMutex    sync.Mutex
 	isWriteClosed bool
+	hasOutput     atomic.Bool
 
 	// stateMutex guards the fields below it.
 	stateMutex sync.Mutex
@@ -62,6 +64,7 @@ func (c *resetReportingConn) Read(buffer []byte) (int, error) {
 func (c *resetReportingConn) Write(data []byte) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
+	c.hasOutput.Store(true)
 	count, err := c.Conn.Write(data)
 	if err != nil {
 		_, _ = c.updateState(func() (bool, error) { return false, err })

@@ -166,3 +166,31 @@ func TestPipelinedRequestsOutliveAnHTTPClientThatClosed(t *testing.T) {
 	clienttest.WaitUntil(t, func() bool { return len(secondConns) > 0 })
 	checkBytes(t, <-secondConns, "POST /"+requestEnding)
 }
+
+func TestUnreadBodyDoesNotDelayTheNextOrigin(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	application, first := startExchange(t, server, "PUT URL/ HTTP/1.1\r\nHost: h\r\nContent-Length: 150000\r\n\r\n")
+	_ = first.SetReadBuffer(60_000)
+	writeText(application, strings.Repeat("x", 150_000))
+	writeText(first, okResponse)
+	checkBytes(t, application, okResponse)
+	second := clienttest.StartOrigin(t, func(conn *net.TCPConn) {
+		_, _ = io.ReadAll(conn)
+		_, _ = io.WriteString(conn, okResponse)
+	})
+	writeText(application, "GET http://"+second.String()+requestEnding)
+	_ = application.CloseWrite()
+	checkBytes(t, application, okResponse)
+	_ = first.Close()
+	checkReset(t, application)
+}
+
+func TestLossAfterACloseWithUnreadOutputIsReported(t *testing.T) {
+	server, user := startProxy(t, Config{})
+	application, origin := startExchange(t, server, "PUT URL/ HTTP/1.1\r\nHost: h\r\nContent-Length: 1000000000\r\n\r\n")
+	writeText(origin, "HTTP/1.1 100 Continue\r\n\r\n")
+	checkBytes(t, application, "H")
+	fillConn(application)
+	_ = application.Close()
+	clienttest.WaitUntil(t, func() bool { return len(user.GetStatus().BrokenFlows) == 1 })
+}

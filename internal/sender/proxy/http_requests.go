@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/netio"
@@ -30,6 +31,8 @@ type httpSession struct {
 	conn   *applicationConn
 	// upstream is nil before the first request.
 	upstream *upstream
+	// undelivered holds the earlier upstreams whose origins may lack request bytes.
+	undelivered []*upstream
 }
 
 func (s *Server) serveHTTP(conn *applicationConn) {
@@ -46,7 +49,7 @@ func (s *Server) serveHTTP(conn *applicationConn) {
 				session.finish(errNotForwarded)
 				return
 			}
-			session.upstream = nil
+			session.retireUpstream()
 		}
 		if refusal == nil && request.Method == http.MethodConnect {
 			conn.waitUntilAcknowledged(s.lifetime) // The reply needs room in the socket.
@@ -72,6 +75,14 @@ func (s *Server) serveHTTP(conn *applicationConn) {
 			session.finish(err)
 			return
 		}
+	}
+}
+
+// retireUpstream follows its detach. Of the upstreams that have lost bytes, it keeps one.
+func (h *httpSession) retireUpstream() {
+	h.undelivered, h.upstream = slices.DeleteFunc(append(h.undelivered, h.upstream), (*upstream).isDelivered), nil
+	if index := slices.IndexFunc(h.undelivered, func(u *upstream) bool { return u.flow.IsBroken() }); index >= 0 {
+		h.undelivered = []*upstream{h.undelivered[index]}
 	}
 }
 
@@ -174,7 +185,16 @@ func (h *httpSession) finish(cause error) {
 	defer u.stopWatching()
 	switch {
 	case errors.Is(cause, io.EOF), errors.Is(cause, errIdle):
-		u.finish(errors.Is(cause, errIdle))
+		u.finish(errors.Is(cause, errIdle), h.undelivered)
+	case errors.Is(cause, errOriginWrite) && u.flow.HasOriginEOF():
+		h.server.handlers.Go(func() {
+			if !discardInput(h.conn) {
+				u.propagateFailure()
+			}
+		})
+		u.endRequests()
+		u.waitForEvent(u.stopped)
+		u.resetAfterResponses()
 	case errors.Is(cause, errOriginWrite):
 		u.waitForResponse(failureFlushTimeout) // The application may be blocked in its write, and not read.
 		u.propagateFailure()

@@ -258,14 +258,19 @@ func (u *upstream) waitForStatus(exchange *exchange) int {
 	return exchange.status
 }
 
-// waitForDelivery sends EOF, and reports whether the origin has got all requests. It stops waiting if the application has gone.
-func (u *upstream) waitForDelivery() bool {
-	requestEnd := u.sendEOF()
-	for u.flow.GetDeliveredOffset() < requestEnd {
-		ctx, cancel := context.WithTimeout(u.server.lifetime, peerCheckInterval)
-		err := u.flow.WaitForDelivery(ctx)
-		if cancel(); !errors.Is(err, context.DeadlineExceeded) || isClosed(u.abandoned) {
-			return u.flow.GetDeliveredOffset() >= requestEnd
+// isDelivered sends EOF, and reports whether the origin has all requests.
+func (u *upstream) isDelivered() bool { return u.sendEOF() <= u.flow.GetDeliveredOffset() }
+
+// waitForDelivery reports whether the origins of upstreams get all requests. It stops waiting if the application has gone.
+func (u *upstream) waitForDelivery(upstreams []*upstream) bool {
+	for _, other := range upstreams {
+		for err := context.DeadlineExceeded; !other.isDelivered(); {
+			if !errors.Is(err, context.DeadlineExceeded) || isClosed(u.abandoned) {
+				return false
+			}
+			ctx, cancel := context.WithTimeout(u.server.lifetime, peerCheckInterval)
+			err = other.flow.WaitForDelivery(ctx)
+			cancel()
 		}
 	}
 	return true
@@ -274,7 +279,8 @@ func (u *upstream) waitForDelivery() bool {
 // detach closes the flow after its last response. It returns false, and leaves the flow to the caller, if no further request may be forwarded.
 func (u *upstream) detach() bool {
 	switch {
-	case u.stopCopying() && u.waitForDelivery():
+	case u.stopCopying():
+		u.sendEOF()
 		_ = u.flow.Close()
 	case u.isOrphaned():
 		u.sendEOF()
@@ -306,13 +312,13 @@ func (u *upstream) stopCopying() bool {
 }
 
 // finish sends EOF to the origin, and closes both connections after the origin's, or at once if they are idle.
-// The application gets a reset instead of EOF unless the origin has all of its bytes.
-func (u *upstream) finish(isIdle bool) {
+// The application gets a reset instead of EOF unless this origin and the earlier ones have all of its bytes.
+func (u *upstream) finish(isIdle bool, earlier []*upstream) {
 	if isIdle {
 		_ = u.flow.SetReadDeadline(time.Now())
 	}
 	u.sendEOF()
-	if u.waitForEvent(u.stopped) && u.waitForDelivery() {
+	if u.waitForEvent(u.stopped) && u.waitForDelivery(append(earlier, u)) {
 		_ = u.flow.Close()
 		_ = u.application.CloseWrite()
 		u.application.waitUntilAcknowledged(u.server.lifetime)
@@ -344,11 +350,18 @@ func (u *upstream) propagateFailure() {
 	u.abort()
 }
 
-// resetFlow makes undelivered bytes count as lost, unless the application has aborted its connection.
+// resetFlow makes undelivered bytes count as lost, unless the application has certainly aborted
+// its connection. Its kernel also sends a reset for a normal close while output is unread.
 func (u *upstream) resetFlow() {
-	if hasFIN, err := u.application.checkPeer(); u.server.lifetime.Err() != nil {
+	hasFIN, err := u.application.checkPeer()
+	if err != nil {
+		ctx, cancel := context.WithTimeout(u.server.lifetime, interruptFlushTimeout)
+		defer cancel()
+		_ = u.flow.WaitForDelivery(ctx)
+	}
+	if u.server.lifetime.Err() != nil {
 		u.flow.Fail(wire.ReasonShutdown)
-	} else if hasFIN || err == nil {
+	} else if hasFIN || err == nil || u.application.hasOutput.Load() {
 		u.flow.Fail(wire.ReasonConnectionReset)
 	} else {
 		u.flow.Abort()

@@ -193,3 +193,35 @@ func TestResetAfterTheOriginsEOFFailsStreamsOnlyWithFurtherInput(t *testing.T) {
 		}
 	}
 }
+
+func TestCompleteOutputSurvivesFailedInput(t *testing.T) {
+	server, user := startProxy(t, Config{})
+	path, data := filepath.Join(t.TempDir(), "s"), clienttest.GenerateBytes(200_000)
+	server.ShareSession(clienttest.RequireValue(net.Listen("unix", path)), "")
+	target := startTarget(t, func(origin *net.TCPConn) { _, _ = origin.Write(data) })
+	for index, isShared := range []bool{false, true} {
+		input, inputWriter := io.Pipe()
+		outputReader, output := io.Pipe()
+		results := make(chan error, 1)
+		go func() {
+			defer output.CloseWithError(io.ErrUnexpectedEOF)
+			if isShared {
+				results <- RelaySharedStreams(t.Context(), path, "", target, input, output)
+			} else {
+				results <- RelayStreams(t.Context(), user.Opener, target, input, output)
+			}
+			_ = input.Close()
+		}()
+		clienttest.WaitUntil(t, func() bool { return user.GetStatus().Counters.Transport.ReceivedBytes >= uint64((index+1)*len(data)) })
+		time.Sleep(2 * failureFlushTimeout)
+		clienttest.WaitUntil(t, func() bool {
+			_, _ = inputWriter.Write([]byte{0})
+			return len(user.GetStatus().BrokenFlows) > index
+		})
+		_, _ = inputWriter.Write([]byte{0})
+		time.Sleep(3 * failureFlushTimeout)
+		if received, err := io.ReadAll(outputReader); err != nil || !bytes.Equal(received, data) || <-results == nil {
+			t.Errorf("shared %t: received %d of %d bytes with error %v, or the lost input is not reported", isShared, len(received), len(data), err)
+		}
+	}
+}

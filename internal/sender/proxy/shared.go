@@ -111,11 +111,15 @@ func (s *Server) ShareSession(listener net.Listener, settings string) {
 				defer cancel()
 				waitForDisconnect(ctx, conn)
 			})
-			if err := copyStreams(ctx, localFlow{s.opener.StartConn(request.Target, nil), s.lifetime}, stream, stream); err != nil {
+			context.AfterFunc(ctx, func() { _ = conn.SetWriteDeadline(time.Now().Add(failureFlushTimeout)) })
+			flow := s.opener.StartConn(request.Target, nil)
+			if err := copyStreams(ctx, localFlow{flow, s.lifetime}, stream, stream, cancel); err != nil {
 				result.Failure = err.Error()
-				_ = conn.SetWriteDeadline(time.Now().Add(failureFlushTimeout)) // The peer may not be reading.
 			}
 			_ = stream.encoder.Encode(result) // The peer treats a missing result as a failure.
+			if result.Failure != "" && flow.HasOriginEOF() {
+				<-ctx.Done() // A failed write would make the peer drop the rest of its output.
+			}
 		})
 	})
 }
@@ -148,7 +152,7 @@ func RelaySharedStreams(ctx context.Context, socketPath, settings string, target
 		return ErrNotShared
 	}
 	_ = conn.SetDeadline(time.Time{})
-	return copyStreams(ctx, sharedFlow{stream, conn}, input, output)
+	return copyStreams(ctx, sharedFlow{stream, conn}, input, output, func() {})
 }
 
 // sharedFlow is a flow of another process.
@@ -158,6 +162,9 @@ type sharedFlow struct {
 }
 
 func (f sharedFlow) CloseWrite() error { return f.Close() }
+
+// HasOriginEOF is false, because the running sender discards the input of such a flow itself.
+func (sharedFlow) HasOriginEOF() bool { return false }
 
 func (f sharedFlow) Abort() { _ = f.conn.Close() }
 

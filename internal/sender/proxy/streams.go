@@ -1,6 +1,7 @@
 package proxy
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -12,7 +13,8 @@ import (
 )
 
 const (
-	streamBufferSize = 256 << 10
+	streamBufferSize      = 256 << 10
+	maxDiscardedInputSize = 64 << 10
 	// failureFlushTimeout is how long the failure of a flow waits for the reader of the bytes before it, as with a socket.
 	failureFlushTimeout = 500 * time.Millisecond
 	// interruptFlushTimeout is how long the reset of an interrupted flow waits for the bytes before it, as that of a socket does.
@@ -23,7 +25,7 @@ const (
 // It closes output only after the origin's last byte, and returns nil only once both
 // directions are delivered in full. After an error, a Read of input, or after the end of ctx a Write to output, may still be pending.
 func RelayStreams(ctx context.Context, opener *client.Opener, target wire.Target, input io.Reader, output io.WriteCloser) error {
-	return copyStreams(ctx, localFlow{opener.StartConn(target, nil), context.Background()}, input, output)
+	return copyStreams(ctx, localFlow{opener.StartConn(target, nil), context.Background()}, input, output, func() {})
 }
 
 // localFlow is a flow of this process.
@@ -61,24 +63,42 @@ type streamFlow interface {
 	io.ReadWriter
 	CloseWrite() error
 	Abort()
+	HasOriginEOF() bool
 	WaitForEnd(ctx context.Context) error
 }
 
-func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output io.WriteCloser) (err error) {
+// discardInput keeps an application from blocking in a write to a flow that has ended, so that it can
+// read the rest of the origin's complete stream. It returns false if input exceeds maxDiscardedInputSize.
+func discardInput(input io.Reader) bool {
+	_, err := io.CopyN(io.Discard, input, maxDiscardedInputSize)
+	return err != nil
+}
+
+// copyStreams calls abandonOutput, possibly after its return, if the output must no longer wait for its reader.
+func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output io.WriteCloser, abandonOutput func()) (err error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	inputEnded := make(chan struct{})
 	abort := sync.OnceFunc(conn.Abort)
 	defer abort()
 	context.AfterFunc(ctx, abort)
+	inputEnded, inputErrors := make(chan struct{}), make(chan error, 1)
 	go func() {
+		_, err := io.CopyBuffer(conn, inputReader{input, fail}, make([]byte, streamBufferSize))
 		// The signal that ends ctx may also have ended the input's producer, whose EOF then means nothing.
-		if _, err := io.CopyBuffer(conn, inputReader{input, fail}, make([]byte, streamBufferSize)); err != nil {
-			// The bytes that have arrived precede the failure, unless their reader is blocked in its write to input.
-			time.AfterFunc(failureFlushTimeout, func() { fail(err) })
-		} else if ctx.Err() == nil {
+		if err = cmp.Or(err, ctx.Err()); err == nil {
 			close(inputEnded)
 			_ = conn.CloseWrite()
+		}
+		switch inputErrors <- err; {
+		case err == nil:
+		case conn.HasOriginEOF() && discardInput(input):
+			close(inputEnded)
+		default:
+			// The bytes that have arrived precede the failure, unless their reader is blocked in its write to input.
+			time.AfterFunc(failureFlushTimeout, func() {
+				fail(err)
+				abandonOutput()
+			})
 		}
 	}()
 	copied := make(chan error, 1)
@@ -100,10 +120,10 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 	if err == nil {
 		err = conn.WaitForEnd(ctx)
 	}
-	if err == nil && !isClosed(inputEnded) {
+	if err == nil {
 		select {
-		case <-inputEnded:
-		case <-ctx.Done(): // Further input fails.
+		case err = <-inputErrors:
+		case <-ctx.Done():
 			err = ctx.Err()
 		}
 	}
