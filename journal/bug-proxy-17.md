@@ -12,4 +12,4 @@ IDs: proxy-17, which the proxy tester found, and known-1, the same report from `
 
 **Test.** `TestOnlyATLSAlertMayBeLostWithoutAReport`.
 
-**Cost.** A final TLS 1.3 record with two bytes of data looks like an alert. An HTTP/2 frame that a closed origin never gets is still reported.
+**Cost.** A final TLS 1.3 record with two bytes of data looks like an alert, so the rule was [narrowed](bug-ending-6.md). An HTTP/2 frame that a closed origin never gets is still reported.

@@ -16,7 +16,7 @@ The portable loop keeps copying up to the FIN after a failed write, and probes a
 - Stopping keepalives at the FIN leaves the reset that a byte draws, and never ends the flow of a closed application whose origin hangs.
 - Without discarding, an echoing reader blocks in its write and never reads the rest.
 - Always waiting for the EOF's delivery deadlocks with the sender, which withholds EOF from a half-closed application that has lost bytes.
-  In that case the gateway resets once the sender has confirmed every byte, and the sender writes them without a timeout.
+  After a loss the gateway resets once the sender has confirmed every byte, and the sender writes them first. The first version did so [too late](bug-ending-1.md).
 
 **Tests.** `closed_peer_test.go` in `systemtest`, whose sockets now vanish 60 s after their close; `closed_peer_*_test.go` in `netio`; the audit's phase `closed-writer`, which has 4 violations at `eb34efd` and none now.
 With real processes, 400,000 bytes reached a reader that waited 25 s, in both directions, through SOCKS5, CONNECT, plain HTTP, `--forward` and `lirra connect` on both loops, and through `--tun`; so did 500,000 through the Go API.

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 
 	"lirra.example/lirra/internal/machine"
@@ -11,6 +12,9 @@ import (
 // byte reaches a peer that has closed. It still delivers that peer's bytes and EOF, however long their reader
 // takes, and is reset only then.
 
+// orphanReadTimeout is how long an application may go on writing to a closed origin without reading that origin's bytes.
+const orphanReadTimeout = stallTimeout - resetWriteTimeout
+
 // maxDiscardedBytes ends an orphaned flow whose far end keeps writing instead of reading. It exceeds an echo of all buffered bytes.
 const maxDiscardedBytes = 2 * maxWindow
 
@@ -18,6 +22,8 @@ const maxDiscardedBytes = 2 * maxWindow
 type orphanedSocket struct {
 	machine.Socket
 	discardedBytes int
+	// lossAt is when a gateway first found bytes undeliverable, or zero.
+	lossAt machine.Time
 }
 
 func (s *orphanedSocket) Write(buffers [][]byte) (count int, err error) {
@@ -42,18 +48,26 @@ func (f *Flow) isOrphaned() bool {
 	return isOrphaned
 }
 
-// advanceOrphan resets an orphaned flow that has nothing left to deliver.
+// advanceOrphan resets an orphaned flow that has nothing left to deliver, or whose far end only writes.
 func (f *Flow) advanceOrphan(now machine.Time) {
 	send, receive := &f.send, &f.receive
 	socket, isOrphaned := f.socket.(*orphanedSocket)
 	if !isOrphaned || receive.isFinishDelivered {
 		return
 	}
-	// A sender withholds EOF from an application that has finished and lost bytes, so it would never report
-	// the delivery. It gets the reset once it has every byte, and handlePeerReset writes them first.
-	isFinWithheld := !f.session.traits.withholdsFin && receive.hasFinalOffset && receive.deliveredOffset < receive.finalOffset
+	// An application must learn soon that its bytes are lost, and must not take an EOF for their delivery.
+	// The sender therefore gets the reset once it has every byte, and handlePeerReset writes them first.
+	mustReportLoss := f.session.traits.acceptsFlows && receive.deliveredOffset < receive.buffer.GetDrainedOffset()
 	isConfirmed := send.isFinished && send.buffer.GetStart() == send.buffer.GetEnd()
-	if send.isFinishDelivered || isFinWithheld && isConfirmed || socket.discardedBytes > maxDiscardedBytes {
+	switch {
+	case send.isFinishDelivered, mustReportLoss && isConfirmed, socket.discardedBytes > maxDiscardedBytes:
 		f.Fail(now, wire.ReasonConnectionReset)
+	case mustReportLoss && !receive.hasFinalOffset:
+		socket.lossAt = cmp.Or(socket.lossAt, now)
+		if remaining := orphanReadTimeout - now.Sub(max(socket.lossAt, f.progressAt)); remaining > 0 {
+			f.schedulePoll(now, min(remaining, maxPollDelay))
+		} else {
+			f.Fail(now, wire.ReasonConnectionReset)
+		}
 	}
 }

@@ -59,11 +59,7 @@ func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
 		f.Fail(now, reason)
 		return
 	}
-	f.pendingReset, f.deadline, receive.waitingSince = reason, now.Add(resetWriteTimeout), 0
-	if f.send.isFinished && receive.hasFinalOffset && receivedEnd == receive.finalOffset {
-		// The stream ended with a FIN, and its reader cannot be blocked in a write.
-		f.deadline = machine.Never
-	}
+	f.pendingReset, f.deadline, receive.waitingSince = reason, max(now.Add(resetWriteTimeout), f.getDrainDeadline(now)), 0
 	f.releaseSendSide()
 	f.schedulePoll(now, finishPollDelay)
 }
@@ -81,7 +77,7 @@ func (f *Flow) advanceReset(now machine.Time) {
 	default:
 		f.readSocket(now)
 		// Unless the application certainly aborted, the result must tell whether its bytes arrived.
-		isComplete := f.send.isExhausted && (!f.mayHaveUnreadInput() || f.send.isDeliveredExceptAlert())
+		isComplete := f.send.isExhausted && (!f.mayHaveUnreadInput() || f.isDeliveredExceptAlert())
 		isFlushed = f.target == nil && !f.send.hasPendingBytes() && (isComplete || !f.send.hasCredit())
 	}
 	if isFlushed || now >= f.deadline {
@@ -94,6 +90,24 @@ func (f *Flow) advanceReset(now machine.Time) {
 // flushToSocket reports whether no received byte can still reach the local TCP peer.
 func (f *Flow) flushToSocket(now machine.Time) bool {
 	f.drainReceiveBuffer(now)
-	unacknowledgedBytes, err := f.socket.GetUnacknowledgedBytes()
-	return err != nil || unacknowledgedBytes == 0 && f.receive.isWritable
+	receive, previousOffset := &f.receive, f.receive.deliveredOffset
+	err := f.measureDelivery(now)
+	if receive.deliveredOffset > previousOffset {
+		f.deadline = max(f.deadline, f.getDrainDeadline(now))
+	}
+	return err != nil || receive.deliveredOffset == receive.buffer.GetContiguousEnd()
+}
+
+// getDrainDeadline returns until when a stream that preceded its reset in full may wait for its reader, or zero.
+func (f *Flow) getDrainDeadline(now machine.Time) machine.Time {
+	switch receive := &f.receive; {
+	case !receive.hasFinalOffset || receive.buffer.GetContiguousEnd() < receive.finalOffset:
+		return 0
+	case receive.isFinWritten:
+		return 0 // The kernel would deliver an EOF, which hides the loss.
+	case f.send.isFinished:
+		return machine.Never
+	default:
+		return now.Add(orphanReadTimeout)
+	}
 }

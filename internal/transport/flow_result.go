@@ -79,14 +79,21 @@ func (f *Flow) mayHaveUnreadInput() bool {
 }
 
 // isDeliveredExceptAlert reports whether the far TCP peer has all bytes read, apart from a final TLS alert.
-func (s *sendSide) isDeliveredExceptAlert() bool {
-	return s.deliveredOffset+wire.Offset(s.trailingAlertSize) >= s.buffer.GetEnd()
+func (f *Flow) isDeliveredExceptAlert() bool {
+	missingBytes, alertSize := f.send.buffer.GetEnd()-f.send.deliveredOffset, int(f.send.trailingAlertSize)
+	return missingBytes == 0 || missingBytes <= wire.Offset(alertSize) && f.expectsAlert(alertSize)
+}
+
+// expectsAlert reports whether a record for which isTLSAlert holds counts as an alert. In TLS 1.3
+// two bytes of data look the same, so it must answer an alert, which told the application of the close.
+func (f *Flow) expectsAlert(size int) bool {
+	return size != tls13AlertSize || !f.receive.lacksFinalAlert
 }
 
 // hasUndeliveredBytes includes the bytes that the flow has not read yet, some of which it consumes.
 func (f *Flow) hasUndeliveredBytes() bool {
 	send := &f.send
-	isDelivered := send.deliveredOffset == send.buffer.GetEnd() || f.reason == wire.ReasonConnectionReset && send.isDeliveredExceptAlert()
+	isDelivered := send.deliveredOffset == send.buffer.GetEnd() || f.reason == wire.ReasonConnectionReset && f.isDeliveredExceptAlert()
 	if !isDelivered || send.buffer.HasMore() || f.hasEarlyData && send.buffer.GetEnd() == 0 {
 		return true
 	}
@@ -95,7 +102,7 @@ func (f *Flow) hasUndeliveredBytes() bool {
 	}
 	unread := make([]byte, maxTLSAlertSize+1)
 	count, _ := f.socket.Read([][]byte{unread})
-	isFinalAlert := f.reason == wire.ReasonConnectionReset && send.deliveredOffset == send.buffer.GetEnd() && isTLSAlert(unread, count)
+	isFinalAlert := f.reason == wire.ReasonConnectionReset && send.deliveredOffset == send.buffer.GetEnd() && isTLSAlert(unread, count) && f.expectsAlert(count)
 	return count > 0 && !isFinalAlert
 }
 
@@ -120,6 +127,11 @@ func (s *sendSide) recordTrailingAlert(count int) {
 	if isTLSAlert(header[:], count) {
 		s.trailingAlertSize = uint8(count)
 	}
+}
+
+// lacksTLS13Alert reports whether a stream that ends with data certainly does not end with such an alert.
+func lacksTLS13Alert(data []byte) bool {
+	return len(data) >= tls13AlertSize && !isTLSAlert(data[len(data)-tls13AlertSize:], tls13AlertSize)
 }
 
 // isTLSAlert reports whether the size bytes that start with header are exactly one alert record.

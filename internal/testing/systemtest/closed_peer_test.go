@@ -49,26 +49,51 @@ func TestBytesOfAClosedPeerReachAReaderThatWrites(t *testing.T) {
 		user.allowFailures(time.Hour)
 		for _, byteCount := range []int{10, 3_000_000} {
 			for _, staysOpen := range []bool{true, false} {
-				reader := script{staysOpen: true, readDelay: 30 * time.Second}
-				upload := user.openFlow(flowPlan{client: closingWriter, origin: reader})
-				download := user.openFlow(flowPlan{client: reader, origin: closingWriter})
+				origin := script{staysOpen: true, readDelay: 30 * time.Second}
+				client := origin
+				if staysOpen || byteCount > closedPeerBytes {
+					// Only a client that has finished writing may pause without a limit.
+					client.readDelay, client.readRate = 5*time.Second, 160*wire.Kbit
+				}
+				upload := user.openFlow(flowPlan{client: closingWriter, origin: origin})
+				download := user.openFlow(flowPlan{client: client, origin: closingWriter})
 				readers := []*application{&upload.origin, &download.client}
 				n.world.RunFor(3 * time.Second)
 				for _, a := range readers {
 					a.staysOpen = staysOpen
 					a.appendBytes(byteCount)
-					a.flow.waitUntil(maxStall, "the write", func() bool { return a.writtenBytes == byteCount })
 				}
 				n.world.RunFor(time.Minute)
 				for _, a := range readers {
 					n.require(a.readBytes == closedPeerBytes, "expected all bytes: %v", a.flow)
 				}
-				n.require(upload.origin.hasEOF && download.client.hasEOF == staysOpen, "only a half-closed client gets no EOF: %v, %v", upload, download)
+				n.require(upload.origin.hasEOF && upload.origin.writtenBytes == byteCount, "expected EOF and a complete write: %v", upload)
+				n.require(!download.client.hasEOF, "EOF hides the loss: %v", download)
 				upload.expectLoss(0, false)
 				download.expectLoss(0, true)
 			}
 		}
 		n.expectNoLeak()
+	})
+}
+
+// Depending on the size, the origin's FIN waits in the sender's socket, in the sender's flow or in the gateway's socket.
+func TestClientThatOnlyWritesToAClosedOriginIsReset(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		user.allowFailures(time.Hour)
+		for _, byteCount := range []int{200_000, 400_000, 850_000} {
+			for _, halfCloses := range []bool{false, true} {
+				f := user.openFlow(flowPlan{client: script{staysOpen: true, readDelay: 20 * time.Second}, origin: script{writeBytes: byteCount, closesAfterFIN: true}})
+				n.world.RunFor(3 * time.Second)
+				n.require(f.origin.isEnded, "expected a closed origin: %v", f)
+				f.client.staysOpen = !halfCloses
+				if f.client.appendBytes(100); !halfCloses {
+					f.expectLoss(maxStall, true)
+				}
+				f.client.expectReset(2 * maxStall)
+				n.require(!f.client.hasEOF, "EOF hides the loss: %v", f)
+			}
+		}
 	})
 }
 

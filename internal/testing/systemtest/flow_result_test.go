@@ -83,21 +83,30 @@ func TestOnlyATLSAlertMayBeLostWithoutAReport(t *testing.T) {
 	}
 	cluster{}.runTest(t, func(n *network, user *userNode) {
 		for _, test := range []struct {
-			writes [][]byte
-			isLoss bool
+			writes                   [][]byte
+			isLoss, originSendsAlert bool
 		}{
-			{[][]byte{buildRecord(23, 19)}, false},
-			{[][]byte{buildRecord(21, 26)}, false},
-			{[][]byte{buildRecord(23, 26)}, true},
-			{[][]byte{make([]byte, 24)}, true},
-			{[][]byte{buildRecord(23, 40), buildRecord(23, 19)}, true},
+			{[][]byte{buildRecord(23, 19)}, false, true},
+			{[][]byte{buildRecord(23, 19)}, true, false},
+			{[][]byte{buildRecord(21, 26)}, false, false},
+			{[][]byte{buildRecord(23, 26)}, true, true},
+			{[][]byte{make([]byte, 24)}, true, true},
+			{[][]byte{buildRecord(23, 40), buildRecord(23, 19)}, true, true},
 		} {
 			f := user.openForwardedFlow(flowPlan{
-				client:       script{writeBytes: 100, staysOpen: true},
-				origin:       script{waitBytes: 100, writeBytes: 100, closesAfterFIN: true},
+				client:       script{writeBytes: 100, staysOpen: true, readDelay: time.Hour},
+				origin:       script{waitBytes: 100, writeBytes: 100, staysOpen: true},
 				originSocket: simulation.SocketConfig{Latency: 20 * time.Millisecond},
 			})
-			f.client.expectEOF(time.Second)
+			n.world.RunFor(time.Second)
+			if test.originSendsAlert {
+				_, err := f.origin.socket.Write([][]byte{buildRecord(23, 19)})
+				n.requireNoError(err)
+			}
+			f.origin.endScript(nil)
+			n.world.RunFor(time.Second)
+			_, err := f.client.socket.Read([][]byte{n.readBuffer[:]})
+			n.requireNoError(err)
 			for _, data := range test.writes {
 				_, err := f.client.socket.Write([][]byte{data})
 				n.requireNoError(err)
