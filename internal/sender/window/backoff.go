@@ -1,8 +1,11 @@
 package window
 
 import (
+	"errors"
+	"net/http"
 	"time"
 
+	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/machine"
 )
 
@@ -18,8 +21,14 @@ type LookupBackoff struct {
 	retryAt      machine.Time
 }
 
+// isMissingTable reports whether err comes from a directory that has the capacity to answer, and no table of the gateway.
+func isMissingTable(err error) bool {
+	refusal, isRefusal := errors.AsType[*discovery.StatusError](err)
+	return isRefusal && refusal.Code == http.StatusNotFound
+}
+
 func (w *Window) updateLookupBackoff(now machine.Time, err error) {
-	if backoff := w.LookupBackoff; err == nil {
+	if backoff := w.LookupBackoff; err == nil || isMissingTable(err) {
 		*backoff = LookupBackoff{}
 	} else if w.session == nil {
 		delay := initialLookupBackoff << min(backoff.failureCount, maxLookupBackoffDoublings)

@@ -1,0 +1,76 @@
+package systemtest
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/hostile"
+	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/wire"
+)
+
+// dropAtRelays makes relays drop the forwarded datagrams for which isDropped holds. All datagrams
+// that such a relay gets, forwarded ones too, must stay within the allowance of the network's only user.
+func (n *network) dropAtRelays(relays []*relayNode, isDropped func(source role, size int) bool) {
+	records := map[netip.Addr]*dropRecord{}
+	for _, r := range relays {
+		records[r.link.Address] = &dropRecord{firstTime: machine.Never}
+	}
+	n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+		now, record := n.world.Now(), records[destination.Addr()]
+		if record == nil || !wire.Type(datagram[0]).IsForwarded() {
+			return true
+		}
+		age := now.Sub(record.firstTime)
+		n.require(age <= maxEviction || record.allowance.Take(now, probingAllowance, float64(len(datagram)+wire.IPOverhead)),
+			"late eviction: %v got %d bytes, %v after its first drop", destination, len(datagram), age)
+		if isDropped(getRole(source), len(datagram)) {
+			record.firstTime = min(record.firstTime, now)
+			return false
+		}
+		return true
+	}
+}
+
+func TestRevalidationPairsStayWithinTheAllowance(t *testing.T) {
+	runSeeds(t, 20, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.addMixedRelays(24)
+		user := n.addUser(link.Config{Delay: 30 * time.Millisecond, UplinkRate: 256 * wire.Kbit, DownlinkRate: 256 * wire.Kbit, QueueDuration: time.Second / 2})
+		n.world.RunFor(3 * time.Second)
+		n.dropAtRelays(n.relays[:6], func(source role, size int) bool { return source == roleGateway && size >= 300 })
+		for range 40 {
+			user.openFlow(planDownload(60_000))
+			user.openFlow(planUpload(20_000))
+			n.world.RunFor(3 * time.Second)
+		}
+	})
+}
+
+// checkPartialDroppers lets a user with little traffic echo messages beside three relays that drop when isDropped holds.
+func (n *network) checkPartialDroppers(isDropped func(source role, size int) bool) {
+	for range 9 {
+		n.addRelay(link.Config{Delay: time.Millisecond}, 3*wire.Mbit, hostile.Config{})
+	}
+	n.world.RunFor(3 * time.Second)
+	f := n.addUser(link.Config{Delay: time.Millisecond}).openIdleFlow()
+	n.dropAtRelays(n.relays[:3], isDropped)
+	for range 120 {
+		f.client.expectDelivery(3000, maxStall)
+		f.origin.expectDelivery(3000, maxStall)
+		n.world.RunFor(time.Second / 2)
+	}
+}
+
+func checkRelaysThatDropHalfOfTheTime(t *testing.T, seed uint64) {
+	const period = machine.Time(3 * time.Second)
+	n := newNetwork(t, networkConfig{seed: seed})
+	n.checkPartialDroppers(func(role, int) bool { return n.world.Now()%period < period/2 })
+}
+
+func checkRelaysThatDropAtRandom(t *testing.T, seed uint64) {
+	n := newNetwork(t, networkConfig{seed: seed})
+	n.checkPartialDroppers(func(role, int) bool { return n.drawChance(0.3) })
+}

@@ -1,0 +1,20 @@
+# guards-4: a relay that drops part of the time keeps traffic after 15 s (open)
+
+**Found by** the guards tester. With users who echo 3,000 bytes twice per second, relays that lost 33 to 58% of the packets got up to 8 times their allowance. No flow broke.
+
+**Cause.** Any later confirmation moves the lease, so it bounds only total loss. The verdict on partial loss needs four episodes, and such a user supplies too few packets.
+In the trace that we read, most of the late large packets were the probes that recheck each loss.
+
+**Failed attempts.** Seeds of 200 that exceed the allowance:
+
+| Change | Drops for 1.5 s of every 3 s | Drops 30% at random |
+|---|---|---|
+| None | 41 | 140 |
+| A streak lasts above a fifth of the packets instead of a third | 41 | 137 |
+| That, with three episodes | 39 | 134 |
+| That, with probes counted | 32 | 129 |
+| The scheduler's loss estimate starts from the path's last 32 packets | 39 | 112 |
+
+The third change also evicted an honest relay in `TestSparseLossOnSlowLinkEvictsNoRelay`. None was kept.
+
+**Test.** `TestKnownBugs` has both cases.
