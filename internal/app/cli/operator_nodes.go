@@ -44,7 +44,7 @@ SIGTERM or SIGINT starts a drain: users move to other gateways, and open flows g
 	command.AddCommand(newFlowsCommand(bindOperatorNode(p, command, settings, &settings.ManifestSource)))
 	flags, limits := command.Flags(), &settings.Limits
 	flags.Var(config.NewCount(&settings.LoopCount, 0, 0, daemon.MaxLoopCount), "loops", "number of event loops (default: one per core, at most 4)")
-	flags.Var(config.NewCount(&settings.ProbePort, 0, 0, math.MaxUint16), "probe-port", "UDP `PORT` that tests relays' NATs (default: the listen port plus 1)")
+	flags.Var(config.NewCount(&settings.ProbePort, 0, 0, math.MaxUint16), "probe-port", "UDP `PORT` that tests relays' NATs (default: a changing port, which also detects a closed NAT that still has its old entries)")
 	flags.Var(config.NewValue(&settings.CoalesceInterval, "DURATION", "2ms", config.ParseDuration), "coalesce-interval", "minimum time between polls of a busy loop; longer saves CPU and adds latency")
 	flags.Var(config.NewValue(&settings.DrainTimeout, "DURATION", "60s", config.ParseDuration), "drain-timeout", "time after SIGTERM at which the remaining flows are reset")
 	flags.Var(config.NewList(&settings.EgressSources, "IP,...", config.ParseIP), "egress-source", "source addresses of connections to origins; each user keeps one per IP version")
