@@ -10,6 +10,9 @@ RUN CGO_ENABLED=0 go build -trimpath -ldflags="-s -w -X main.version=$VERSION" -
 FROM scratch
 COPY --from=build /lirra /usr/local/bin/lirra
 COPY --from=build --chown=65532:65532 /state /var/lib/lirra
+# TZ selects the zone in which a relay's data cap resets.
+COPY --from=build /usr/local/go/lib/time/zoneinfo.zip /
+ENV ZONEINFO=/zoneinfo.zip
 # The default state directory becomes /var/lib/lirra/ROLE.
 ENV XDG_CONFIG_HOME=/var/lib PATH=/usr/local/bin
 USER 65532:65532

@@ -22,7 +22,9 @@ const (
 	// A reservation covers the peak traffic of reservedWriteCount writes, each of at least minWriteDuration.
 	reservedWriteCount = 8
 	minWriteDuration   = 500 * time.Millisecond
-	// minPeakRate applies to a relay without a rate limit until it has had more traffic.
+	// peakInterval is the shortest time over which the peak traffic is measured.
+	peakInterval = time.Second
+	// minPeakRate applies to a relay with a slow disk and without a rate limit.
 	minPeakRate = 8 * wire.Mbit
 	// Once a write has taken slowWriteDuration, the relay pauses if its allowance would not last for minAllowanceDuration.
 	slowWriteDuration    = 250 * time.Millisecond
@@ -39,13 +41,19 @@ type demandEstimate struct {
 	sampleTime        time.Time
 }
 
-// update returns the bytes to reserve. Each forwarded byte counts twice, so the traffic can reach twice rateLimit.
+// update returns the bytes to reserve.
 func (e *demandEstimate) update(now time.Time, counter uint64, rateLimit wire.Rate) uint64 {
-	if !e.sampleTime.IsZero() {
-		e.peakRate = max(e.peakRate-e.peakRate/16, wire.ComputeRate(int64(counter-e.counter), now.Sub(e.sampleTime)))
+	elapsed := now.Sub(e.sampleTime)
+	e.peakRate = max(e.peakRate, wire.ComputeRate(int64(counter-e.counter), max(elapsed, peakInterval)))
+	rate := e.peakRate
+	if elapsed >= peakInterval {
+		e.counter, e.sampleTime, e.peakRate = counter, now, rate-rate/16
 	}
-	e.counter, e.sampleTime = counter, now
-	return uint64(float64(cmp.Or(2*rateLimit, max(e.peakRate, minPeakRate))) * reservedWriteCount * max(e.peakWriteDuration, minWriteDuration).Seconds())
+	// A slow disk could not follow a sudden burst. Each forwarded byte counts twice, so that can reach twice rateLimit.
+	if e.peakWriteDuration >= slowWriteDuration {
+		rate = cmp.Or(2*rateLimit, max(rate, minPeakRate))
+	}
+	return uint64(float64(rate) * reservedWriteCount * max(e.peakWriteDuration, minWriteDuration).Seconds())
 }
 
 // dataCap is the event loop's copy of the ledger's last result.
@@ -92,6 +100,9 @@ func (m meteredMachine) Advance(now machine.Time) machine.Time {
 		m.owner.config.Logger.Warn("pausing until the disk has stored the usage count")
 		m.owner.applyPause(now)
 	}
+	if counter > c.allowance.AbortLimit {
+		m.owner.wrapper.ResetConnections()
+	}
 	return m.Relay.Advance(now)
 }
 
@@ -126,7 +137,7 @@ func (r *Relay) enforceDataCap(ctx context.Context) {
 func (r *Relay) updateLedger(counter uint64) func(now machine.Time) {
 	startTime, demand := time.Now(), &r.state.demand
 	r.state.ledger.SetDemand(demand.update(startTime, counter, wire.Rate(r.config.RateBytesPerSecond)))
-	allowance, err := r.state.ledger.Update(startTime, counter)
+	allowance, err := r.state.ledger.Update(startTime.In(r.state.zone), counter)
 	demand.peakWriteDuration = max(demand.peakWriteDuration, time.Since(startTime))
 	return func(now machine.Time) {
 		c := &r.dataCap
@@ -150,5 +161,5 @@ func (r *Relay) closeLedger() error {
 	if r.state.ledger == nil {
 		return nil
 	}
-	return r.state.ledger.Close(time.Now(), r.core.GetTrafficBytes())
+	return r.state.ledger.Close(time.Now().In(r.state.zone), r.core.GetTrafficBytes())
 }

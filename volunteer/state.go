@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/gofrs/flock"
 
@@ -26,8 +27,9 @@ type stateDirectory struct {
 	network   identity.Network
 	key       identity.KeyPair
 	manifests *identity.ManifestStore
-	// ledger is nil without a data cap.
+	// ledger and zone are nil without a data cap.
 	ledger   *usage.Ledger
+	zone     *time.Location
 	demand   demandEstimate
 	settings settingsFile
 }
@@ -73,6 +75,7 @@ func (s *stateDirectory) loadFiles(config *Config) (err error) {
 	key, err := identity.LoadOrCreateNodeKey(filepath.Join(config.StateDirectory, keyFileName))
 	usagePath := filepath.Join(config.StateDirectory, usageFileName)
 	if s.key = key.Exchange; err == nil && config.DataCapBytes > 0 {
+		s.zone = usage.FindLocalZone()
 		s.ledger, err = usage.Open(usagePath, config.DataCapPeriod, uint64(config.DataCapBytes))
 	} else if _, statError := os.Stat(usagePath); err == nil && statError == nil && hasChanged {
 		config.Logger.Warn("an earlier start had a data cap, but this one has none")

@@ -51,6 +51,7 @@ type Relay struct {
 
 	// The other fields belong to the event loop until it has stopped.
 	core        *relay.Relay
+	wrapper     *fallback.RelayWrapper
 	dataCap     dataCap
 	isPaused    bool
 	joinTime    machine.Time
@@ -88,7 +89,8 @@ func Start(config Config) (*Relay, error) {
 	if _, err := loop.ListenTCP(config.ListenAddress, wrapper.AcceptConnection); err != nil {
 		config.Logger.Warn("users whose network blocks UDP cannot use this relay", "error", err)
 	}
-	r.core = relay.New(wrapper, r.buildCoreConfig(ctx))
+	r.core, r.wrapper = relay.New(wrapper, r.buildCoreConfig(ctx)), wrapper
+	wrapper.SetOverheadHandler(r.core.AddOverhead)
 	wrapper.SetMachine(r.startDataCap(ctx))
 	ports.SetMachine(wrapper)
 	endpoint.Start(ports)

@@ -11,8 +11,6 @@ import (
 const (
 	// ipv6Overhead is the size of the IPv6 and UDP headers.
 	ipv6Overhead = 48
-	// tcpOverhead adds half an acknowledgment to the headers of a segment. Package fallback gives its peers a zone.
-	tcpOverhead = 80
 	// minShapingRate bounds the gateway's shaping rate, so that heartbeats always fit.
 	minShapingRate = 64 * wire.Kbit
 	// minDrainInterval makes a fast relay send batches instead of waking per packet.
@@ -25,7 +23,7 @@ func getLinkSize(peer netip.AddrPort, datagram []byte) int {
 	case peer.Addr().Is4():
 		return len(datagram) + wire.IPOverhead
 	case peer.Addr().Zone() != "":
-		return len(datagram) + tcpOverhead
+		return len(datagram) + wire.TCPOverhead // Package fallback gives its peers a zone.
 	default:
 		return len(datagram) + ipv6Overhead
 	}

@@ -193,3 +193,9 @@ func (r *Relay) AddTraffic(byteCount uint64) {
 	r.counters.TrafficBytes += byteCount
 	r.host.Wake()
 }
+
+// AddOverhead charges traffic that host has added to the relay's datagrams.
+func (r *Relay) AddOverhead(now machine.Time, overhead machine.TrafficCounts) {
+	r.shaper.borrowTokens(now, int(overhead.SentBytes))
+	r.AddTraffic(overhead.SentBytes + overhead.ReceivedBytes)
+}

@@ -17,6 +17,8 @@ const (
 	maxAttestationAge    = 15 * time.Second
 	maxClockRequestCount = 4
 	probeBatchSize       = 8
+	// probeRateShare is the fraction of the relay's rate that the probes of all traversals may use.
+	probeRateShare = 0.5
 	// NATs assign natPortCount ports from firstNATPort on. portStride has no common divisor with that count.
 	firstNATPort = 1024
 	natPortCount = 1<<16 - firstNATPort
@@ -43,6 +45,8 @@ type traversal struct {
 type traversalTable struct {
 	active []*traversal
 	probes replyBudget
+	// batchTime is when probeRateShare allows the next batch.
+	batchTime machine.Time
 }
 
 // verifyTraversal returns nil unless a directory has attested the introduced sender for this relay. It is goroutine-safe.
@@ -106,6 +110,11 @@ func (r *Relay) transmitTraversal(now machine.Time, t *traversal) bool {
 		t.transmissionCount, t.transmitTime = t.transmissionCount+1, now.Add(r.rtt.duration+retransmitInterval)
 		return t.transmissionCount <= maxClockRequestCount
 	}
+	if now < r.traversals.batchTime {
+		t.transmitTime = r.traversals.batchTime
+		return true
+	}
+	r.traversals.batchTime = now
 	ip, budget := t.attestation.Address.Addr(), &r.traversals.probes
 	hostBucket := &budget.byIP[r.mac.ComputeForHost(ip)%replyBucketCount]
 	for range probeBatchSize {
@@ -114,7 +123,13 @@ func (r *Relay) transmitTraversal(now machine.Time, t *traversal) bool {
 		}
 		t.transmissionCount++
 		r.counters.TraversalProbeCount++
-		r.sendSignal(now, netip.AddrPortFrom(ip, t.getProbePort()), wire.Signal{Type: wire.TypeTraversalProbe, Token: t.attestation.Token})
+		destination := netip.AddrPortFrom(ip, t.getProbePort())
+		probe := wire.Signal{Type: wire.TypeTraversalProbe, Token: t.attestation.Token}.Append(r.host.GetSendBuffer())
+		if r.shaper.rate > 0 {
+			seconds := float64(getLinkSize(destination, probe)) / (probeRateShare * float64(r.shaper.rate))
+			r.traversals.batchTime = r.traversals.batchTime.Add(time.Duration(seconds * float64(time.Second)))
+		}
+		r.sendUnqueued(now, destination, probe)
 	}
 	t.transmitTime = now.Add(probeBatchSize * nat.TraversalProbeInterval)
 	if t.transmissionCount == nat.LeadingProbeCount {

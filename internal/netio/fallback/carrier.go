@@ -29,6 +29,8 @@ type carrier struct {
 	inner machine.Machine
 	// recordInput is set only if inner is a sender, which learns of its admission from input.
 	recordInput func(relay netip.AddrPort, datagram []byte)
+	// handleOverhead is set only if inner is a relay.
+	handleOverhead func(machine.Time, machine.TrafficCounts)
 
 	byPeer map[netip.AddrPort]*connection
 	// connections lists the values of byPeer in a deterministic order, and ready those with pending I/O.
@@ -78,6 +80,7 @@ func (c *carrier) deliverDatagram(now machine.Time, source *connection, datagram
 	if source.isAttached {
 		source.expiryTime = now.Add(idleTimeout)
 	}
+	source.overhead.counted.ReceivedBytes += getCountedSize(datagram)
 	c.inner.HandleDatagram(now, source.peer, datagram)
 }
 
@@ -90,11 +93,15 @@ func (c *carrier) Advance(now machine.Time) machine.Time {
 	deadline := c.inner.Advance(now)
 	c.ready = slices.DeleteFunc(c.ready, func(current *connection) bool {
 		current.flushOutput()
+		current.reportOverhead(minMeterInterval)
 		current.isReady = current.isReadable && current.socket != nil
 		return !current.isReady
 	})
 	if now >= c.sweepTime {
 		c.sweepTime = now.Add(sweepInterval)
+		for _, current := range c.connections {
+			current.reportOverhead(minMeterInterval) // A retransmission causes no event.
+		}
 		c.removeConnections(func(current *connection) bool { return now >= current.expiryTime })
 	}
 	switch {

@@ -23,6 +23,7 @@ type connection struct {
 	socket        machine.Socket
 	input, output []byte
 	backlog       backlogLimiter
+	overhead      overheadMeter
 	// vector is the argument of the socket's calls. As a field it needs no allocation.
 	vector     [1][]byte
 	expiryTime machine.Time
@@ -57,6 +58,7 @@ func (c *connection) HandleSocketEvents(_ machine.Time, events machine.SocketEve
 func (c *connection) enqueueDatagram(datagram []byte) {
 	if c.socket != nil && c.admitFrame(lengthSize+len(datagram)) {
 		c.output = appendFrame(c.output, datagram)
+		c.overhead.counted.SentBytes += getCountedSize(datagram)
 		c.carrier.markReady(c)
 	}
 }
@@ -111,6 +113,7 @@ func (c *connection) stopDial() {
 func (c *connection) releaseSocket() {
 	c.stopDial()
 	if c.socket != nil {
+		c.reportOverhead(0)
 		c.socket.Reset()
 	}
 	*c = connection{carrier: c.carrier, peer: c.peer, isReady: c.isReady, expiryTime: c.expiryTime, request: c.request, dialTime: c.dialTime}

@@ -40,6 +40,11 @@ func (w *RelayWrapper) AcceptConnection(now machine.Time, socket machine.Socket,
 	w.addConnection(now, peer).attachSocket(socket)
 }
 
+// ResetConnections ends all TCP connections, and so their retransmissions.
+func (w *RelayWrapper) ResetConnections() {
+	w.removeConnections(func(*connection) bool { return true })
+}
+
 // HandleDatagram implements machine.Machine.
 func (w *RelayWrapper) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
 	w.inner.HandleDatagram(now, source, datagram)

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
@@ -25,25 +24,16 @@ const (
 	// cover heartbeats and the datagrams that are in flight when it runs out.
 	maxMarginBytes = 64 << 10
 	// SetDemand reserves at most 1/remainderDivisor of what is left of the cap.
-	remainderDivisor    = 3
-	maxOtherPeriodCount = 4
-	// A clock that shows a year before firstValidYear has not been set.
-	firstValidYear = 2026
+	remainderDivisor = 3
 )
 
 // record is the content of the file.
 type record struct {
 	Version int `json:"version"`
-	periodCount
-	// OtherPeriods holds the periods that the clock showed before, newest last. A corrected clock may return to them.
-	OtherPeriods []periodCount `json:"other_periods,omitempty"`
-}
-
-type periodCount struct {
-	// Time selects the period to which Bytes belongs.
-	Time time.Time `json:"time"`
-	// Bytes is an upper bound of the bytes used in that period.
-	Bytes uint64 `json:"bytes"`
+	// history counts by Period, and Alternate by the other length. Earlier releases wrote only history.
+	history
+	Period    Period   `json:"period"`
+	Alternate *history `json:"alternate,omitempty"`
 }
 
 // Allowance is the state of the cap after an Update.
@@ -52,6 +42,8 @@ type Allowance struct {
 	CounterLimit uint64
 	// CapLimit is the value of the counter at which the cap is exhausted.
 	CapLimit uint64
+	// AbortLimit is the value, halfway from CapLimit to the cap itself, from which bytes in flight must be discarded.
+	AbortLimit uint64
 	// UsedBytes is the use in the current period, over all runs.
 	UsedBytes uint64
 	// Exhausted means that nothing is left until ResetTime.
@@ -65,11 +57,11 @@ type Ledger struct {
 	period   Period
 	capBytes uint64
 	stored   record
-	// usedBytes belongs to the period of updateTime. counter is the last argument of Update.
-	usedBytes, counter uint64
-	updateTime         time.Time
-	otherPeriods       []periodCount
-	demandBytes        uint64
+	// usage has both lengths, because the next start may have another period.
+	usage [2]history
+	// counter is the last argument of Update.
+	counter     uint64
+	demandBytes uint64
 }
 
 // Open reads the count at path. A missing file counts as zero. Open writes nothing.
@@ -88,31 +80,13 @@ func Open(path string, period Period, capBytes uint64) (*Ledger, error) {
 	if l.stored.Version != formatVersion {
 		return nil, fmt.Errorf("usage file %s has format version %d, expected %d", path, l.stored.Version, formatVersion)
 	}
-	l.usedBytes, l.updateTime, l.otherPeriods = l.stored.Bytes, l.stored.Time, l.stored.OtherPeriods
+	if l.stored.Alternate == nil {
+		l.usage[Daily], l.usage[Monthly] = l.stored.history, l.stored.sumMonths()
+	} else {
+		l.usage[l.stored.Period], l.usage[l.stored.Period.getAlternate()] = l.stored.history, *l.stored.Alternate
+	}
+	l.stored.history = l.usage[period]
 	return l, nil
-}
-
-func (l *Ledger) getPeriodEnd(instant, now time.Time) time.Time {
-	return l.period.getEnd(instant.In(now.Location()))
-}
-
-// enterPeriod continues the count of now's period. A later period starts at zero. An earlier one
-// that the ledger has not seen inherits the count, because the clock was wrong until now.
-func (l *Ledger) enterPeriod(now time.Time) {
-	left := periodCount{l.updateTime, l.usedBytes}
-	if index := slices.IndexFunc(l.otherPeriods, func(other periodCount) bool { return l.isInPeriod(other.Time, now) }); index >= 0 {
-		l.usedBytes = l.otherPeriods[index].Bytes
-		l.otherPeriods = slices.Delete(l.otherPeriods, index, index+1)
-	} else if now.After(l.updateTime) {
-		l.usedBytes = 0
-	}
-	if left.Bytes > 0 {
-		l.otherPeriods = append(l.otherPeriods[max(len(l.otherPeriods)+1-maxOtherPeriodCount, 0):], left)
-	}
-}
-
-func (l *Ledger) isInPeriod(instant, now time.Time) bool {
-	return l.getPeriodEnd(instant, now).Equal(l.period.getEnd(now))
 }
 
 // SetDemand makes later reservations cover byteCount, so that traffic can continue during a slow write.
@@ -120,13 +94,10 @@ func (l *Ledger) SetDemand(byteCount uint64) { l.demandBytes = byteCount }
 
 // addUsage counts the increase of counter.
 func (l *Ledger) addUsage(now time.Time, counter uint64) {
-	if now = now.Round(0); now.Year() >= firstValidYear || now.After(l.updateTime) {
-		if !l.isInPeriod(l.updateTime, now) {
-			l.enterPeriod(now)
-		}
-		l.updateTime = now
+	for period := range l.usage {
+		l.usage[period].addBytes(Period(period), now, counter-l.counter)
 	}
-	l.usedBytes, l.counter = l.usedBytes+counter-l.counter, counter
+	l.counter = counter
 }
 
 // Update takes the caller's byte counter, which starts at zero and never
@@ -134,40 +105,47 @@ func (l *Ledger) addUsage(now time.Time, counter uint64) {
 // an error the Allowance is still valid: it covers only what is on disk.
 func (l *Ledger) Update(now time.Time, counter uint64) (Allowance, error) {
 	l.addUsage(now, counter)
-	resetTime := l.getPeriodEnd(l.updateTime, now)
+	usedBytes, updateTime := l.usage[l.period].Bytes, l.usage[l.period].Time.In(now.Location())
 	reservedBytes := l.stored.Bytes
-	if !l.getPeriodEnd(l.stored.Time, now).Equal(resetTime) {
+	// A reservation lasts for one day with either period, because it also covers the daily count.
+	if !Daily.isShared(l.stored.Time, updateTime) {
 		reservedBytes = 0
 	}
 	size := min(max(l.capBytes/capDivisor, minReservationBytes), maxReservationBytes)
-	size = max(size, min(l.demandBytes, (l.capBytes-min(l.usedBytes, l.capBytes))/remainderDivisor))
+	size = max(size, min(l.demandBytes, (l.capBytes-min(usedBytes, l.capBytes))/remainderDivisor))
 	var err error
-	if target := max(l.usedBytes, min(l.usedBytes+size, l.capBytes)); reservedBytes < min(target, l.usedBytes+size/2) {
+	if target := max(usedBytes, min(usedBytes+size, l.capBytes)); reservedBytes < min(target, usedBytes+size/2) {
 		// Stray datagrams above the cap are written in steps, to limit flash wear.
 		if isMinorExcess := reservedBytes >= l.capBytes && target-reservedBytes < maxMarginBytes; !isMinorExcess {
-			if err = l.writeCount(target); err == nil {
+			if err = l.writeCounts(target - usedBytes); err == nil {
 				reservedBytes = target
 			}
 		}
 	}
-	committedBytes := l.usedBytes + min(maxMarginBytes, l.capBytes/16)
+	marginBytes := min(maxMarginBytes, l.capBytes/16)
+	committedBytes := usedBytes + marginBytes
 	return Allowance{
 		CounterLimit: counter + reservedBytes - min(reservedBytes, committedBytes),
 		CapLimit:     counter + l.capBytes - min(l.capBytes, committedBytes),
-		UsedBytes:    l.usedBytes,
+		AbortLimit:   counter + l.capBytes - min(l.capBytes, usedBytes+marginBytes/2),
+		UsedBytes:    usedBytes,
 		Exhausted:    committedBytes >= l.capBytes,
-		ResetTime:    resetTime,
+		ResetTime:    l.period.getEnd(updateTime),
 	}, err
 }
 
 // Close stores the exact count, which returns the unused part of the reservation.
 func (l *Ledger) Close(now time.Time, counter uint64) error {
 	l.addUsage(now, counter)
-	return l.writeCount(l.usedBytes)
+	return l.writeCounts(0)
 }
 
-func (l *Ledger) writeCount(byteCount uint64) error {
-	updated := record{formatVersion, periodCount{l.updateTime, byteCount}, l.otherPeriods}
+func (l *Ledger) writeCounts(reservationBytes uint64) error {
+	usage := l.usage
+	for period := range usage {
+		usage[period].Bytes += reservationBytes
+	}
+	updated := record{formatVersion, usage[l.period], l.period, &usage[l.period.getAlternate()]}
 	content, err := json.Marshal(updated)
 	if err == nil {
 		err = identity.WriteFileAtomically(l.path, content)

@@ -43,6 +43,18 @@ func (p Period) getEnd(instant time.Time) time.Time {
 	return time.Date(year, month+1, 1, 0, 0, 0, 0, instant.Location())
 }
 
+// isShared reports whether instant is in the period of reference, in the location of reference.
+func (p Period) isShared(instant, reference time.Time) bool {
+	return p.getEnd(instant.In(reference.Location())).Equal(p.getEnd(reference))
+}
+
+func (p Period) getAlternate() Period {
+	if p == Daily {
+		return Monthly
+	}
+	return Daily
+}
+
 // MarshalText implements encoding.TextMarshaler.
 func (p Period) MarshalText() ([]byte, error) { return []byte(p.String()), nil }
 
