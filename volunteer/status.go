@@ -59,7 +59,7 @@ type Status struct {
 	Warnings []string `json:"warnings,omitempty"`
 
 	ActiveUserCount int `json:"active_user_count"`
-	// ServedUserCount counts a user once per attachment.
+	// ServedUserCount counts a user once per address. The relay remembers at least the last 1,024.
 	ServedUserCount uint64 `json:"served_user_count"`
 	// ForwardedBytes is the UDP payload relayed in both directions.
 	ForwardedBytes   uint64 `json:"forwarded_bytes"`

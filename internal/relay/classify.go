@@ -126,9 +126,11 @@ func (r *Relay) SetMappedPort(now machine.Time, port uint16) {
 
 func (r *Relay) handleObservation(now machine.Time, source netip.AddrPort, observation relaywire.Observation) bool {
 	link := r.getNewestLink()
-	if _, isValid := r.gatewayTokens.GetAge(now, uint64(observation.Token)); !isValid || link == nil {
+	rtt, isValid := r.gatewayTokens.GetAge(now, uint64(observation.Token))
+	if !isValid || link == nil {
 		return false
 	}
+	r.recordRegionSample(now, source, rtt)
 	// A probe's source depends on the gateway's routes, so only its token identifies it.
 	if c := &link.classifications[wire.GetIPVersion(observation.Address)]; observation.IsProbe || source == c.gatewayAddress {
 		r.recordAnswer(now, observation.Token)
@@ -231,11 +233,7 @@ func (r *Relay) startRound(now machine.Time, link *gatewayLink, c *classificatio
 }
 
 func (r *Relay) sendProbeRequest(now machine.Time, c *classification) {
-	request := relaywire.Packet{Type: relaywire.TypeObservationRequest, Token: relaywire.Token(r.gatewayTokens.Build(now)), RequestsProbe: true}
-	if c.family == wire.IPv4 {
-		request.MappedPort = r.mappedPort
-	}
-	r.sendPacket(now, c.gatewayAddress, request)
+	r.requestObservation(now, c.gatewayAddress)
 	c.pendingRequestCount--
 	c.unansweredCount++
 	if c.gatewayAddress == r.getNewestLink().address {
@@ -256,8 +254,18 @@ func (r *Relay) sendMappingRequests(now machine.Time, link *gatewayLink, c *clas
 	}
 	for _, index := range r.random.Perm(len(manifest.Gateways)) {
 		if other := c.family.FindAddress(manifest.Gateways[index].Addresses); other.IsValid() && manifest.Gateways[index].ID != link.gateway.ID {
-			r.sendPacket(now, other, relaywire.Packet{Type: relaywire.TypeObservationRequest, Token: relaywire.Token(r.gatewayTokens.Build(now))})
+			r.requestObservation(now, other)
 			return
 		}
 	}
+}
+
+// requestObservation asks a gateway for the relay's address. An answer of its own gateway without a probe would count as filtered.
+func (r *Relay) requestObservation(now machine.Time, gateway netip.AddrPort) {
+	request := relaywire.Packet{Type: relaywire.TypeObservationRequest, Token: relaywire.Token(r.gatewayTokens.Build(now))}
+	family := wire.GetIPVersion(gateway)
+	if request.RequestsProbe = gateway == r.getNewestLink().classifications[family].gatewayAddress; request.RequestsProbe && family == wire.IPv4 {
+		request.MappedPort = r.mappedPort
+	}
+	r.sendPacket(now, gateway, request)
 }

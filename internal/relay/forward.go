@@ -42,7 +42,7 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 	case source == a.toGateway.destination:
 		if !a.isConfirmed {
 			a.isConfirmed = true
-			r.counters.ServedSenderCount++
+			r.recordServedSender(a)
 		}
 		a.receivedBytes += uint64(len(datagram))
 		output = &a.toSender

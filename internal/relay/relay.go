@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/lru"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/placement"
@@ -67,6 +68,7 @@ type Relay struct {
 	// placement is the most recent acceptance.
 	placement  cellTicket
 	preference placement.Preference
+	regions    regionRanking
 	instance   relaywire.Token
 	lastError  string
 	// hasTemporaryKey means that config.Key has replaced a key that another relay uses.
@@ -83,6 +85,7 @@ type Relay struct {
 	shaper      shaper
 	activity    activityMeter
 
+	servedSenders    *lru.Cache[uint64, struct{}]
 	counters         Counters
 	trafficLimit     uint64
 	isPaused, isLeft bool
@@ -105,6 +108,8 @@ func New(host machine.Host, config Config) *Relay {
 		gatewayTokens:   nat.TimestampTokens(random.Uint64()),
 		directoryTokens: nat.TimestampTokens(random.Uint64()),
 		trafficLimit:    math.MaxUint64,
+		servedSenders:   lru.New[uint64, struct{}](servedCacheCapacity),
+		regions:         regionRanking{rtts: map[placement.RegionID]time.Duration{}, samples: map[placement.RegionID][]time.Duration{}},
 	}
 	r.setKey(config.Key)
 	r.attachments = newAttachmentTable(computeSenderLimit(config), wire.AttachmentID(random.Uint64()))
@@ -144,7 +149,7 @@ func (r *Relay) Advance(now machine.Time) machine.Time {
 	if r.link == nil && r.search == nil && !r.isPaused && r.config.Manifest != nil {
 		r.startSearch(now, r.placement)
 	}
-	if r.search != nil {
+	if r.advanceRegionRanking(now); r.search != nil {
 		deadline = min(deadline, r.advanceSearch(now))
 	}
 	if now >= r.attachments.sweepTime {

@@ -20,7 +20,7 @@ type Counters struct {
 	DroppedPackets uint64
 	// RejectedPackets were malformed, unauthenticated or not part of an attachment.
 	RejectedPackets uint64
-	// ServedSenderCount counts the attachments on which the gateway has sent.
+	// ServedSenderCount counts the distinct senders to which the gateway has sent, as far as addresses distinguish them.
 	ServedSenderCount uint64
 	// RefusedAttachCount counts the requests that exceeded the admission limit.
 	RefusedAttachCount uint64

@@ -49,22 +49,22 @@ func (r *Relay) sendSurveyHellos(now machine.Time) {
 
 // recordSurveyCookie reports whether a survey has consumed cookie, which took rtt.
 func (r *Relay) recordSurveyCookie(now machine.Time, source netip.AddrPort, cookie relaywire.Packet, rtt time.Duration) bool {
-	survey, gateways := r.search.survey, r.config.Manifest.Gateways
+	survey := r.search.survey
 	if survey == nil || cookie.Version != wire.RelayProtocolVersion {
 		return false
 	}
-	index := slices.IndexFunc(gateways, func(entry identity.GatewayEntry) bool { return slices.Contains(entry.Addresses, source) })
-	if index < 0 || slices.Contains(r.search.unavailable, gateways[index].ID) {
+	gateway := r.findGatewayByAddress(source)
+	if gateway == nil || slices.Contains(r.search.unavailable, gateway.ID) {
 		return false
 	}
-	region := placement.GetRegionID(gateways[index].Region)
+	region := placement.GetRegionID(gateway.Region)
 	if previous, found := survey.rtts[region]; !found || rtt < previous {
 		survey.rtts[region] = rtt
 	}
 	if survey.gateway == nil {
 		// The next round repeats a lost Hello.
-		survey.gateway, survey.source, survey.cookie, survey.finishTime = &gateways[index], source, cookie, now.Add(retransmitInterval)
-	} else if survey.gateway == &gateways[index] && wire.GetIPVersion(source) == wire.IPv6 {
+		survey.gateway, survey.source, survey.cookie, survey.finishTime = gateway, source, cookie, now.Add(retransmitInterval)
+	} else if survey.gateway == gateway && wire.GetIPVersion(source) == wire.IPv6 {
 		survey.source, survey.cookie = source, cookie
 	}
 	if len(survey.rtts) >= survey.regionCount {
@@ -76,7 +76,7 @@ func (r *Relay) recordSurveyCookie(now machine.Time, source netip.AddrPort, cook
 func (r *Relay) finishSurvey(now machine.Time) {
 	s, survey := r.search, r.search.survey
 	if s.survey = nil; survey.regionCount > 1 {
-		r.preference = placement.RankRegions(survey.rtts)
+		r.regions.rtts, r.preference = survey.rtts, placement.RankRegions(survey.rtts)
 	}
 	if s.ticket == nil {
 		s.gateway = survey.gateway

@@ -18,7 +18,7 @@ func (s *relayStatus) CollectMetrics(samples admin.Samples) {
 	samples.AddGauge("rate_limit_bytes_per_second", s.RateBytesPerSecond, "Configured rate, or 0.")
 	samples.AddGauge("data_cap_bytes", s.DataCapBytes, "Configured data cap, or 0.")
 	samples.AddGauge("data_used_bytes", s.DataUsedBytes, "Bytes counted toward the data cap in this period.")
-	samples.AddCounter("served_users", s.ServedUserCount, "Users served, counted once per attachment.")
+	samples.AddCounter("served_users", s.ServedUserCount, "Users served, counted once per address.")
 	samples.AddCounter("forwarded_bytes", s.ForwardedBytes, "UDP payload bytes forwarded in both directions.")
 	samples.AddCounter("forwarded_packets", s.ForwardedPackets, "Datagrams forwarded in both directions.")
 	samples.AddCounter("dropped_packets", s.DroppedPackets, "Datagrams dropped by the rate limit or the data cap.")
