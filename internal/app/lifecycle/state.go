@@ -49,7 +49,7 @@ func LoadOrCreateKey(stateDirectory string) (identity.NodeKey, error) {
 	return identity.LoadOrCreateNodeKey(filepath.Join(stateDirectory, KeyFileName))
 }
 
-// ProcessInfo locates the process that uses a state directory. It is stale after a crash.
+// ProcessInfo locates the process that uses a state directory.
 type ProcessInfo struct {
 	FormatVersion int            `json:"format_version"`
 	PID           int            `json:"pid"`
@@ -72,7 +72,15 @@ func writeProcessFile(path string, adminAddress netip.AddrPort) error {
 	return fmt.Errorf("the disk was not writable at the start: %w", err)
 }
 
-// ReadProcessInfo returns the ProcessInfo that a node wrote to stateDirectory.
+// isUnlocked reports whether directory is known to have no process. AcquireLock outwaits this test.
+func isUnlocked(directory string) bool {
+	lock := flock.New(filepath.Join(directory, lockFileName), flock.SetFlag(os.O_RDONLY))
+	defer lock.Close()
+	isAcquired, _ := lock.TryRLock()
+	return isAcquired
+}
+
+// ReadProcessInfo returns the ProcessInfo of the node that runs in stateDirectory. The port of a crashed node may now be another node's.
 func ReadProcessInfo(stateDirectory string) (ProcessInfo, error) {
 	path := filepath.Join(stateDirectory, processFileName)
 	content, err := os.ReadFile(path)
@@ -82,6 +90,9 @@ func ReadProcessInfo(stateDirectory string) (ProcessInfo, error) {
 	var info ProcessInfo
 	if err := json.Unmarshal(content, &info); err != nil || info.FormatVersion != processFileVersion {
 		return ProcessInfo{}, fmt.Errorf("%s is not a JSON file with format_version %d", path, processFileVersion)
+	}
+	if isUnlocked(stateDirectory) {
+		return ProcessInfo{}, fmt.Errorf("no running node found in state directory %s: process %d has ended", stateDirectory, info.PID)
 	}
 	return info, nil
 }
