@@ -30,8 +30,9 @@ build_program() {
 
 # usage: print_control_file PACKAGE ARCHITECTURE DESCRIPTION
 print_control_file() {
-	local package_version=${version#v}
-	[[ $version == v[0-9]* ]] || package_version=0~$version
+	local package_version=0~$version tag=${version%%?(-+([0-9])-g+([0-9a-f]))?(-dirty)}
+	# A tilde sorts a prerelease before its release, and a plus sign sorts later commits after their tag.
+	[[ $version != v[0-9]* ]] || package_version=$(sed -E 's/^([^+-]*)-/\1~/' <<<"${tag#v}")${version#"$tag"}
 	printf '%s\n' "Package: $1" "Version: ${package_version//-/+}" "Architecture: $2" "Section: net" \
 		"Maintainer: ${MAINTAINER:-Lirra <packages@lirra.example>}" "Description: $3"
 }

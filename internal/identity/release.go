@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"regexp"
 	"runtime/debug"
 	"strings"
 
@@ -27,10 +28,13 @@ func ParseReleaseVersion(text string) (string, error) {
 	return "", errors.New("expected a version such as v1.2.0, or none")
 }
 
+// describedVersion separates a tag from the suffix of `git describe`, which semver would take for a prerelease.
+var describedVersion = regexp.MustCompile(`^(v.*?)(-\d+-g[0-9a-f]+)?(-dirty)?$`)
+
 // DescribeUpgrade tells the owner of a node that runs ownVersion of a newer release. It returns the empty string if there is none.
 func (r Release) DescribeUpgrade(ownVersion string) string {
 	// An invalid version compares as older than every valid one.
-	switch own, _ := ParseReleaseVersion(ownVersion); {
+	switch own, _ := ParseReleaseVersion(describedVersion.ReplaceAllString(ownVersion, "$1")); {
 	case semver.Compare(own, r.Required) < 0:
 		return fmt.Sprintf("version %s or newer is required; this is %s", r.Required, ownVersion)
 	case semver.Compare(own, r.Available) < 0:
