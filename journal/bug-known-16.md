@@ -9,8 +9,9 @@
 | Version | Goodput / capacity (75%) | Starved users (5%) | Failed afterwards (0.1%) |
 |---|---|---|---|
 | `eb34efd` | 75.9% | 10.3% | 8.2% |
-| [A reserve for users with few flows](bug-known-6.md), kept | 76.2% | 10.1% | 6.8% |
-| Also keep that reserve empty while opens arrive 1.5 times as fast as flows end, dropped | 69.2% | 11.3% | 7.8% |
+| [A reserve for users with under 128 flows](bug-known-6.md), kept | 75.8% | 9.7% | 8.8% |
+| The same for under 64 flows, dropped | 76.2% | 10.1% | 6.8% |
+| With 64, also keep that reserve empty while opens arrive 1.5 times as fast as flows end, dropped | 69.2% | 11.3% | 7.8% |
 
 The table needs room for twice the peak, as the capacity guide says.
 
