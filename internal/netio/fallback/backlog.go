@@ -10,7 +10,8 @@ import (
 
 const (
 	// A connection's unacknowledged bytes may reach minBacklogBytes plus those that it delivers in backlogDuration.
-	minBacklogBytes = 6 * (lengthSize + wire.MaxDatagramSize)
+	// The ten connections of a window share the user's link, so together they start with the initial window of one.
+	minBacklogBytes = lengthSize + wire.MaxDatagramSize
 	backlogDuration = 2 * time.Second
 	// maxExemptSize covers signals, acknowledgments and progress rounds.
 	maxExemptSize = wire.MaxDatagramSize / 2

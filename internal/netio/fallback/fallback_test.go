@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,7 +155,7 @@ func TestFullQueueDropsWholeDatagrams(t *testing.T) {
 		return append([]byte{byte(wire.TypeData)}, bytes.Repeat([]byte{byte(index)}, wire.MaxDatagramSize-1)...)
 	}
 	// The limit grows with the delivered bytes, from minBacklogBytes to maxOutputBytes.
-	for _, expected := range []int{6, 12, 23, 27} {
+	for _, expected := range []int{1, 2, 4, 7, 14, 26, 27} {
 		f.relays[0].datagrams = nil
 		f.senderWrapper.Post(func(machine.Time) {
 			for index := range 200 {
@@ -162,6 +163,8 @@ func TestFullQueueDropsWholeDatagrams(t *testing.T) {
 			}
 		})
 		f.RunFor(16 * latency)
+		// The wrapper adds receipt requests of its own.
+		f.relays[0].datagrams = slices.DeleteFunc(f.relays[0].datagrams, func(datagram []byte) bool { return wire.Type(datagram[0]) == wire.TypeReceiptRequest })
 		if actual := len(f.relays[0].datagrams); actual != expected {
 			t.Fatalf("received %d datagrams, expected %d", actual, expected)
 		}
