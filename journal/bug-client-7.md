@@ -7,3 +7,5 @@ Found by the client tester. The configuration file had the `admin` address of th
 **Fix.** The setting from the source with the higher precedence wins.
 
 **Tests.** `TestStateDirectoryOnTheCommandLineOverridesAConfiguredAdminAddress`.
+
+A crashed node's `process.json` also selected whichever node had its port. `ReadProcessInfo` now requires the state directory's lock to be held (`TestProcessFileIsValidOnlyWhileItsNodeHoldsTheLock`).
