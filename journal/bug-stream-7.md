@@ -11,6 +11,6 @@
 
 A separate pool for send buffers was not built: suspended downloads hold those for good in the same way.
 
-**Tests.** `TestBlockedUploadsOfManyUsersBreakNoOtherFlow`, `TestSmallBufferKeepsContentAndNeedsNoChunk`. On real processes, 0 of 10 echo flows broke with 16 and 40 users at 16 MiB, and with 48 users and 12,033 uploads by default.
+**Tests.** `TestBlockedUploadsOfManyUsersBreakNoOtherFlow`, `TestMemoryReserveAdmitsUsersWithoutBuffers`, `TestSmallBufferKeepsContentAndNeedsNoChunk`. On real processes, 0 of 10 echo flows broke with 16 and 40 users at 16 MiB, and with 48 users and 12,033 uploads by default.
 
 **Cost.** The shared memory is smaller by 5% by default, and by a quarter where the memory sets the flow limit. Without chunks a flow sends 1 KiB per round trip.

@@ -99,7 +99,7 @@ func (s *Session) hasChunkForTurn() bool {
 
 // hasMemoryForFlow is false for a user who has used up a share while the loop's memory is low.
 func (s *Session) hasMemoryForFlow() bool {
-	return !s.Resources.IsMemoryLow() || s.getSendRoom(readTurnShare) > 0 && s.hasReceiveRoom(blockedShare)
+	return !s.Resources.IsMemoryLow() || s.getSendRoom(readTurnShare) > 0 && s.hasReceiveRoom(blockedShare+reorderingShare)
 }
 
 // updateHeldBytes follows every change of the flow's buffers.

@@ -33,6 +33,20 @@ func TestBlockedUploadsOfManyUsersBreakNoOtherFlow(t *testing.T) {
 	})
 }
 
+func TestMemoryReserveAdmitsUsersWithoutBuffers(t *testing.T) {
+	cluster{relayCount: 12, relayRate: 50 * wire.Mbit, limits: gateway.Limits{MemoryBytes: 32 << 20}}.runTest(t, func(n *network, user *userNode) {
+		for range 10 {
+			uploader := n.addUser(user.link)
+			n.waitUntil(5*time.Second, "the uploader's session", uploader.isConnected)
+			for range 50 {
+				uploader.openFlow(planBlockedUpload(600_000))
+			}
+			n.world.RunFor(3 * time.Second)
+		}
+		user.openFlow(planDownload(100_000)).expectSuccess(maxStall)
+	})
+}
+
 func TestPushOnEveryAdmittedFlowNeedsNoChunk(t *testing.T) {
 	cluster{limits: gateway.Limits{MemoryBytes: 2 << 20}}.runTest(t, func(n *network, _ *userNode) {
 		user := n.addUser(link.Config{Delay: 400 * time.Millisecond})
