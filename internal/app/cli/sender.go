@@ -83,7 +83,7 @@ func newSenderCommand(p *cmdline.Program) *cobra.Command {
 	flags.StringVar(&settings.Proxy.Password, "password", "", passwordUsage)
 	addFastOpenFlag(flags, &settings.FastOpen)
 	// --tun spares configuring each application. It is off because it needs root and changes the machine's routes. Turn it on for a personal Linux machine: journal/tun-device.md.
-	config.AddBoolean(flags, &settings.UsesTUN, "tun", false, "carry all of this machine's traffic, and block the rest; needs Linux and root")
+	config.AddBoolean(flags, &settings.UsesTUN, "tun", false, "carry all of this machine's traffic, and block the rest; needs Linux, and root or CAP_NET_ADMIN")
 	command.AddCommand(&cobra.Command{
 		Use: "restore-network", Short: "Unblock the network after a sender with --tun has crashed", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return system.RestoreNetwork() },

@@ -3,6 +3,8 @@ package systemtest
 import (
 	"hash/crc32"
 	"net/netip"
+	"slices"
+	"strings"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -60,6 +62,24 @@ func (a *application) isDelivered() bool {
 	return a.finTime != 0 && a.peer.socket != nil && int(a.peer.socket.GetReceivedBytes()) == a.writtenBytes
 }
 
+// overloadTests lists the top-level tests that overload a gateway or a link. No other may see a refusal for overload.
+var overloadTests = []string{
+	"TestBlockedUploadsOfManyUsersBreakNoOtherFlow",
+	"TestFlowLimitsRefuseOnlyNewFlows",
+	"TestFullGatewayRevokesOpenCredits",
+	"TestFullRegionSpillsToTheNext",
+	"TestOpensWaitAtTheFlowLimitOnlyWhileFlowsEnd",
+	"TestRandomFaultsWithEarlyDataAndLittleMemory",
+	"TestRefusalMovesOnlyLaterOpensToAnotherGateway",
+	"TestSaturatedCellAdmitsLightUser",
+	"TestUsersWithManyFlowsLeaveRoomForOthers",
+}
+
+func (n *network) hasDeclaredOverload() bool {
+	name, _, _ := strings.Cut(n.t.Name(), "/")
+	return slices.Contains(overloadTests, name)
+}
+
 func (f *flow) checkResult() {
 	n, result := f.network, f.result
 	n.require(result.Opened == (f.client.socket != nil), "false report of a connection: %v", f)
@@ -69,7 +89,7 @@ func (f *flow) checkResult() {
 			"false report of success: %v", f)
 		return
 	}
-	isRefused := (!result.Opened || f.isEarly && f.origin.socket == nil) && (result.Reason == f.plan.refusal || result.Reason == wire.ReasonOverloaded)
+	isRefused := (!result.Opened || f.isEarly && f.origin.socket == nil) && (result.Reason == f.plan.refusal || result.Reason == wire.ReasonOverloaded && n.hasDeclaredOverload())
 	isReset := f.client.isResetByScript() || f.origin.isResetByScript()
 	n.require(isRefused || isReset || f.startTime <= f.user.failuresAllowedUntil, "failure without a cause: %v", f)
 }

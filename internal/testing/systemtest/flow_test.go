@@ -50,9 +50,9 @@ type flow struct {
 	gateway         *deployment.Gateway
 	dialingGateways []*simulation.Process
 
-	startTime, endTime machine.Time
-	openDuration       time.Duration
-	result             *transport.FlowResult
+	startTime, acceptTime, endTime machine.Time
+	openDuration                   time.Duration
+	result                         *transport.FlowResult
 }
 
 func (u *userNode) addFlow(plan flowPlan) *flow {
@@ -95,6 +95,7 @@ func (n *network) dialOrigin(source *deployment.Gateway, target wire.Target, don
 func (f *flow) HandleFlowOpened(now machine.Time, handle *transport.Flow) {
 	f.network.require((f.origin.socket != nil || f.user.usesFastOpen) && f.client.socket == nil && f.result == nil, "false report of a connection: %v", f)
 	local, remote := simulation.NewSocketPair(f.senderProcess, f.network.applications, simulation.SocketConfig{})
+	f.acceptTime = f.network.world.Now()
 	f.client.startScript(remote)
 	handle.Attach(now, senderSocket{local, f})
 }

@@ -14,6 +14,7 @@ import (
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/deployment"
 	"lirra.example/lirra/internal/testing/hostile"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
 )
@@ -222,16 +223,33 @@ func TestUnansweredOpenMovesToTheStandbyWithoutADirectory(t *testing.T) {
 func TestFailoverAtLongRoundTrips(t *testing.T) {
 	t.Parallel()
 	for _, rtt := range []time.Duration{600 * time.Millisecond, 1200 * time.Millisecond, 3 * time.Second} {
-		t.Run(rtt.String(), func(t *testing.T) {
-			cluster{gatewayCount: 3, relayCount: 48}.runTest(t, func(n *network, _ *userNode) {
-				user := n.addUser(link.Config{Delay: rtt / 2})
-				n.waitUntil(20*rtt, "the first session", user.isConnected)
-				user.waitForService(4 * rtt).gateway.Process.Kill()
-				user.allowFailures(time.Hour)
-				user.waitForService(2*time.Second + 14*rtt)
-			})
-		})
+		t.Run(rtt.String(), func(t *testing.T) { checkFailoverAtRoundTrip(t, rtt) })
 	}
+}
+
+// maxPromisedFailoverRTT is the round trip up to which a new flow must be accepted within maxStall of a gateway's death.
+const maxPromisedFailoverRTT = 1500 * time.Millisecond
+
+func TestFailoverAtTheLongestPromisedRoundTrip(t *testing.T) {
+	knownbug.ExpectFailure(t, "known-20", "no new flow was accepted", func(t *testing.T) { checkFailoverAtRoundTrip(t, maxPromisedFailoverRTT) })
+}
+
+func checkFailoverAtRoundTrip(t *testing.T, rtt time.Duration) {
+	cluster{gatewayCount: 3, relayCount: 48}.runTest(t, func(n *network, _ *userNode) {
+		user := n.addUser(link.Config{Delay: rtt / 2})
+		n.waitUntil(20*rtt, "the first session", user.isConnected)
+		user.waitForService(4 * rtt).gateway.Process.Kill()
+		killTime, firstIndex := n.world.Now(), len(n.flows)
+		user.allowFailures(time.Hour)
+		user.waitForService(2*time.Second + 14*rtt)
+		delay := time.Hour
+		for _, f := range n.flows[firstIndex:] {
+			if f.client.socket != nil {
+				delay = min(delay, f.acceptTime.Sub(killTime))
+			}
+		}
+		n.require(rtt > maxPromisedFailoverRTT || delay <= maxStall, "no new flow was accepted for %v, expected at most %v", delay, maxStall)
+	})
 }
 
 func TestUsersReturnToARestartedGatewayWithOneLookupEach(t *testing.T) {

@@ -72,7 +72,7 @@ func TestSharedLossEvictsAtMostOneRelay(t *testing.T) {
 				}
 				n.world.RunFor(40 * time.Second)
 				counters := user.getStatus().Counters.Window
-				n.require(counters.BlackholeEvictions+counters.DeadEvictions <= 1, "honest relays were evicted: %+v", counters)
+				n.require(counters.BlackholeEvictions+counters.DeadEvictions == 0, "honest relays were evicted: %+v", counters)
 			})
 		})
 	}
