@@ -265,7 +265,9 @@ func TestErrorsAndAddressesHaveTheTypesOfPackageNet(t *testing.T) {
 func TestWarningsReportAManifestThatIsNotStored(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
-	clienttest.RequireValue(0, os.WriteFile(filepath.Join(directory, identity.OperatorLockFileName), nil, 0o600))
+	for _, name := range []string{identity.OperatorLockFileName, identity.PolicyKeyFileName} {
+		clienttest.RequireValue(0, os.WriteFile(filepath.Join(directory, name), nil, 0o600))
+	}
 	if warnings := startDialer(t, lirra.Config{StateDirectory: directory}).ListWarnings(); len(warnings) != 1 || !strings.Contains(warnings[0], directory) {
 		t.Errorf("the warnings are %q, expected one that names %s", warnings, directory)
 	}
