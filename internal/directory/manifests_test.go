@@ -146,7 +146,10 @@ func TestNodesWithAForkFollowTheMajority(t *testing.T) {
 		t.Error("the gateway was confirmed with the fork")
 	}
 	c.startReplicator(c.keys[0].Signing, c.replicas[0].store)
-	c.waitUntil("the replica has the revocation", func() bool { return identitytest.IsRevoked(c.replicas[0].store.Get(), 7) })
+	c.waitUntil("the replica has the majority's version and revocation", func() bool {
+		manifest := c.replicas[0].store.Get()
+		return manifest.GetVersion() == c.replicas[1].store.Get().GetVersion() && identitytest.IsRevoked(manifest, 7)
+	})
 }
 
 func TestSenderFollowsTheReplacementOfAllKeysBeforeItSendsItsCredential(t *testing.T) {

@@ -41,6 +41,36 @@ func TestDirectoryKeyFromAnOutdatedMachineErasesNoRevocation(t *testing.T) {
 	}
 }
 
+func TestLoserOfARaceLeavesNoConflict(t *testing.T) {
+	for _, restartsNodes := range []bool{false, true} {
+		d := startDeployment(t, 3)
+		d.replicateManifests()
+		loser := d.createDailyMachine()
+		requireSuccess(t, loser.revokeUser(8))
+		d.uploadToDirectory(0, loser)
+		if d.pollEntry(d.gateway, loser.GetManifest().Directories[0]); restartsNodes {
+			d.startNode(d.directories[0], nil)
+			d.startNode(d.gateway, nil)
+		}
+		d.root.publishRevocation(7)
+		d.expectConvergence(7)
+	}
+}
+
+func TestMajorityOfAnOutdatedAndAReplacedDirectoryErasesNoRevocation(t *testing.T) {
+	d := startDeployment(t, 3)
+	d.setReachable(d.directories[2], false)
+	d.createDailyMachine().publishRevocation(7)
+	d.pollDirectories(d.directories[1])
+	d.setReachable(d.directories[2], true)
+	d.replaceDirectoryKey(d.directories[0])
+	requireSuccess(t, d.root.publishManifest(false))
+	d.replicateManifests()
+	expectRevoked(t, d.gateway.store.Get(), 7)
+	d.root.pullAndPublish()
+	d.expectConvergence(7)
+}
+
 func TestPullAndPublishEndAForkWithoutAMajority(t *testing.T) {
 	for machineCount := 2; machineCount <= 3; machineCount++ {
 		d := startDeployment(t, 3)

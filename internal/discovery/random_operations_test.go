@@ -36,7 +36,8 @@ type randomRun struct {
 	firstManifest []byte
 	// With losesDisk, at most one directory loses its disk.
 	losesDisk, hasLostDisk bool
-	hasChangedDirectories  bool
+	// mayNeedForce is set after a change of the directories, or if the root machine has no key that they accept.
+	mayNeedForce bool
 
 	publishedUsers, usersAtGatewayStart []wire.UserID
 	publishedPorts                      []uint16
@@ -163,9 +164,10 @@ func (r *randomRun) restartNode(*operatorMachine) {
 func (r *randomRun) mayLoseDisk(node *testNode) bool {
 	if node == r.gateway {
 		return true
-	} else if r.hasLostDisk || len(r.directories) < 2 || !r.losesDisk {
+	} else if r.hasLostDisk || len(r.directories) < 2 || !r.losesDisk || slices.ContainsFunc(r.directories, func(other *testNode) bool { return other.stopServer == nil }) {
 		return false
 	}
+	r.replicateManifests() // A node needs one poll to learn that its version is published.
 	r.hasLostDisk = true
 	return true
 }
@@ -194,7 +196,7 @@ func (r *randomRun) changeDirectories(*operatorMachine) {
 	case r.mayLoseDisk(node):
 		r.replaceDirectoryKey(node)
 	}
-	r.hasChangedDirectories = true
+	r.mayNeedForce = true
 	r.logCommand("change of directories", r.root, nil)
 	r.publishChanges(r.root)
 }
@@ -251,15 +253,19 @@ func (r *randomRun) recoverNetwork(*operatorMachine) {
 			r.pullFile(r.gateway)
 		}
 		if strings.Contains(fmt.Sprint(r.root.pullManifest()), "accepts no key") {
+			r.mayNeedForce = true
 			for _, node := range slices.Backward(r.directories) { // An added directory may have an unpublished manifest.
 				r.pullFile(node)
 			}
 		}
-		if !r.logCommand("pull", r.root, r.root.pullManifest()) || len(r.root.ListOutdatedKeyFiles()) > 0 || attempt > 1 && r.hasChangedDirectories {
+		hasLostRotation := slices.ContainsFunc(r.listNodes(), func(node *testNode) bool {
+			return node.store.Get().GetVersion().Epoch > r.root.GetManifest().GetVersion().Epoch
+		})
+		if !r.logCommand("pull", r.root, r.root.pullManifest()) || len(r.root.ListOutdatedKeyFiles()) > 0 || attempt > 0 && hasLostRotation || attempt > 1 && r.mayNeedForce {
 			r.logCommand("rotate-policy-key", r.root, r.root.RotatePolicyKey())
 			r.pullChanges(r.root)
 		}
-		if r.repeatDirectoryChanges(); attempt > 2 && r.hasChangedDirectories {
+		if r.repeatDirectoryChanges(); attempt > 2 && r.mayNeedForce {
 			// A node whose list of directories was never published, or is obsolete, has no majority to follow.
 			r.logCommand("publish --force", r.root, r.root.publishManifest(true))
 			r.logCommand("the gateway's --manifest", r.root, r.gateway.store.Update(r.root.readSigned()))

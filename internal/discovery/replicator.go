@@ -105,9 +105,15 @@ func (r *Replicator) pollDirectory(ctx context.Context, entry identity.Directory
 	}
 	manifest := r.store.Get()
 	own := manifest.GetVersion()
-	if r.hasMajority(manifest, func(other identity.Version) bool { return other.Epoch == own.Epoch && manifest.DescendsFrom(other) }) {
-		r.store.SettleVersion(own)
+	ownCount := 0
+	if manifest.FindDirectoryIndex(identity.GetPublicKey(r.key)) >= 0 {
+		ownCount = 1
 	}
+	r.store.RecordAgreement(own, identity.Agreement{
+		IsPublished:    2*(ownCount+r.countDirectories(manifest, func(other identity.Version) bool { return other == own })) > len(manifest.Directories),
+		HasKeyMajority: r.hasMajority(manifest, func(other identity.Version) bool { return other.Epoch == own.Epoch && manifest.DescendsFrom(other) }),
+		IsUnanimous:    ownCount+r.countDirectories(manifest, manifest.DescendsFrom) == len(manifest.Directories),
+	})
 	if r.hasMajority(manifest, manifest.DescendsFrom) {
 		r.confirm()
 	}

@@ -8,24 +8,54 @@ import (
 	"reflect"
 )
 
-// nodePolicy decides which manifest a gateway or directory uses, so that no fork ends a revocation.
-// A directory refuses a policy that lacks one of its revocations, and `lirra network pull` finds them there.
+// nodePolicy decides which manifest a gateway or directory uses, so that no fork ends a published revocation.
+// A directory refuses a policy that lacks one, and `lirra network pull` finds it there.
 // A gateway follows the directories, and also enforces the revocations of the other side of the fork.
-// Only a decided key rotation discards revocations, because the replaced key may have signed anything.
+// Only a decided key rotation discards published revocations, because the replaced key may have signed anything.
 type nodePolicy struct {
 	key ed25519.PublicKey
 	// accepted is the manifest in use, as it was signed.
 	accepted storedManifest
 	// complete is the last accepted manifest that had a policy, and written the one in the node's file.
 	complete, written *Manifest
-	// retained holds the enforced revocations that complete lacks, by the epoch of their policy.
-	retained map[uint32]RevocationList
+	// published is the last one that the node has seen at more than half of the directories, or else the one that it started with.
+	published *Manifest
+	// earlierPublished, unless zero, is the last version that the node saw published before it stored published and restarted.
+	earlierPublished Version
+	// retained holds the published revocations that complete lacks, and provisional those of forks that a directory may still hold.
+	retained, provisional revocationsByEpoch
 	// refusedMajority is the policy of more than half of the directories while this node refuses it, or nil.
 	refusedMajority *Policy
 }
 
 func newNodePolicy(key ed25519.PublicKey, stored storedManifest) *nodePolicy {
-	return &nodePolicy{key: key, accepted: stored, complete: stored.manifest, written: stored.manifest, retained: map[uint32]RevocationList{}}
+	return &nodePolicy{
+		key: key, accepted: stored, complete: stored.manifest, written: stored.manifest, published: stored.manifest,
+		retained: revocationsByEpoch{}, provisional: revocationsByEpoch{},
+	}
+}
+
+// revocationsByEpoch groups revocations by the epoch of their policy. It has no empty list.
+type revocationsByEpoch map[uint32]RevocationList
+
+// addMissing adds the revocations of source, and removes those that current has.
+func (r revocationsByEpoch) addMissing(source, current *Manifest) {
+	added, present := source.ListRevocations(), current.ListRevocations()
+	added.Add(r[source.getEpoch()]...)
+	r[source.getEpoch()] = added
+	for epoch, revocations := range r {
+		if r[epoch] = revocations.Subtract(present); len(r[epoch]) == 0 {
+			delete(r, epoch)
+		}
+	}
+}
+
+// Agreement describes the directories' last answers in relation to a node's own version.
+type Agreement struct {
+	// IsPublished means that more than half hold that version, and HasKeyMajority that they hold it or predecessors with its keys.
+	IsPublished, HasKeyMajority bool
+	// IsUnanimous means that all hold it or predecessors.
+	IsUnanimous bool
 }
 
 // errUnchanged reports a valid update that has no effect.
@@ -35,6 +65,11 @@ func (n *nodePolicy) isDirectory() bool { return n.complete.FindDirectoryIndex(n
 
 func (n *nodePolicy) isPredecessor(other *Manifest) bool {
 	return other.GetVersion() != n.complete.GetVersion() && n.complete.Succeeds(other)
+}
+
+// hasLostRaceTo reports whether the node started with a manifest that it never saw published, and decided has all that it did see.
+func (n *nodePolicy) hasLostRaceTo(decided *Manifest) bool {
+	return n.earlierPublished.Hash != 0 && decided.DescendsFrom(n.earlierPublished)
 }
 
 // checkPublicUpdate fails unless next, which has no policy, may replace the accepted manifest.
@@ -64,8 +99,10 @@ func (n *nodePolicy) checkUpdate(next *Manifest, isDecided bool) error {
 		isAcceptable = false // Format 1 has no hash.
 	case next.getEpoch() < current.getEpoch() || n.isPredecessor(next):
 		return current.describeRefusal(ErrOutdatedManifest, next)
+	case n.isDirectory() && isDecided:
+		isAcceptable = next.getEpoch() > n.published.getEpoch() || next.HasRevocationsOf(n.published) || n.hasLostRaceTo(next)
 	case n.isDirectory():
-		isAcceptable = isAcceptable && (isDecided && next.getEpoch() > n.complete.getEpoch() || next.HasRevocationsOf(n.complete))
+		isAcceptable = isAcceptable && next.HasRevocationsOf(n.complete)
 	case next.RootChain.Len() > max(current.RootChain.Len(), 1):
 		isAcceptable = true // The replaced root key may have listed a majority of its own.
 	}
@@ -81,9 +118,12 @@ func (n *nodePolicy) acceptUpdate(next storedManifest, isDecided bool) {
 	}
 	previous := n.complete
 	n.complete, n.refusedMajority = next.manifest, nil
-	if n.retainRevocations(previous); isDecided {
-		n.settleEpoch(n.complete.getEpoch())
+	if isDecided && n.hasLostRaceTo(n.complete) {
+		n.published = n.complete
 	}
+	n.retained.addMissing(n.published, n.complete)
+	n.provisional.addMissing(previous, n.complete)
+	n.recordAgreement(Agreement{IsPublished: isDecided, HasKeyMajority: isDecided})
 }
 
 // recordRefusal reports whether the refused manifest changes what the node enforces.
@@ -93,28 +133,26 @@ func (n *nodePolicy) recordRefusal(refused *Manifest, cause error, isDecided boo
 	} else if n.isDirectory() || !errors.Is(cause, ErrConflict) {
 		return false
 	}
-	n.retainRevocations(refused)
+	n.provisional.addMissing(refused, n.complete)
 	return true
 }
 
-// retainRevocations adds the revocations of other to retained, and removes those that complete has.
-func (n *nodePolicy) retainRevocations(other *Manifest) {
-	added, present := other.ListRevocations(), n.complete.ListRevocations()
-	added.Add(n.retained[other.getEpoch()]...)
-	n.retained[other.getEpoch()] = added
-	for epoch, revocations := range n.retained {
-		if n.retained[epoch] = revocations.Subtract(present); len(n.retained[epoch]) == 0 {
-			delete(n.retained, epoch)
-		}
+// recordAgreement reports whether agreement, which is that with complete, changes what the node enforces.
+func (n *nodePolicy) recordAgreement(agreement Agreement) bool {
+	listCount, refusedMajority := len(n.retained)+len(n.provisional), n.refusedMajority
+	if agreement.IsPublished {
+		n.published, n.earlierPublished = n.complete, Version{}
 	}
-}
-
-// settleEpoch discards what the keys before epoch have signed, and reports whether there was any.
-func (n *nodePolicy) settleEpoch(epoch uint32) bool {
-	epochCount, refusedMajority := len(n.retained), n.refusedMajority
-	maps.DeleteFunc(n.retained, func(other uint32, _ RevocationList) bool { return other < epoch })
-	n.refusedMajority = nil
-	return len(n.retained) < epochCount || refusedMajority != nil
+	if agreement.HasKeyMajority {
+		isReplaced := func(epoch uint32, _ RevocationList) bool { return epoch < n.complete.getEpoch() }
+		maps.DeleteFunc(n.retained, isReplaced)
+		maps.DeleteFunc(n.provisional, isReplaced)
+		n.refusedMajority = nil
+	}
+	if agreement.IsUnanimous {
+		clear(n.provisional)
+	}
+	return len(n.retained)+len(n.provisional) < listCount || n.refusedMajority != refusedMajority
 }
 
 // takeWrite returns the new content of the node's file, or nil. The file may be the last signed copy of a retained revocation.
@@ -134,15 +172,17 @@ func (n *nodePolicy) buildEnforced(path string) storedManifest {
 	*policy, enforced.manifest.RevokedUsers = n.complete.Policy, n.complete.RevokedUsers
 	// A manifest without its policy may be a fork, which must not delete the flow log.
 	enforced.manifest.FlowLogRetention = n.complete.FlowLogRetention
-	for _, revocations := range n.retained {
-		policy.Revocations.Add(revocations...)
+	for _, lists := range []revocationsByEpoch{n.retained, n.provisional} {
+		for _, revocations := range lists {
+			policy.Revocations.Add(revocations...)
+		}
 	}
 	if n.refusedMajority != nil {
 		policy.Restrictions = n.refusedMajority.Restrictions
 	}
 	if n.written != n.complete {
 		enforced.forkError = fmt.Errorf("the directories' policy lacks revocations of %s: run `lirra network pull --manifest` with a copy of that file, then `pull` and `publish`", path)
-	} else if len(n.retained) > 0 || n.refusedMajority != nil {
+	} else if len(n.retained)+len(n.provisional) > 0 || n.refusedMajority != nil {
 		enforced.forkError = errors.New("the nodes hold conflicting policies: run `lirra network pull` and `publish`")
 	}
 	return enforced

@@ -55,7 +55,9 @@ func (l RevocationList) Subtract(other RevocationList) (missing RevocationList) 
 	now := NewTimestamp(time.Now())
 	for _, r := range l {
 		found := other.Find(r.User)
-		isCovered := found.IssuedBefore >= r.IssuedBefore && (found.ExpiryTime == 0 || r.ExpiryTime != 0 && found.ExpiryTime >= r.ExpiryTime)
+		// Only users of format 1 have maxTimestamp, and any time revokes their certificates.
+		isAsLate := found.IssuedBefore >= r.IssuedBefore || r.IssuedBefore == maxTimestamp && found.IssuedBefore > 0
+		isCovered := isAsLate && (found.ExpiryTime == 0 || r.ExpiryTime != 0 && found.ExpiryTime >= r.ExpiryTime)
 		if !isCovered && (r.ExpiryTime == 0 || r.ExpiryTime > now) {
 			missing = append(missing, r)
 		}

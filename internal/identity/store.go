@@ -24,6 +24,8 @@ const (
 	PolicyKeyFileName = "policy.key"
 	// IssuerKeyFileName is the name of a key that signs invitations.
 	IssuerKeyFileName = "issuer.key"
+	// NodeKeyFileName is the name of the key of a gateway or directory.
+	NodeKeyFileName = "node.key"
 )
 
 type storedManifest struct {
@@ -46,7 +48,8 @@ type ManifestStore struct {
 	network   Network
 	callbacks []func(*Manifest)
 	// node is nil on senders and relays.
-	node *nodePolicy
+	node          *nodePolicy
+	publishedFile publishedFile
 }
 
 func newManifestStore(network Network, manifest *Manifest) *ManifestStore {
@@ -65,13 +68,18 @@ func (n Network) OpenStore(path string) (*ManifestStore, error) {
 	if err := store.loadFile(path); err != nil {
 		return nil, fmt.Errorf("stored manifest %s: %w", path, err)
 	}
-	if directory := filepath.Dir(path); HasAnyFile(directory, OperatorLockFileName) && HasAnyFile(directory, RootKeyFileName, PolicyKeyFileName, IssuerKeyFileName) {
+	if isOperatorDirectory(filepath.Dir(path)) {
 		// The file may hold unpublished revocations.
 		store.writeError = fmt.Errorf("%s belongs to `lirra network`, so this node does not update it: give the node its own state directory", path)
 	} else {
 		store.path = path
 	}
 	return store, nil
+}
+
+// isOperatorDirectory ignores the lock file that a misdirected `lirra network` command leaves beside a node's key.
+func isOperatorDirectory(directory string) bool {
+	return HasAnyFile(directory, OperatorLockFileName) && (!HasAnyFile(directory, NodeKeyFileName) || HasAnyFile(directory, RootKeyFileName, PolicyKeyFileName, IssuerKeyFileName))
 }
 
 func (s *ManifestStore) loadFile(path string) error {
@@ -110,6 +118,15 @@ func (s *ManifestStore) SetNodeKey(key ed25519.PublicKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.node = newNodePolicy(key, *s.current.Load())
+	if s.publishedFile.loadVersion(s.path); s.Get() != nil && s.publishedFile.version != s.Get().GetVersion() {
+		s.node.earlierPublished = s.publishedFile.version
+	}
+}
+
+// Flush waits until the latest content is durable, or its write has failed.
+func (s *ManifestStore) Flush() error {
+	_ = s.publishedFile.Flush() // The node works without that file.
+	return s.backgroundFile.Flush()
 }
 
 // GetForkError describes a fork that the operator must end, or returns nil.
@@ -221,13 +238,18 @@ func (s *ManifestStore) updateNode(update storedManifest, isDecided bool, refusa
 	return refusal
 }
 
-// SettleVersion records that more than half of the directories hold version, or predecessors with its keys.
-// It has no effect unless version is the current one.
-func (s *ManifestStore) SettleVersion(version Version) {
+// RecordAgreement applies the directories' agreement with version. It has no effect unless that is the current one.
+func (s *ManifestStore) RecordAgreement(version Version, agreement Agreement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.node != nil && s.Get().GetVersion() == version && s.node.settleEpoch(version.Epoch) {
+	if s.node == nil || s.Get().GetVersion() != version || !s.Get().HasPolicy() {
+		return
+	}
+	if s.node.recordAgreement(agreement) {
 		s.applyNodePolicy()
+	}
+	if agreement.IsPublished && s.node.written == s.node.published {
+		s.publishedFile.storeVersion(version)
 	}
 }
 

@@ -22,6 +22,8 @@ type changeLog struct {
 	FormatVersion int `json:"format_version"`
 	// Pulled holds the revocations that Import has added.
 	Pulled identity.RevocationList `json:"pulled_revocations,omitempty"`
+	// Superseded holds the state directory's own revocations that one of Pulled has widened.
+	Superseded identity.RevocationList `json:"superseded_revocations,omitempty"`
 	// Signed holds the revocations and rotations that were signed here, and that Import has not seen published.
 	Signed []signedChange `json:"signed_changes,omitempty"`
 }
@@ -30,6 +32,11 @@ type signedChange struct {
 	Version     identity.Version        `json:"version"`
 	Revocations identity.RevocationList `json:"revocations,omitempty"`
 	IsRotation  bool                    `json:"rotation,omitempty"`
+}
+
+// removePulled removes those of revocations that have the date of a pulled one.
+func (l changeLog) removePulled(revocations identity.RevocationList) identity.RevocationList {
+	return slices.DeleteFunc(revocations, func(r identity.Revocation) bool { return l.Pulled.Find(r.User).IssuedBefore == r.IssuedBefore })
 }
 
 func (n *Network) loadChangeLog() (log changeLog, _ error) {
@@ -62,7 +69,7 @@ func (n *Network) storeChangeLog(log changeLog) error {
 func (n *Network) recordChange(parent, next *identity.Manifest) error {
 	log, err := n.loadChangeLog()
 	change := signedChange{
-		Version: next.GetVersion(), Revocations: next.ListRevocations().Subtract(parent.ListRevocations()).Subtract(log.Pulled),
+		Version: next.GetVersion(), Revocations: log.removePulled(next.ListRevocations().Subtract(parent.ListRevocations())),
 		IsRotation: next.GetVersion().Epoch > parent.GetVersion().Epoch,
 	}
 	if err != nil || len(change.Revocations) == 0 && !change.IsRotation {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"lirra.example/lirra/internal/identity"
 )
@@ -76,10 +77,12 @@ func (n *Network) verifyImports(contents [][]byte) (received []signedManifest, _
 }
 
 // selectBase takes the first of received, or the local manifest if that has its changes. With isUndecided
-// it first sorts received by descending revision, because a node refuses a lower one than its own.
+// it first sorts received by descending revision, because a node refuses a lower one than its own, and then by serial.
 func (n *Network) selectBase(received []signedManifest, isUndecided bool) merge {
 	if isUndecided {
-		slices.SortStableFunc(received, func(a, b signedManifest) int { return cmp.Compare(b.manifest.GetRevision(), a.manifest.GetRevision()) })
+		slices.SortStableFunc(received, func(a, b signedManifest) int {
+			return cmp.Or(cmp.Compare(b.manifest.GetRevision(), a.manifest.GetRevision()), cmp.Compare(b.manifest.GetLatestSerial(), a.manifest.GetLatestSerial()))
+		})
 	}
 	base := received[0]
 	if n.manifest.HasChangesOf(base.manifest) {
@@ -102,6 +105,7 @@ func (n *Network) recordImports(received []signedManifest) (changeLog, error) {
 	known, addedCount, changeCount := n.manifest.ListRevocations(), 0, len(log.Signed)
 	for _, imported := range received {
 		added := imported.manifest.ListRevocations().Subtract(known)
+		log.Superseded.Add(log.removePulled(slices.DeleteFunc(slices.Clone(known), func(r identity.Revocation) bool { return added.Find(r.User).IssuedBefore == 0 }))...)
 		log.Pulled.Add(added...)
 		addedCount += len(added)
 	}
@@ -121,14 +125,14 @@ func (n *Network) addOwnChanges(m *merge, log changeLog) {
 	localEpoch, baseEpoch := local.GetVersion().Epoch, base.GetVersion().Epoch
 	own, published := local.ListRevocations(), base.ListRevocations()
 	if baseEpoch > localEpoch {
-		own = own.Subtract(log.Pulled) // `publish --force` has discarded them.
+		own = append(log.removePulled(own), log.Superseded...) // `publish --force` has discarded the pulled ones.
 	}
 	// Two rotations from one backup have equal epochs, as have two conversions of format 1.
 	m.repeatsRotation = localEpoch > baseEpoch || localEpoch == baseEpoch && !bytes.Equal(local.PolicyKey, base.PolicyKey) && n.hasKeys(rootRole, policyRole)
 	for _, change := range log.Signed {
 		m.repeatsRotation = m.repeatsRotation || change.IsRotation && change.Version.Epoch == localEpoch && !bytes.Equal(local.PolicyKey, base.PolicyKey)
 		for _, revocation := range change.Revocations {
-			own = append(own, widenRevocation(revocation, published.Find(revocation.User)))
+			own = append(own, widenRevocation(revocation, published.Find(revocation.User), time.Now()))
 		}
 	}
 	m.ownRevocations = own.Subtract(published)

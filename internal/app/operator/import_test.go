@@ -83,6 +83,42 @@ func TestOnlyAnUnpublishedRevocationCoversAPostdatedInvitation(t *testing.T) {
 	}
 }
 
+func TestImportOfALaterReissueKeepsThatInvitation(t *testing.T) {
+	network := createNetwork(t)
+	other := openCopy(t, network.directory)
+	requireSuccess(t, other.AddGateway(generateNode(t, "gateway", 2)))
+	network.inviteUser("alice", InviteOptions{Reissues: true})
+	restored := openCopy(t, network.directory)
+	network.importDiverged(t, other)
+	current := network.inviteUser("alice", InviteOptions{Reissues: true})
+	restored.importDiverged(t, network)
+	restored.expectResults(t, time.Now(), nil, current)
+}
+
+func TestForcedRotationRestoresAnOwnRevocationThatALeakedKeyWidened(t *testing.T) {
+	root := createNetwork(t)
+	daily := openCopy(t, root.directory)
+	previous, current := daily.inviteUser("alice", InviteOptions{}), daily.inviteUser("alice", InviteOptions{Reissues: true})
+	leaked := openCopy(t, daily.directory)
+	requireSuccess(t, errors.Join(leaked.revokeNames("alice"), root.RotatePolicyKey()))
+	identitytest.RequireValue(daily.Import(leaked.signed))
+	requireSuccess(t, os.Rename(root.getPath(PolicyKeyFileName), daily.getPath(PolicyKeyFileName)))
+	daily.importDiverged(t, root)
+	daily.expectResults(t, time.Now(), identity.ErrRevokedCertificate, previous)
+	daily.expectResults(t, time.Now(), nil, current)
+}
+
+func TestUndecidedImportContinuesTheLongestFork(t *testing.T) {
+	network := createNetwork(t)
+	stale := openCopy(t, network.directory)
+	for port, signer := range []*Network{stale, network, network, network} {
+		requireSuccess(t, signer.EditRestrictions(identity.Restrictions{DeniedPorts: []uint16{uint16(port)}}, false))
+	}
+	if longest := network.manifest; identitytest.RequireValue(network.Import(nil, stale.signed, network.signed)) || !network.manifest.Extends(longest) {
+		t.Errorf("the result has serial %d, expected a successor of serial %d", network.manifest.GetLatestSerial(), longest.GetLatestSerial())
+	}
+}
+
 func TestReissueRevokesInvitationsThatABackupLacks(t *testing.T) {
 	network := createNetwork(t)
 	network.inviteUser("renewed", InviteOptions{ExpiryTime: time.Now().Add(-time.Second)})

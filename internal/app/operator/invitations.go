@@ -143,10 +143,11 @@ func (n *Network) listUnrecorded(records, valid []User, derivedIDs ...wire.UserI
 	return unrecorded
 }
 
-// widenRevocation returns own, which was signed without knowledge of published, so that it also covers an invitation
-// that follows published. That can be the earlier revocation although its date is later: see maxClockSkew.
-func widenRevocation(own, published identity.Revocation) identity.Revocation {
-	if lead := published.IssuedBefore.Time().Sub(own.IssuedBefore.Time()); lead > 0 && lead <= 2*maxClockSkew {
+// widenRevocation returns own so that it also covers an invitation that follows published, if that was signed
+// earlier and postdated by maxClockSkew. Only a date after now shows that a revocation is postdated.
+func widenRevocation(own, published identity.Revocation, now time.Time) identity.Revocation {
+	ownTime, publishedTime := own.IssuedBefore.Time(), published.IssuedBefore.Time()
+	if limit := now.Add(time.Minute); ownTime.Before(limit) && publishedTime.After(limit) && publishedTime.Sub(ownTime) <= maxClockSkew {
 		own.IssuedBefore, own.ExpiryTime = published.IssuedBefore.GetSuccessor(), 0
 	}
 	return own

@@ -83,3 +83,13 @@ func TestUncommittedRootRotationLeavesNoCopyOfTheSuccessor(t *testing.T) {
 		t.Error("the copies of a killed rotation remain after the next command")
 	}
 }
+
+func TestDirectoryAcceptsAConvertedRevocationThatWasRepeatedAfterItsOverflow(t *testing.T) {
+	network := identitytest.NewNetwork(1)
+	store := network.NewStore(1)
+	requireSuccess(t, store.Update(network.SignManifest(2, 7)))
+	store.SetNodeKey(network.Manifest.Directories[0].SigningKey)
+	requireSuccess(t, store.Update(network.SignChange(store.GetSigned(), func(manifest *identity.Manifest) {
+		manifest.Policy.Revocations[0].IssuedBefore = identity.NewTimestamp(time.Now())
+	})))
+}
