@@ -1,9 +1,9 @@
 package netio
 
-import "net"
+import "syscall"
 
 // HasUnacknowledgedBytes reports whether the peer is known to lack bytes that were written to conn.
-func HasUnacknowledgedBytes(conn *net.TCPConn) bool {
+func HasUnacknowledgedBytes(conn syscall.Conn) bool {
 	var byteCount int
 	if rawConn, err := conn.SyscallConn(); err == nil {
 		_ = rawConn.Control(func(fd uintptr) { byteCount, _ = getKernelSendQueueBytes(fd, false) })

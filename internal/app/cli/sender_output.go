@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"context"
 	"os"
 	"runtime"
+	"time"
 
 	"lirra.example/lirra/internal/netio"
 )
@@ -12,11 +14,13 @@ import (
 type connectOutput struct {
 	*os.File
 	errorOutput *os.File
+	// interrupted ends the wait in Close.
+	interrupted <-chan struct{}
 }
 
 // newConnectOutput makes every end of a TCP socket other than Close a reset.
-func newConnectOutput(output, errorOutput *os.File) connectOutput {
-	o := connectOutput{output, errorOutput}
+func newConnectOutput(ctx context.Context, output, errorOutput *os.File) connectOutput {
+	o := connectOutput{output, errorOutput, ctx.Done()}
 	o.controlDescriptor(func(fd uintptr) { netio.SetResetOnClose(fd, true) })
 	return o
 }
@@ -27,11 +31,27 @@ func (o connectOutput) controlDescriptor(control func(fd uintptr)) {
 	}
 }
 
+// waitUntilAcknowledged keeps a TCP socket open for a slow reader, because the kernel resets a closed one after some minutes.
+func (o connectOutput) waitUntilAcknowledged() {
+	for delay := time.Millisecond; ; delay = min(2*delay, time.Second) {
+		var isConnected bool
+		if o.controlDescriptor(func(fd uintptr) { isConnected = hasIPPeer(fd) }); !isConnected || !netio.HasUnacknowledgedBytes(o.File) {
+			return
+		}
+		select {
+		case <-o.interrupted:
+			return
+		case <-time.After(delay):
+		}
+	}
+}
+
 func (o connectOutput) Close() error {
 	o.controlDescriptor(func(fd uintptr) {
 		netio.SetResetOnClose(fd, false)
 		shutDownWriting(fd)
 	})
+	o.waitUntilAcknowledged()
 	// On Windows, os.SameFile cannot tell two pipes apart.
 	info, err := o.Stat()
 	if errorInfo, _ := o.errorOutput.Stat(); err == nil && runtime.GOOS != "windows" && info.Mode()&os.ModeNamedPipe != 0 && os.SameFile(info, errorInfo) {

@@ -21,7 +21,7 @@ func TestConnectOutputEndsWhileAnotherStreamSharesIt(t *testing.T) {
 	for name, fds := range map[string][2]int{"socket": sockets, "pipe": pipe} {
 		clienttest.RequireValue(0, syscall.SetNonblock(fds[0], true))
 		reader, duplicate := os.NewFile(uintptr(fds[0]), name), os.NewFile(uintptr(clienttest.RequireValue(syscall.Dup(fds[1]))), name)
-		clienttest.RequireValue(0, newConnectOutput(os.NewFile(uintptr(fds[1]), name), duplicate).Close())
+		clienttest.RequireValue(0, newConnectOutput(t.Context(), os.NewFile(uintptr(fds[1]), name), duplicate).Close())
 		clienttest.RequireValue(0, reader.SetReadDeadline(time.Now().Add(clienttest.Timeout)))
 		if _, err := io.ReadAll(reader); err != nil {
 			t.Errorf("the reader of the %s got %v, expected EOF", name, err)
@@ -38,7 +38,7 @@ func TestConnectOutputResetsATCPSocketUnlessItIsClosed(t *testing.T) {
 			readErrors <- err
 		})
 		conn := clienttest.RequireValue(net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(address)))
-		output := newConnectOutput(clienttest.RequireValue(conn.File()), os.Stderr)
+		output := newConnectOutput(t.Context(), clienttest.RequireValue(conn.File()), os.Stderr)
 		if isComplete {
 			clienttest.RequireValue(0, output.Close())
 		}
@@ -46,5 +46,30 @@ func TestConnectOutputResetsATCPSocketUnlessItIsClosed(t *testing.T) {
 		if err := <-readErrors; !errors.Is(err, expected) {
 			t.Errorf("the reader got %v, expected %v", err, expected)
 		}
+	}
+}
+
+func TestConnectOutputStaysOpenUntilItIsAcknowledgedOrReset(t *testing.T) {
+	for _, isRead := range []bool{true, false} {
+		resumed, closed := make(chan struct{}), make(chan error, 1)
+		address := clienttest.StartOrigin(t, func(conn *net.TCPConn) {
+			if <-resumed; isRead {
+				_, _ = io.Copy(io.Discard, conn)
+				<-t.Context().Done()
+			}
+		})
+		conn := clienttest.RequireValue(net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(address)))
+		for writtenBytes := 0; writtenBytes == 0; {
+			_ = conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
+			writtenBytes, _ = conn.Write(make([]byte, 64<<20))
+		}
+		output := newConnectOutput(t.Context(), clienttest.RequireValue(conn.File()), os.Stderr)
+		_ = conn.Close()
+		go func() { closed <- output.Close() }()
+		if time.Sleep(100 * time.Millisecond); len(closed) > 0 {
+			t.Error("Close returned with unacknowledged bytes")
+		}
+		close(resumed)
+		clienttest.WaitUntil(t, func() bool { return len(closed) > 0 })
 	}
 }

@@ -30,8 +30,13 @@ type Association struct {
 	// mutex guards the fields below it.
 	mutex sync.Mutex
 	flows map[string]*datagramFlow
-	// sourceRegions extends the route of a name to the address that has answered for it, unless that has its own.
-	sourceRegions *lru.Cache[string, string]
+	// sourceRegions extends the route of a name to the address and port that have answered for it, unless that has its own.
+	sourceRegions *lru.Cache[frameSource, string]
+}
+
+type frameSource struct {
+	host string
+	port uint16
 }
 
 // Associate returns an association once the flow for firstHost, which may be empty, is open. handleFrame
@@ -44,7 +49,7 @@ func (o *Opener) Associate(ctx context.Context, firstHost string, handleFrame fu
 	region := o.FindRegion(firstHost)
 	a := &Association{
 		opener: o, handleFrame: handleFrame, flows: map[string]*datagramFlow{region: {conn: conn}},
-		sourceRegions: lru.New[string, string](maxRoutedSourceCount),
+		sourceRegions: lru.New[frameSource, string](maxRoutedSourceCount),
 	}
 	a.lifetime, a.cancel = context.WithCancel(context.Background())
 	a.receivers.Go(func() {
@@ -59,19 +64,19 @@ func (a *Association) Done() <-chan struct{} { return a.lifetime.Done() }
 
 // WriteFrame sends one datagram, or returns why it was dropped.
 func (a *Association) WriteFrame(frame udpframe.Frame) error {
-	flow := a.findOrOpenFlow(frame.Host)
+	flow := a.findOrOpenFlow(frame.Host, frame.Port)
 	if flow == nil {
 		return net.ErrClosed
 	}
 	return flow.writeFrame(frame)
 }
 
-func (a *Association) findOrOpenFlow(host string) *datagramFlow {
+func (a *Association) findOrOpenFlow(host string, port uint16) *datagramFlow {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	region := a.opener.FindRegion(host)
 	if region == "" {
-		region, _ = a.sourceRegions.Get(host)
+		region, _ = a.sourceRegions.Get(frameSource{host, port})
 	}
 	if a.flows[region] == nil && a.lifetime.Err() == nil {
 		flow := &datagramFlow{conn: a.opener.startConn(wire.Target{Network: wire.NetworkUDP, Host: host}, region, nil, false), isOpening: true}
@@ -92,16 +97,16 @@ func (a *Association) receiveFrames(region string, conn *Conn) {
 		if err != nil {
 			return
 		}
-		a.recordSource(frame.Host, region)
+		a.recordSource(frameSource{frame.Host, frame.Port}, region)
 		a.handleFrame(frame)
 	}
 }
 
-func (a *Association) recordSource(host, region string) {
+func (a *Association) recordSource(source frameSource, region string) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if _, found := a.sourceRegions.Get(host); !found && region != "" {
-		a.sourceRegions.Put(host, region)
+	if _, found := a.sourceRegions.Get(source); !found && region != "" {
+		a.sourceRegions.Put(source, region)
 	}
 }
 

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net"
+	"net/netip"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,12 +14,12 @@ import (
 	"lirra.example/lirra/internal/wire/udpframe"
 )
 
-// startRoutedAssociation routes the origin's address, but not its name, to the region eu.
-func startRoutedAssociation(t *testing.T, gatewayRegion string, handleFrame func(udpframe.Frame)) (*client.Client, *net.UDPConn, func(host, text string)) {
+// startRoutedAssociation routes routedHost to the region eu.
+func startRoutedAssociation(t *testing.T, gatewayRegion, routedHost string, handleFrame func(udpframe.Frame)) (*client.Client, *net.UDPConn, func(origin *net.UDPConn, host, text string)) {
 	invitation, changeManifest := clienttest.StartChangeableNetwork(t)
 	changeManifest(func(manifest *identity.Manifest) { manifest.Gateways[0].Region = gatewayRegion })
 	user := clienttest.RequireValue(client.Start(t.Context(), client.Config{
-		Invitation: invitation, ListenAddress: clienttest.LoopbackAddress, Routes: []sender.Route{{Domain: "127.0.0.1", Region: "eu"}},
+		Invitation: invitation, ListenAddress: clienttest.LoopbackAddress, Routes: []sender.Route{{Domain: routedHost, Region: "eu"}},
 	}))
 	association := clienttest.RequireValue(user.Associate(t.Context(), "", handleFrame))
 	origin := clienttest.RequireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(clienttest.LoopbackAddress)))
@@ -26,7 +27,7 @@ func startRoutedAssociation(t *testing.T, gatewayRegion string, handleFrame func
 		association.Close()
 		_, _ = user.Close(), origin.Close()
 	})
-	return user, origin, func(host, text string) {
+	return user, origin, func(origin *net.UDPConn, host, text string) {
 		_ = association.WriteFrame(udpframe.Frame{Host: host, Port: uint16(origin.LocalAddr().(*net.UDPAddr).Port), Payload: []byte(text)})
 	}
 }
@@ -46,14 +47,14 @@ func echoDatagram(origin *net.UDPConn) string {
 func TestRouteAppliesToAnAddressThatHasAnsweredElsewhere(t *testing.T) {
 	t.Parallel()
 	var hasAnswer atomic.Bool
-	user, origin, sendText := startRoutedAssociation(t, "us", func(udpframe.Frame) { hasAnswer.Store(true) })
+	user, origin, sendText := startRoutedAssociation(t, "us", "127.0.0.1", func(udpframe.Frame) { hasAnswer.Store(true) })
 	clienttest.WaitUntil(t, func() bool {
-		sendText(clienttest.OriginName, "unrouted")
+		sendText(origin, clienttest.OriginName, "unrouted")
 		echoDatagram(origin)
 		return hasAnswer.Load()
 	})
 	clienttest.WaitUntil(t, func() bool {
-		if sendText("127.0.0.1", "routed"); echoDatagram(origin) == "routed" {
+		if sendText(origin, "127.0.0.1", "routed"); echoDatagram(origin) == "routed" {
 			t.Fatal("a datagram for the region eu left in us")
 		}
 		return user.GetStatus().Counters.Transport.RefusedFlows > 0
@@ -62,17 +63,45 @@ func TestRouteAppliesToAnAddressThatHasAnsweredElsewhere(t *testing.T) {
 
 func TestDatagramsExpireWhileTheirFlowOpens(t *testing.T) {
 	t.Parallel()
-	user, origin, sendText := startRoutedAssociation(t, "eu", func(udpframe.Frame) {})
+	user, origin, sendText := startRoutedAssociation(t, "eu", "127.0.0.1", func(udpframe.Frame) {})
 	user.RunWhilePaused(func() {
-		sendText("127.0.0.1", "expired")
+		sendText(origin, "127.0.0.1", "expired")
 		time.Sleep(client.MaxDatagramWait + 50*time.Millisecond)
 	})
 	clienttest.WaitUntil(t, func() bool {
-		sendText("127.0.0.1", "fresh")
+		sendText(origin, "127.0.0.1", "fresh")
 		text := echoDatagram(origin)
 		if text == "expired" {
 			t.Fatal("the origin received the expired datagram")
 		}
 		return text == "fresh"
 	})
+}
+
+func TestRouteOfANameDoesNotMoveAnotherPortOfItsAddress(t *testing.T) {
+	t.Parallel()
+	var hasAnswer atomic.Bool
+	_, routed, sendText := startRoutedAssociation(t, "eu", clienttest.OriginName, func(udpframe.Frame) { hasAnswer.Store(true) })
+	unrouted := clienttest.RequireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(clienttest.LoopbackAddress)))
+	defer unrouted.Close()
+	findSource := func() (source netip.AddrPort) {
+		text, buffer := time.Now().String(), make([]byte, 100)
+		clienttest.WaitUntil(t, func() bool {
+			sendText(unrouted, "127.0.0.1", text)
+			_ = unrouted.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+			var size int
+			size, source, _ = unrouted.ReadFromUDPAddrPort(buffer)
+			return string(buffer[:size]) == text
+		})
+		return source
+	}
+	expected := findSource()
+	clienttest.WaitUntil(t, func() bool {
+		sendText(routed, clienttest.OriginName, "routed")
+		echoDatagram(routed)
+		return hasAnswer.Load()
+	})
+	if source := findSource(); source != expected {
+		t.Errorf("the source is %v, expected %v", source, expected)
+	}
 }

@@ -14,9 +14,14 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-const idleCloseDelay = time.Second
+const (
+	idleCloseDelay = time.Second
+	// maxDiscardedResponseSize ends the flow of an origin that keeps writing instead of reading, as the transport does for a socket.
+	maxDiscardedResponseSize = 32 << 20
+)
 
 var (
+	errDiscardLimit     = errors.New("the origin sent more than maxDiscardedResponseSize to an application that has gone")
 	errUnsolicited      = errors.New("the origin sent bytes that belong to no response")
 	errIrregularFraming = errors.New("the application may have found another end of the response")
 )
@@ -31,7 +36,9 @@ func (u *upstream) runCopier() {
 			_ = u.application.CloseWrite()
 		}
 	case errors.Is(u.copyError, errUnsolicited) && u.isOrphaned():
-		_, _ = io.Copy(io.Discard, u.stream)
+		if _, err := io.Copy(responseWriter{upstream: u, discardsAll: true}, u.stream); errors.Is(err, errDiscardLimit) {
+			u.abort()
+		}
 	case errors.Is(u.copyError, errUnsolicited):
 		u.hasUnsolicitedBytes.Store(true)
 		u.resetAfterResponses()
@@ -125,8 +132,8 @@ func (u *upstream) copyResponse(reader *bufio.Reader, exchange *exchange) error 
 
 // responseWriter passes the responses to one request to the application.
 type responseWriter struct {
-	upstream    *upstream
-	isIrregular bool
+	upstream                 *upstream
+	isIrregular, discardsAll bool
 }
 
 // Write discards data once an application that closed normally has gone, so that the origin continues to read its bytes.
@@ -135,10 +142,12 @@ func (w responseWriter) Write(data []byte) (int, error) {
 	if w.isIrregular && u.isDetaching.Load() {
 		return 0, errIrregularFraming
 	}
-	if !isClosed(u.abandoned) {
-		if _, err := u.application.Write(data); err != nil {
-			u.checkApplication()
+	if w.discardsAll || isClosed(u.abandoned) {
+		if u.discardedBytes += len(data); u.discardedBytes > maxDiscardedResponseSize {
+			return 0, errDiscardLimit
 		}
+	} else if _, err := u.application.Write(data); err != nil {
+		u.checkApplication()
 	}
 	return len(data), nil
 }

@@ -69,6 +69,7 @@ type upstream struct {
 	stopped         chan struct{}
 	copyError       error
 	hasLastResponse bool
+	discardedBytes  int
 	// sendEOF ends the requests once, and returns the offset of their end.
 	sendEOF func() int64
 	// stopWatching must be called when the application has finished with this origin.

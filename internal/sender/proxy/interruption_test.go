@@ -225,3 +225,12 @@ func TestCompleteOutputSurvivesFailedInput(t *testing.T) {
 		}
 	}
 }
+
+func TestDiscardedResponsesAreBounded(t *testing.T) {
+	abandoned, markAbandoned := newEvent()
+	markAbandoned()
+	count, err := io.CopyN(responseWriter{upstream: &upstream{abandoned: abandoned}}, bytes.NewReader(make([]byte, 64<<20)), 64<<20)
+	if err == nil || count > 32<<20 {
+		t.Errorf("discarded %d bytes with error %v, expected an error after 32 MiB", count, err)
+	}
+}
