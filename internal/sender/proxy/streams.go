@@ -48,6 +48,13 @@ func (f localFlow) WaitForEnd(ctx context.Context) error {
 func (f localFlow) Abort() {
 	ctx, cancel := context.WithTimeout(f.senderLifetime, interruptFlushTimeout)
 	defer cancel()
+	// ssh's last bytes race with its SIGHUP, so the input is copied for as long as some follows, and stopped before the last wait.
+	for f.WaitForDelivery(ctx) == nil {
+		if f.GetDeliveredOffset() == f.GetWrittenOffset() {
+			_ = f.SetWriteDeadline(time.Now())
+			break
+		}
+	}
 	switch err := f.WaitForDelivery(ctx); {
 	case f.senderLifetime.Err() != nil:
 		f.Fail(wire.ReasonShutdown)
