@@ -9,3 +9,5 @@ Found by the proxy tester. With a hung origin, the flows of killed `lirra connec
 **Tests.** `TestAbortedHTTPClientEndsItsFlow`, `TestInterruptedSharedFlowEndsAndReportsItsLoss`, `TestInterruptedStreamsReportUndeliveredInput`.
 
 **Cost.** One more goroutine per such connection. After a signal, `lirra connect` takes up to 2 s to exit.
+
+**Failed attempt.** The first version waited only for the bytes written before the signal. ssh's last bytes race with its SIGHUP, so `TestSSHSessionsLeaveNoSessionAndNoMessage` saw false reports on a loaded machine.
