@@ -65,9 +65,12 @@ func (a *application) isDelivered() bool {
 // overloadTests lists the top-level tests that overload a gateway or a link. No other may see a refusal for overload.
 var overloadTests = []string{
 	"TestBlockedUploadsOfManyUsersBreakNoOtherFlow",
+	"TestEarlyUsersWithManyFlowsLeaveRoomForThePeak",
 	"TestFlowLimitsRefuseOnlyNewFlows",
+	"TestFlowTableHasRoomAfterASurge",
 	"TestFullGatewayRevokesOpenCredits",
 	"TestFullRegionSpillsToTheNext",
+	"TestMemoryReserveAdmitsUsersWithoutBuffers",
 	"TestOpensWaitAtTheFlowLimitOnlyWhileFlowsEnd",
 	"TestRandomFaultsWithEarlyDataAndLittleMemory",
 	"TestRefusalMovesOnlyLaterOpensToAnotherGateway",
