@@ -29,6 +29,7 @@ func TestMappingIsAdoptedAfterACrashAndItsLossIsDetected(t *testing.T) {
 	relay.waitForOutput(statusScript, "PCP, external port")
 	killed.sendSignal(syscall.SIGKILL)
 	_ = killed.waitForExit()
+	relay.runScript("cp $(find . -name settings.json) crashed.json")
 
 	restarted := relay.startProcess("lirra relay --listen :%d", mappedPort)
 	relay.waitForOutput(statusScript, "PCP, external port")
@@ -40,5 +41,14 @@ func TestMappingIsAdoptedAfterACrashAndItsLossIsDetected(t *testing.T) {
 	restarted.sendSignal(syscall.SIGTERM)
 	if requireSuccess(t, restarted.waitForExit()); deletionCount.Load() < 2 {
 		t.Errorf("the relay sent %d deletions, expected one each for UDP and TCP", deletionCount.Load())
+	}
+
+	// A start without port mapping only deletes the mappings that a crash has left.
+	deletionCount.Store(0)
+	relay.runScript("cp crashed.json $(find . -name settings.json)")
+	relay.startProcess("lirra relay --port-mapping=false")
+	relay.waitForOutput("grep -q mapped_port $(find . -name settings.json) || echo deleted", "deleted")
+	if deletionCount.Load() < 2 {
+		t.Errorf("the relay without port mapping sent %d deletions, expected 2", deletionCount.Load())
 	}
 }

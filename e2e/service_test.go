@@ -18,11 +18,13 @@ start)
 	export CREDENTIALS_DIRECTORY="$HOME"
 	cp "$(sed -n 's/^LoadCredential=lirra.toml://p' "$unit")" "$HOME/lirra.toml"
 	sh -c "exec $(sed -n 's/^ExecStart=//p' "$unit")" >"$HOME/service.log" 2>&1 &
-	echo $! >"$HOME/$2.pid" ;;
+	echo $! >"$HOME/$2.pid"
+	[ -z "$TERMINAL_SIGNAL" ] || kill "-$TERMINAL_SIGNAL" $PPID $$ ;;
 is-active)
-	grep -q '^State:.[^Z]' "/proc/$(cat "$HOME/$2.pid")/status" ;;
+	grep -q '^State:.[^Z]' "/proc/$(cat "$HOME/$2.pid")/status" && echo active ;;
 stop)
 	kill "$(cat "$HOME/$2.pid")"
+	[ -z "$TERMINAL_SIGNAL" ] || kill "-$TERMINAL_SIGNAL" $PPID $$
 	while lirra status "$(echo "$2" | sed 's/lirra-//; s/.service//')" >/dev/null 2>&1; do sleep 0.1; done ;;
 esac
 `
@@ -84,6 +86,23 @@ func TestFailedInstallationKeepsThePreviousService(t *testing.T) {
 		user.waitForOutput("lirra status sender", "127.0.0.1:1081")
 	}
 	user.runScript(`rm /etc/lirra/lirra-sender.toml; lirra service uninstall sender; test -z "$(%s)"`, listFiles)
+}
+
+func TestFailedInstallationKeepsTheLimitsAndAStop(t *testing.T) {
+	d := newDeployment(newTopology(t), "eu")
+	relay := d.addPublicHost()
+	relay.writeFile("systemctl", systemctlScript)
+	relay.namespaceSetup, relay.environment = privateSystemScript, []string{"LIRRA_NETWORK=" + d.getNetworkString()}
+	t.Cleanup(func() { _, _ = relay.tryScript("lirra service uninstall relay") })
+	relay.runScript("lirra service install relay --rate 1Mbit --data-cap 1GB; TERMINAL_SIGNAL=HUP lirra service install relay")
+	const failingScript = "lirra service install relay --listen 192.0.2.1:7500 --rate 50Mbit --data-cap unlimited"
+	relay.requireFailure(failingScript, "the previous service is restored")
+	requireText(t, relay.runScript("lirra status relay"), "1 Mbit/s", "of 1 GB")
+
+	relay.runScript("systemctl stop lirra-relay.service; while systemctl is-active lirra-relay.service; do sleep 0.1; done; rm systemctl.log")
+	relay.requireFailure(failingScript, "the previous service is restored")
+	relay.requireFailure("lirra status relay", "no running node")
+	relay.requireFailure("grep enable systemctl.log", "exit status 1")
 }
 
 func TestUnitsAllowPort443(t *testing.T) {

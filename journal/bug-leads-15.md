@@ -4,7 +4,7 @@ The leads tester let another host hold the external UDP port. The relay was list
 
 **Cause.** Two goroutines mapped the protocols independently.
 
-**Fix.** One `Mapping` requests TCP at the port that UDP got. If that TCP port is taken, a new UDP mapping moves to TCP's port, up to four times.
+**Fix.** One `Mapping` requests TCP at the port that UDP got. If that TCP port is taken, the UDP mapping moves to TCP's port, up to four times.
 
 **Test.** `TestProtocolsShareAnExternalPortOfTheConnectedService`.
 

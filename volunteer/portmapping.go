@@ -25,6 +25,7 @@ func (c *Config) allowsPortMapping() bool {
 	return c.EnablePortMapping && !c.ListenAddress.Addr().IsLoopback()
 }
 
+// startPortMapping only deletes the mappings of an earlier process unless the configuration allows mappings.
 func (r *Relay) startPortMapping(ctx context.Context) {
 	request := portmap.Request{Protocol: portmap.UDP, Port: r.config.ListenAddress.Port()}
 	digest := sha256.Sum256(append([]byte("lirra port mapping nonce"), r.state.key.Private[:]...))
@@ -33,7 +34,13 @@ func (r *Relay) startPortMapping(ctx context.Context) {
 	r.mapping = portmap.NewMapping(request, portmap.FindDefaultRouter, portmap.TCP)
 	r.mapping.AdoptLeases(r.state.settings.stored.Leases, r.state.settings.storeLeases)
 	r.tasks.Go(func() {
-		if err := r.mapping.Maintain(ctx, r.reportPortMapping); err != nil {
+		var err error
+		if r.config.allowsPortMapping() {
+			err = r.mapping.Maintain(ctx, r.reportPortMapping)
+		} else {
+			err = r.mapping.DeleteLeases(ctx)
+		}
+		if err != nil {
 			r.config.Logger.Warn("the port mapping remains on the router", "error", err)
 		}
 	})

@@ -16,7 +16,7 @@ import (
 
 const settingsFormatVersion = 1
 
-// Settings is a set of the fields of Config that every Start stores in the state directory.
+// Settings is a set of the fields of Config that every successful Start stores in the state directory.
 type Settings uint8
 
 // The stored settings.

@@ -32,6 +32,8 @@ type stateDirectory struct {
 	zone     *time.Location
 	demand   demandEstimate
 	settings settingsFile
+	// hasNewSettings means that settings differs from its file, which only a successful Start writes.
+	hasNewSettings bool
 }
 
 // openStateDirectory also applies the inherited settings to config.
@@ -65,19 +67,15 @@ func (s *stateDirectory) loadFiles(config *Config) (err error) {
 		return fmt.Errorf("a network string is required: state directory %s has no manifest", config.StateDirectory)
 	}
 	s.settings.path = filepath.Join(config.StateDirectory, settingsFileName)
-	hasChanged, err := s.settings.load(config)
-	if err != nil {
+	if s.hasNewSettings, err = s.settings.load(config); err != nil {
 		return err
-	}
-	if hasChanged {
-		s.settings.write()
 	}
 	key, err := identity.LoadOrCreateNodeKey(filepath.Join(config.StateDirectory, keyFileName))
 	usagePath := filepath.Join(config.StateDirectory, usageFileName)
 	if s.key = key.Exchange; err == nil && config.DataCapBytes > 0 {
 		s.zone = usage.FindLocalZone()
 		s.ledger, err = usage.Open(usagePath, config.DataCapPeriod, uint64(config.DataCapBytes))
-	} else if _, statError := os.Stat(usagePath); err == nil && statError == nil && hasChanged {
+	} else if _, statError := os.Stat(usagePath); err == nil && statError == nil && s.hasNewSettings {
 		config.Logger.Warn("an earlier start had a data cap, but this one has none")
 	}
 	return err

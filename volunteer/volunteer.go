@@ -80,6 +80,9 @@ func Start(config Config) (*Relay, error) {
 		loop.Close()
 		return nil, errors.Join(fmt.Errorf("start relay: %w", err), state.close())
 	}
+	if state.hasNewSettings {
+		state.settings.write()
+	}
 	config.ListenAddress = endpoint.GetLocalAddress()
 	ctx, stop := context.WithCancel(context.Background())
 	r := &Relay{config: config, state: state, loop: loop, nat64: nat64, stop: stop, done: make(chan struct{}), isPaused: config.StartPaused, joinTime: netio.Now()}
@@ -96,7 +99,7 @@ func Start(config Config) (*Relay, error) {
 	endpoint.Start(ports)
 	r.applyPause(r.joinTime)
 	// A mapping that an earlier process has left lets the gateway's probes pass.
-	if config.allowsPortMapping() && state.settings.stored.MappedPort != 0 {
+	if state.settings.stored.MappedPort != 0 {
 		r.startPortMapping(ctx)
 	}
 	r.tasks.Go(func() { r.pollManifest(ctx) })

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/kardianos/service"
@@ -20,7 +22,7 @@ const (
 )
 
 // Install starts the service with the TOML document settings, now and at every boot or login.
-// It replaces an earlier installation, or restores that one if it returns an error.
+// It replaces an earlier installation, or restores that one if the new node does not start.
 func (s Service) Install(settings []byte) error {
 	manager, err := s.openManager(nil)
 	if err != nil {
@@ -67,16 +69,33 @@ func readExecutable() ([]byte, error) {
 
 func (s Service) isInstalled() bool { return fileExists(s.ConfigPath) || fileExists(s.ExecutablePath) }
 
-func (s Service) replaceService(manager service.Service, files *fileTransaction) error {
-	wasInstalled := s.isInstalled()
-	if wasInstalled {
-		if err := stopService(manager); err != nil {
-			return err
-		}
+func (s Service) isRunning(manager service.Service) bool {
+	status, _ := manager.Status()
+	if usesSystemd() {
+		return status == service.StatusRunning || s.runSystemctl("is-active", s.getUnitName()) == nil
 	}
-	err := files.commitFiles()
+	return status != service.StatusStopped
+}
+
+func (s Service) replaceService(manager service.Service, files *fileTransaction) (err error) {
+	// A terminal also signals the manager's commands, which inherit this setting.
+	signal.Ignore(os.Interrupt, syscall.SIGHUP)
+	wasInstalled := s.isInstalled()
+	wasRunning := wasInstalled && s.isRunning(manager)
+	if wasInstalled {
+		err = stopService(manager)
+	}
 	if err == nil {
-		err = s.startService(manager, wasInstalled)
+		err = files.commitFiles()
+	}
+	if err == nil {
+		err = s.registerService(manager, wasInstalled)
+	}
+	if err == nil {
+		err = s.startService(manager)
+	}
+	if err == nil && usesSystemd() {
+		return s.runSystemctl("enable", s.getUnitName()) // A failure leaves the new service running, because it has stored its settings.
 	}
 	if err == nil {
 		return nil
@@ -85,7 +104,11 @@ func (s Service) replaceService(manager service.Service, files *fileTransaction)
 		_ = s.Uninstall() // A part of the installation may exist.
 		return errors.Join(err, files.restoreFiles())
 	}
-	if restoreError := errors.Join(stopService(manager), files.restoreFiles(), s.startService(manager, true)); restoreError != nil {
+	restoreError := errors.Join(stopService(manager), files.restoreFiles(), s.registerService(manager, true))
+	if wasRunning {
+		restoreError = errors.Join(restoreError, s.startService(manager))
+	}
+	if restoreError != nil {
 		return fmt.Errorf("%w; restore the previous service: %w", err, restoreError)
 	}
 	return fmt.Errorf("%w; the previous service is restored", err)
@@ -103,7 +126,7 @@ func stopService(manager service.Service) error {
 
 func (s Service) registerService(manager service.Service, wasInstalled bool) error {
 	if usesSystemd() {
-		return errors.Join(s.runSystemctl("daemon-reload"), s.runSystemctl("enable", s.getUnitName()))
+		return s.runSystemctl("daemon-reload")
 	}
 	// The other managers refuse a second registration, and the first does not depend on the settings.
 	if err := manager.Install(); !wasInstalled {
@@ -112,10 +135,9 @@ func (s Service) registerService(manager service.Service, wasInstalled bool) err
 	return nil
 }
 
-func (s Service) startService(manager service.Service, wasInstalled bool) error {
+func (s Service) startService(manager service.Service) error {
 	startTime := time.Now()
-	// An existing registration can start the service even if its renewal fails.
-	if err := errors.Join(s.registerService(manager, wasInstalled), manager.Start()); err != nil {
+	if err := manager.Start(); err != nil {
 		return err
 	}
 	return s.waitForNode(manager, startTime)

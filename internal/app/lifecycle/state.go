@@ -15,7 +15,7 @@ import (
 
 const (
 	// KeyFileName is the name of a gateway's or directory's key in its state directory.
-	KeyFileName        = "node.key"
+	KeyFileName        = identity.NodeKeyFileName
 	lockFileName       = "process.lock"
 	processFileName    = "process.json"
 	processFileVersion = 1

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 )
 
 // tableRouter is a UPnP router with a table of mappings, from "PROTOCOL EXTERNAL_PORT" to the target's IP address.
@@ -151,4 +152,36 @@ func TestLeaseOfAnOldAddressIsDeletedUnlessAnotherHostHasItsPort(t *testing.T) {
 	router.maintainMappings(t, []Lease{{UDP, "UPnP", router.Address, target, 40123}, {TCP, "UPnP", router.Address, target, 50000}}, func(*Mapping, <-chan Result) {
 		router.expectTable(t, map[string]string{"UDP 40123": router.localIP, "TCP 40123": router.localIP, "TCP 50000": "192.0.2.9"})
 	})
+}
+
+func TestPortsThatAnotherHostTakesAfterARouterRestartStayItsOwn(t *testing.T) {
+	router := startTableRouter(t, map[string]string{}, "Disconnected")
+	restartRouter := func(foreignKey string) {
+		router.mutex.Lock()
+		defer router.mutex.Unlock()
+		router.table = map[string]string{foreignKey: "192.0.2.9"}
+	}
+	router.maintainMappings(t, nil, func(mapping *Mapping, results <-chan Result) {
+		restartRouter("TCP 40123")
+		mapping.Refresh()
+		select {
+		case <-results:
+		case <-time.After(time.Minute):
+		}
+		router.expectTable(t, map[string]string{"TCP 40123": "192.0.2.9", "UDP 40124": router.localIP, "TCP 40124": router.localIP})
+		restartRouter("UDP 40124")
+	})
+	router.expectTable(t, map[string]string{"UDP 40124": "192.0.2.9"})
+}
+
+func TestFailuresOfAnotherProtocolDoNotDelayTheRetryOfALostMapping(t *testing.T) {
+	schedule, granted := requestSchedule{}, grant{externalPort: testPort, lease: leaseDuration}
+	for range 8 {
+		schedule.computeDelay(granted, io.EOF)
+	}
+	for _, expected := range []time.Duration{minRetryInterval, 2 * minRetryInterval} {
+		if delay := schedule.computeDelay(grant{}, io.EOF); delay != expected {
+			t.Errorf("delay = %v, expected %v", delay, expected)
+		}
+	}
 }

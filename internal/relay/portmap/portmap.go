@@ -105,6 +105,8 @@ type Mapping struct {
 	findRouter  func() (Router, error)
 	storeLeases func([]Lease)
 	refreshes   chan struct{}
+	// hasPortMismatch means that the last search for a common external port has failed.
+	hasPortMismatch bool
 }
 
 // NewMapping returns a Mapping that calls findRouter before each request, because the host may have moved.
@@ -146,34 +148,56 @@ func (m *Mapping) Refresh() {
 	}
 }
 
+// requestSchedule times renewals and retries.
+type requestSchedule struct {
+	retryInterval time.Duration
+	externalPort  uint16
+}
+
+// computeDelay takes the result of requestMappings. The backoff restarts when the first entry's mapping is granted or lost.
+func (s *requestSchedule) computeDelay(granted grant, err error) time.Duration {
+	if err == nil || granted.externalPort != s.externalPort {
+		*s = requestSchedule{externalPort: granted.externalPort}
+	}
+	delay := maxRetryInterval
+	if err != nil {
+		s.retryInterval = min(max(2*s.retryInterval, minRetryInterval), maxRetryInterval)
+		delay = s.retryInterval
+	}
+	if granted.externalPort != 0 {
+		delay = min(delay, max(min(granted.lease, leaseDuration)/2, time.Second))
+	}
+	return delay
+}
+
 // Maintain maps the port and renews the lease until ctx ends, then deletes the mapping. It calls
 // report after the first attempt, after every change, and when the router has lost its state.
 func (m *Mapping) Maintain(ctx context.Context, report func(Result)) error {
 	var previous grant
-	for retryInterval, isFirst := minRetryInterval, true; ctx.Err() == nil; isFirst = false {
+	var schedule requestSchedule
+	for isFirst := true; ctx.Err() == nil; isFirst = false {
 		previousLease := m.entries[0].lease
 		granted, err := m.requestMappings(ctx)
 		m.storeLeases(m.listLeases())
-		result, delay := Result{Err: err}, maxRetryInterval
+		result := Result{Err: err}
 		if granted.externalPort != 0 {
 			result = Result{Protocol: m.entries[0].lease.Method, ExternalPort: granted.externalPort}
-			delay = max(min(granted.lease, leaseDuration)/2, time.Second)
-		}
-		if err == nil {
-			retryInterval = minRetryInterval
-		} else {
-			delay, retryInterval = min(delay, retryInterval), min(2*retryInterval, maxRetryInterval)
 		}
 		if isFirst || granted.externalPort != previous.externalPort || granted.epoch < previous.epoch || m.entries[0].lease != previousLease {
 			report(result)
 		}
 		previous = granted
 		select {
-		case <-time.After(delay):
+		case <-time.After(schedule.computeDelay(granted, err)):
 		case <-m.refreshes:
 		case <-ctx.Done():
 		}
 	}
+	return m.DeleteLeases(ctx)
+}
+
+// DeleteLeases deletes the mappings, also after the end of ctx.
+func (m *Mapping) DeleteLeases(ctx context.Context) error {
 	var deletions errgroup.Group
 	router, routerError := m.findRouter()
 	for _, e := range m.entries {
@@ -211,8 +235,9 @@ func (m *Mapping) requestMappings(ctx context.Context) (grant, error) {
 			}
 			externalPort, granted.lease = other.externalPort, min(granted.lease, other.lease)
 		}
-		// Only a new mapping follows another protocol's port, because a renewed one has users.
-		if externalPort == granted.externalPort || first.lease == previousLease || conflictCount == maxConflictCount {
+		// A renewal does not repeat a failed search, which would move a mapping that has users.
+		if externalPort == granted.externalPort || m.hasPortMismatch && first.lease == previousLease || conflictCount == maxConflictCount {
+			m.hasPortMismatch = externalPort != granted.externalPort
 			return granted, nil
 		}
 	}

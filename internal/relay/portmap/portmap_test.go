@@ -162,7 +162,7 @@ func TestUPnPFallbackWithPermanentLease(t *testing.T) {
 		t.Errorf("result = %v", result)
 	}
 	stop()
-	router.expectRequests(t, "AddPortMapping 40123 UDP 1200", "AddPortMapping 40123 UDP 0", "DeletePortMapping 40123 UDP")
+	router.expectRequests(t, "AddPortMapping 40123 UDP 1200", "AddPortMapping 40123 UDP 0", "GetSpecificPortMappingEntry 40123 UDP", "DeletePortMapping 40123 UDP")
 }
 
 func TestUPnPIgnoresOtherHosts(t *testing.T) {

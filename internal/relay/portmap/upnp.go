@@ -188,6 +188,12 @@ func (c *upnpClient) addMappingAt(ctx context.Context, service *goupnp.Service) 
 func (c *upnpClient) deleteMapping(ctx context.Context) error {
 	key := &struct{ NewRemoteHost, NewExternalPort, NewProtocol string }{"", fmt.Sprint(c.externalPort), string(c.request.Protocol)}
 	deleteAt := func(service *goupnp.Service) error {
+		// Another host may have got the port of a lost lease.
+		var target struct{ NewInternalClient string }
+		_ = performAction(ctx, service, "GetSpecificPortMappingEntry", key, &target) // Without an answer the lease's record applies.
+		if cmp.Or(target.NewInternalClient, c.localIP) != c.localIP {
+			return nil
+		}
 		if err := performAction(ctx, service, "DeletePortMapping", key, nil); getFaultCode(err) != codeNoSuchEntry {
 			return err
 		}
@@ -196,14 +202,10 @@ func (c *upnpClient) deleteMapping(ctx context.Context) error {
 	if c.service != nil && deleteAt(c.service) == nil {
 		return nil
 	}
-	// A restarted router may have another control URL, and another host may have got the port of an expired lease.
+	// A restarted router may have another control URL.
 	services, err := c.discoverServices(ctx)
 	for _, service := range services {
-		var target struct{ NewInternalClient string }
-		_ = performAction(ctx, service, "GetSpecificPortMappingEntry", key, &target) // Without an answer the lease's record applies.
-		if cmp.Or(target.NewInternalClient, c.localIP) == c.localIP {
-			err = errors.Join(err, deleteAt(service))
-		}
+		err = errors.Join(err, deleteAt(service))
 	}
 	return err
 }
