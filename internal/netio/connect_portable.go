@@ -26,7 +26,7 @@ func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish fu
 	if l.poller.isClosed() {
 		return nil, nil, net.ErrClosed
 	}
-	dialer := &net.Dialer{KeepAlive: -1, Control: configureDialedSocket}
+	dialer := &net.Dialer{KeepAlive: -1, Control: l.configureDialedSocket}
 	if source.IsValid() {
 		dialer.LocalAddr = net.TCPAddrFromAddrPort(netip.AddrPortFrom(source, 0))
 	}
@@ -85,13 +85,13 @@ func (l *Loop) acceptConns(listener *net.TCPListener, accept acceptFunc) {
 }
 
 // configureDialedSocket is a net.Dialer.Control function. A linger time of zero makes close send a reset.
-func configureDialedSocket(_, _ string, rawConn syscall.RawConn) error {
+func (l *Loop) configureDialedSocket(network, address string, rawConn syscall.RawConn) error {
 	var err error
 	controlError := rawConn.Control(func(fd uintptr) {
 		prepareHandshake(fd, initialReadWindow)
 		err = applyZeroLinger(syscall.SetsockoptLinger, fd)
 	})
-	return errors.Join(controlError, err)
+	return errors.Join(controlError, err, l.protectConn(network, address, rawConn))
 }
 
 // applyZeroLinger is generic because a descriptor is an int on Unix and a Handle on Windows.

@@ -3,9 +3,11 @@
 package netio
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
+	"syscall"
 )
 
 // udpSocket is an endpoint's reference to a connection, which all shards share.
@@ -32,12 +34,23 @@ func removeAddresses(err error) error {
 	return err
 }
 
+// protectConn is a net.Dialer.Control function that applies LoopConfig.ProtectSocket.
+func (l *Loop) protectConn(_, _ string, conn syscall.RawConn) (err error) {
+	if l.config.ProtectSocket == nil {
+		return nil
+	}
+	controlError := conn.Control(func(fd uintptr) { err = l.config.ProtectSocket(fd) })
+	return errors.Join(controlError, err)
+}
+
 // bindUDPSockets opens one connection and a goroutine that fills the endpoints' inboxes.
 func bindUDPSockets(endpoints []*Endpoint, address netip.AddrPort, config ListenConfig) error {
-	conn, err := net.ListenUDP(getNetworkName("udp", address), net.UDPAddrFromAddrPort(address))
+	listenConfig := net.ListenConfig{Control: endpoints[0].loop.protectConn}
+	packetConn, err := listenConfig.ListenPacket(context.Background(), getNetworkName("udp", address), net.UDPAddrFromAddrPort(address).String())
 	if err != nil {
 		return removeAddresses(err)
 	}
+	conn := packetConn.(*net.UDPConn)
 	_ = conn.SetReadBuffer(config.getBufferBytes())
 	_ = conn.SetWriteBuffer(config.getBufferBytes())
 	markers := make(chan struct{}, 1)
