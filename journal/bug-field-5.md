@@ -6,7 +6,7 @@
 
 **Fix.** At the sender, equal questions share one flow, and at 256 flows a lookup older than 3 s yields its slot. With that alone, the leads tester's case still failed.
 
-At the gateway, a lookup counts toward the 128 only for its first 250 ms. Beyond 8, a user runs fewer lookups per family than remain of 2,048, and each holds one socket per server.
+At the gateway, a lookup counts toward the 128 only for its first 250 ms. Beyond 8, a user runs fewer lookups per family than remain of [a shared limit](bug-egress-3.md).
 Queries for other records than addresses now share this mechanism as a third family, instead of failing at 128.
 
 **Tests.** `TestUnansweredLookupsYieldTheirSlotsOnlyWhenNeeded`, `TestTUNAnswersBeforeUnansweredQueriesTimeOut`, `TestUnansweredNamesDoNotBlockTheirUser`, `TestRunningLookupsOfAllUsersAreBounded`.

@@ -4,6 +4,6 @@
 
 **Cause.** All servers shared three attempts.
 
-**Fix.** Each server gets the query again after 1 s and then every 2 s, on one socket, until the lookup ends.
+**Fix.** Three attempts run at a time, each with its own socket, and repeat their query every 3 s. A failed server leaves the rotation.
 
 **Test.** `TestClientResolvesDespiteFaultyServers`.

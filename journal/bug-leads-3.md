@@ -4,6 +4,6 @@
 
 **Cause.** Associations and DNS queries bind ports of the same range, and only descriptors were reserved for the queries.
 
-**Fix.** UDP flows get three quarters of the unreserved ephemeral ports, counted at the gateway's start, and a user no more than are still free. [Lookups](bug-field-5.md) are bounded too.
+**Fix.** UDP flows get three quarters of the unreserved ephemeral ports [of each source address](bug-egress-2.md), counted at the gateway's start, and a user no more than are still free. [Lookups](bug-field-5.md) are bounded too.
 
 **Test.** `TestUDPFlowsLeavePortsAndMemoryToOthers`. On real processes 0 of 20 flows fail, beside 2,600 associations.

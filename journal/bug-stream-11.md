@@ -4,9 +4,9 @@
 
 **Cause.** A second attempt started after 250 ms, and the kernel completed both before the loop canceled one. Parallel attempts can always do that.
 
-**Fix.** Attempts never overlap. If another address is available, the first is abandoned after 0.5 s and later ones after 1 s; abandoned addresses are then tried again for 2 s each.
+**Fix.** Attempts never overlap. If another address is available, an attempt is abandoned after 0.5 s, the second after 1 s, and [the eighth and repeated ones](bug-egress-4.md) after 3 s.
 Before an attempt is abandoned, a socket filter drops further segments and a poll checks the handshake. A completed one is kept. On other systems than Linux only the first part applies.
 
 **Tests.** `TestCompletedAttemptPreventsTheNext`, `TestAbandonedAddressIsTriedAgain`, `TestCanceledDialKeepsACompletedHandshake`. On real processes the origin accepts 100 connections.
 
-**Cost.** A silent first address costs 0.5 s instead of 0.25 s, and each further one 1 s. An origin with several addresses and a round trip above 0.5 s connects 0.5 s later; above 1 s, only after all were tried.
+**Cost.** A silent first address costs 0.5 s instead of 0.25 s. An origin with several addresses and a round trip above 0.5 s connects 0.5 s later; above 1 s, only after all were tried; above 3 s, never.

@@ -43,8 +43,8 @@ func (r portRange) listUnreserved(reservedPorts string) (ports []uint16) {
 	return ports
 }
 
-// CountEphemeralPorts returns the number of ports from which the kernel selects that of an unbound socket.
-func CountEphemeralPorts() int {
+// ListEphemeralPorts returns the ports from which the kernel selects that of an unbound socket.
+func ListEphemeralPorts() []uint16 {
 	ports, _ := readEphemeralPorts()
-	return len(ports.listUnreserved(readReservedPorts()))
+	return ports.listUnreserved(readReservedPorts())
 }

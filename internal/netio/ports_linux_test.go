@@ -26,8 +26,8 @@ func startHandshake(ports portRange, address string) error {
 
 func TestConnectSkipsReservedPorts(t *testing.T) {
 	netns.EnterNamespace(t, "cd /proc/sys/net/ipv4; echo 20000 50000 > ip_local_port_range; echo 80,20010-30000,30002-49990 > ip_local_reserved_ports")
-	if count := CountEphemeralPorts(); count != 21 {
-		t.Errorf("CountEphemeralPorts() = %d, expected 21", count)
+	if count := len(ListEphemeralPorts()); count != 21 {
+		t.Errorf("len(ListEphemeralPorts()) = %d, expected 21", count)
 	}
 	for range 100 {
 		if err := startHandshake(portRange{20000, 50000}, "127.0.0.1:9"); errors.Is(err, unix.EADDRNOTAVAIL) {

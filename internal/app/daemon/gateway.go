@@ -31,6 +31,8 @@ const (
 	maxDefaultLoopCount = 4
 	// gatewayGCPercent keeps the heap close to its live size. Packets allocate nothing, so collections stay rare.
 	gatewayGCPercent = 8
+	// Name lookups may use 1/lookupSocketDivisor of the descriptors and ports.
+	lookupSocketDivisor = 6
 	// pushTimeout is how long a gateway stays ready while no directory accepts its table.
 	pushTimeout = 5 * time.Second
 )
@@ -156,6 +158,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		Sources: s.config.EgressSources, AllSources: s.allSources, Allow: s.config.EgressAllow, GetManifest: s.store.Get,
 		Names: dns.NewCache(dns.LookUpSystem), Budget: egress.NewBudget(s.config.Limits.GetMemoryBytes()), FlowLog: s.flowLog, Logger: s.logger,
 	}
+	policy.Names.LimitSockets(min(getDescriptorLimit(), len(netio.ListEphemeralPorts())) / lookupSocketDivisor)
 	for index, loop := range s.loops {
 		s.dialers = append(s.dialers, egress.NewDialer(loop, policy))
 		config.Shards = append(config.Shards, gateway.ShardEnvironment{Host: endpoints[index], Dialer: s.dialers[index], GetDrainTime: loop.GetDrainTime})

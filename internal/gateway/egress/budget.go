@@ -2,6 +2,9 @@ package egress
 
 import (
 	"math"
+	"math/rand/v2"
+	"net"
+	"net/netip"
 	"sync"
 
 	"lirra.example/lirra/internal/lru"
@@ -14,21 +17,46 @@ const (
 	maxUserMemoryBytes = 64 << 20
 	// initialTableCapacity entries of a chargedTable count as part of socketStateBytes.
 	initialTableCapacity = 4
+	bindAttemptCount     = 64
 )
 
 // Budget divides the memory of UDP and DNS flows, and the host's ephemeral UDP ports, among users. It is safe for concurrent use.
 type Budget struct {
 	// state is separate from messages, so that idle flows do not displace the datagrams of others.
-	state, messages, ports *quota
+	state, messages *quota
+	// flowPorts are the ports of UDP flows on each source address.
+	flowPorts []uint16
+	// portQuotas maps a source address to its *quota.
+	portQuotas sync.Map
 }
 
 // NewBudget returns a Budget of memoryBytes. It leaves a quarter of the ports to name lookups.
 func NewBudget(memoryBytes int64) *Budget {
+	ports := netio.ListEphemeralPorts()
 	return &Budget{
-		state:    newQuota(memoryBytes-memoryBytes/4, maxUserMemoryBytes),
-		messages: newQuota(memoryBytes/4, maxUserMemoryBytes),
-		ports:    newQuota(int64(netio.CountEphemeralPorts())*3/4, math.MaxInt64),
+		state:     newQuota(memoryBytes-memoryBytes/4, maxUserMemoryBytes),
+		messages:  newQuota(memoryBytes/4, maxUserMemoryBytes),
+		flowPorts: ports[:len(ports)*3/4],
 	}
+}
+
+func (b *Budget) getPortQuota(source netip.Addr) *quota {
+	stored, _ := b.portQuotas.LoadOrStore(source, newQuota(int64(len(b.flowPorts)), math.MaxInt64))
+	return stored.(*quota)
+}
+
+// listenUDP keeps all source addresses within flowPorts, because a name lookup needs a port that is free on all of them.
+func (b *Budget) listenUDP(source netip.Addr) (conn packetConn, err error) {
+	if !source.IsValid() {
+		return listenUDP(source)
+	}
+	for range bindAttemptCount {
+		address := netip.AddrPortFrom(source, b.flowPorts[rand.IntN(len(b.flowPorts))])
+		if conn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)); err == nil {
+			break
+		}
+	}
+	return conn, err
 }
 
 // quota lets each user hold no more of a resource than is still free, so some remains for every further user.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -38,16 +39,18 @@ func (f *fixture) resetSockets(sockets ...machine.Socket) {
 		f.loop.Call(func(machine.Time) { socket.Reset() })
 	}
 	budget := f.config.Budget
-	waitUntil(f.t, "an unused budget", func() bool { return budget.state.isUnused() && budget.messages.isUnused() && budget.ports.isUnused() })
+	waitUntil(f.t, "an unused budget", func() bool {
+		return budget.state.isUnused() && budget.messages.isUnused() && budget.getPortQuota(netip.Addr{}).isUnused()
+	})
 }
 
 func TestUDPFlowsLeavePortsAndMemoryToOthers(t *testing.T) {
 	const flowLimit = 64
 	byPorts, byMemory := NewBudget(1<<30), NewBudget(1<<30)
-	if limit := byPorts.ports.freeAmount; limit > int64(netio.CountEphemeralPorts())*3/4 {
-		t.Errorf("UDP flows may take %d of %d ports", limit, netio.CountEphemeralPorts())
+	if limit := len(byPorts.flowPorts); limit > len(netio.ListEphemeralPorts())*3/4 {
+		t.Errorf("UDP flows may take %d of %d ports", limit, len(netio.ListEphemeralPorts()))
 	}
-	byPorts.ports, byMemory.state = newQuota(flowLimit, math.MaxInt64), newQuota(flowLimit*socketStateBytes, math.MaxInt64)
+	byPorts.flowPorts, byMemory.state = byPorts.flowPorts[:flowLimit], newQuota(flowLimit*socketStateBytes, math.MaxInt64)
 	for _, budget := range []*Budget{byPorts, byMemory} {
 		f := newFixture(t, Config{Budget: budget})
 		f.listenUDP = func(netip.Addr) (packetConn, error) { return &mockPacketConn{closed: make(chan struct{})}, nil }
@@ -67,6 +70,17 @@ func TestUDPFlowsLeavePortsAndMemoryToOthers(t *testing.T) {
 	}
 }
 
+func TestEachSourceAddressHasItsOwnPorts(t *testing.T) {
+	f := newFixture(t, Config{Sources: SourcePool{netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")}})
+	f.config.Budget.flowPorts = f.config.Budget.flowPorts[:1]
+	f.listenUDP = func(netip.Addr) (packetConn, error) { return &mockPacketConn{closed: make(chan struct{})}, nil }
+	result := f.dialTarget(wire.Target{Network: wire.NetworkUDP})
+	if result.reason != wire.ReasonNone {
+		t.Fatalf("a flow with one port on each of two addresses was refused: %v", result.reason)
+	}
+	f.resetSockets(result.socket)
+}
+
 func measureLiveHeap() int {
 	var statistics runtime.MemStats
 	runtime.GC()
@@ -78,7 +92,7 @@ func measureLiveHeap() int {
 func TestIdleUDPFlowHoldsNoBuffer(t *testing.T) {
 	const flowCount, payloadSize = 200, 8000
 	f := newFixture(t, Config{Sources: SourcePool{netip.MustParseAddr("127.0.0.1")}, Allow: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}})
-	f.listenUDP = listenUDP
+	f.listenUDP = f.config.Budget.listenUDP
 	origin, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)})
 	if err != nil {
 		t.Fatal(err)
@@ -91,6 +105,9 @@ func TestIdleUDPFlowHoldsNoBuffer(t *testing.T) {
 		socket := f.dialTarget(wire.Target{Network: wire.NetworkUDP}).socket
 		_, _ = socket.Write([][]byte{frame})
 		size, source, _ := origin.ReadFromUDPAddrPort(buffer)
+		if !slices.Contains(f.config.Budget.flowPorts, source.Port()) {
+			t.Fatalf("port %d belongs to name lookups", source.Port())
+		}
 		_, _ = origin.WriteToUDPAddrPort(buffer[:size], source)
 		waitUntil(t, "the echo", func() bool {
 			count, _ := socket.Read([][]byte{buffer})

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// An attempt is abandoned after these timeouts, if another address is available.
-	firstAttemptTimeout    = 500 * time.Millisecond
-	attemptTimeout         = time.Second
-	repeatedAttemptTimeout = 2 * time.Second
+	// An attempt is abandoned after attemptTimeout if another address is available. The second gets twice
+	// that, and the last one and repeated ones get longAttemptTimeout, because the origin may merely be slow.
+	attemptTimeout     = 500 * time.Millisecond
+	longAttemptTimeout = 3 * time.Second
 	// resolutionDelay is the wait for the preferred family once the other has resolved (RFC 8305).
 	resolutionDelay = 50 * time.Millisecond
 	maxAttemptCount = 8
@@ -101,10 +101,13 @@ func (r *connectRace) abandonAttempt() {
 // startAttempt alternates the families, so that an unreachable one costs one attempt.
 func (r *connectRace) startAttempt() {
 	candidates, timeout := &r.addresses, attemptTimeout
-	if r.startedCount == 0 {
-		timeout = firstAttemptTimeout
-	} else if !r.hasNewAddress() {
-		candidates, timeout = &r.abandonedAddresses, repeatedAttemptTimeout
+	switch {
+	case !r.hasNewAddress():
+		candidates, timeout = &r.abandonedAddresses, longAttemptTimeout
+	case r.startedCount == maxAttemptCount-1:
+		timeout = longAttemptTimeout
+	case r.startedCount == 1:
+		timeout *= 2
 	}
 	index := max(slices.IndexFunc(*candidates, func(address netip.Addr) bool { return wire.GetFamily(address) != r.lastFamily }), 0)
 	address := (*candidates)[index].Unmap()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"os"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -40,6 +41,21 @@ func TestAbandonedAddressIsTriedAgain(t *testing.T) {
 		return f.connectMock(address, source, timeout, done)
 	}
 	f.checkDial("name/192.0.2.1/192.0.2.2", 80, wire.ReasonNone, "192.0.2.1", "192.0.2.2", "192.0.2.1")
+}
+
+func TestSlowOriginWithManyAddressesConnects(t *testing.T) {
+	t.Parallel()
+	const roundTrip = 2500 * time.Millisecond
+	f := newFixture(t, Config{Timeout: time.Hour})
+	f.connect = func(address netip.AddrPort, _ netip.Addr, _ time.Duration, done func(machine.Time, machine.Socket, error)) func() {
+		f.attempts = append(f.attempts, address.Addr().String())
+		socket, _ := netio.NewPipe(f.loop.Post)
+		return f.loop.Schedule(roundTrip, func(now machine.Time) { done(now, socket, nil) })
+	}
+	result := f.dialTarget(wire.Target{Host: "name" + strings.Repeat("/192.0.2.1", 20), Port: 80})
+	if scheduledTime := time.Duration(len(f.attempts))*attemptTimeout + roundTrip; result.reason != wire.ReasonNone || scheduledTime >= defaultTimeout {
+		t.Errorf("the result is %q after %d attempts, which take %v", result.reason, len(f.attempts), scheduledTime)
+	}
 }
 
 func TestResolverFailureIsNoMissingName(t *testing.T) {

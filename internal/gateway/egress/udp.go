@@ -46,11 +46,12 @@ func listenUDP(source netip.Addr) (packetConn, error) {
 // sockets. It drops datagrams to denied destinations, and datagrams from IP
 // addresses to which the flow has not sent.
 type association struct {
-	dialer       *Dialer
-	user         wire.UserID
-	family       wire.Family
-	socket       *messageSocket
-	state, ports *allocation
+	dialer *Dialer
+	user   wire.UserID
+	family wire.Family
+	socket *messageSocket
+	state  *allocation
+	ports  []*allocation
 	// conns has one socket per source address. Without a source pool, one serves both families.
 	conns map[netip.Addr]packetConn
 	names nameTable
@@ -64,7 +65,7 @@ func (d *Dialer) openAssociation(user wire.UserID, family wire.Family) (machine.
 	socket, state := d.newMessageSocket(user), &allocation{quota: d.config.Budget.state, user: user}
 	a := &association{
 		dialer: d, user: user, family: family, socket: socket, conns: map[netip.Addr]packetConn{},
-		state: state, ports: &allocation{quota: d.config.Budget.ports, user: user},
+		state: state,
 		names: nameTable{entries: newChargedTable[string, *pinnedName](state, maxPinnedNameCount, nameStateBytes)},
 		peers: newChargedTable[netip.Addr, string](state, maxPeerCount, peerStateBytes),
 	}
@@ -84,7 +85,8 @@ func (d *Dialer) openAssociation(user wire.UserID, family wire.Family) (machine.
 }
 
 func (a *association) openConn(source netip.Addr) wire.Reason {
-	if !a.state.acquireAmount(socketStateBytes) || !a.ports.acquireAmount(1) {
+	port := &allocation{quota: a.dialer.config.Budget.getPortQuota(source), user: a.user}
+	if a.ports = append(a.ports, port); !a.state.acquireAmount(socketStateBytes) || !port.acquireAmount(1) {
 		return wire.ReasonUserLimit
 	}
 	conn, err := a.dialer.listenUDP(source)
@@ -100,7 +102,9 @@ func (a *association) closeConns() {
 		_ = conn.Close()
 	}
 	a.state.releaseAll()
-	a.ports.releaseAll()
+	for _, port := range a.ports {
+		port.releaseAll()
+	}
 	a.socket.endInput(io.EOF)
 }
 

@@ -31,7 +31,7 @@ const (
 	maxActiveCount    = 128
 	maxQueuedCount    = 4096
 	maxActiveDuration = 250 * time.Millisecond
-	// Beyond minRunningCount, a user runs fewer lookups per family than remain of maxRunningCount, which bounds the sockets of all users.
+	// Beyond minRunningCount, a user runs fewer lookups per family than remain of Cache.runningLimit, which bounds the sockets of all users.
 	minRunningCount = 8
 	maxRunningCount = 2048
 )
@@ -102,7 +102,8 @@ type requestQueue struct {
 
 // Cache stores answers for their TTL, and joins concurrent lookups of one question. It is safe for concurrent use.
 type Cache struct {
-	lookUp LookupFunc
+	lookUp       LookupFunc
+	runningLimit int
 	// mutex guards the fields below it.
 	mutex                 sync.Mutex
 	answers, largeAnswers *lru.Cache[Question, cachedAnswer]
@@ -114,8 +115,13 @@ type Cache struct {
 func NewCache(lookUp LookupFunc) *Cache {
 	return &Cache{
 		lookUp: lookUp, answers: lru.New[Question, cachedAnswer](maxAnswerCount), largeAnswers: lru.New[Question, cachedAnswer](maxLargeAnswerCount),
-		pending: map[Question][]func(Answer){}, queues: map[queueKey]requestQueue{},
+		runningLimit: maxRunningCount, pending: map[Question][]func(Answer){}, queues: map[queueKey]requestQueue{},
 	}
+}
+
+// LimitSockets lowers the sockets that all users' lookups share to socketCount, but leaves room for one user's active lookups. It must precede Resolve.
+func (c *Cache) LimitSockets(socketCount int) {
+	c.runningLimit = min(c.runningLimit, max(socketCount/maxSocketCount, 2*maxActiveCount))
 }
 
 // Resolve calls done once: at once if the answer is cached, and otherwise on another goroutine.
@@ -142,7 +148,7 @@ func (c *Cache) findAnswer(now time.Time, question Question) (answer Answer, fou
 }
 
 func (c *Cache) canStartLookup(queue requestQueue) bool {
-	return queue.activeCount < maxActiveCount && queue.runningCount < max(maxRunningCount-len(c.pending), minRunningCount)
+	return queue.activeCount < maxActiveCount && queue.runningCount < max(c.runningLimit-len(c.pending), minRunningCount)
 }
 
 func (c *Cache) findOrEnqueue(submitted request) (answer Answer, isPending bool) {

@@ -20,9 +20,11 @@ import (
 const (
 	// maxServerCount is the number of servers that resolv.conf may list.
 	maxServerCount = 3
-	// After firstRetryDelay a query is repeated, and the next server is asked too. Further copies follow each retryInterval.
+	// A query starts another attempt after each firstRetryDelay, up to maxSocketCount at a time. Each
+	// has its own source port, which a load balancer may map to another backend, and repeats its request after each retryInterval.
+	maxSocketCount  = 3
 	firstRetryDelay = time.Second
-	retryInterval   = 2 * time.Second
+	retryInterval   = 3 * time.Second
 	// maxUDPResponseSize is the EDNS payload size that needs no IP fragmentation.
 	maxUDPResponseSize = 1232
 	// datagramBufferSize allows for servers that ignore maxUDPResponseSize. A datagram that fills it counts as truncated.
@@ -40,28 +42,30 @@ type client struct {
 }
 
 type exchangeResult struct {
+	server   netip.AddrPort
 	response *dnswire.Msg
 	err      error
 }
 
-// query returns the first response of servers that has records or denies their existence. It holds at most one socket per server.
+// query returns the first response of servers that has records or denies their existence. It fails once each server has failed.
 func (c client) query(ctx context.Context, servers []netip.AddrPort, question dnswire.Question) (*dnswire.Msg, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	servers = servers[:min(len(servers), maxServerCount)]
-	results := make(chan exchangeResult, len(servers))
-	for startedCount, failedCount := 0, 0; ; {
+	servers = slices.Clone(servers[:min(len(servers), maxServerCount)])
+	results := make(chan exchangeResult, maxSocketCount)
+	for runningCount := 0; ; {
 		var retry <-chan time.Time
-		if startedCount < len(servers) {
-			server := servers[startedCount]
+		if runningCount < maxSocketCount {
+			server := servers[0]
 			go func() { results <- c.queryServer(ctx, server, question) }()
-			retry = time.After(firstRetryDelay)
-			startedCount++
+			servers, retry = append(servers[1:], server), time.After(firstRetryDelay)
+			runningCount++
 		}
 		select {
 		case <-retry:
 		case result := <-results:
-			if failedCount++; result.err == nil || failedCount == len(servers) {
+			runningCount--
+			if servers = slices.DeleteFunc(servers, func(server netip.AddrPort) bool { return server == result.server }); result.err == nil || len(servers) == 0 {
 				return result.response, result.err
 			}
 		}
@@ -74,7 +78,7 @@ func (c client) queryServer(ctx context.Context, server netip.AddrPort, question
 	if err != nil && ctx.Err() == nil {
 		response, err = c.fetchResponse(ctx, server, buildRequest(question))
 	}
-	return exchangeResult{response, err}
+	return exchangeResult{server, response, err}
 }
 
 func (c client) fetchResponse(ctx context.Context, server netip.AddrPort, request *dnswire.Msg) (*dnswire.Msg, error) {
@@ -122,7 +126,7 @@ func (c client) exchange(ctx context.Context, network string, server netip.AddrP
 	if network == "tcp" {
 		encoded, readMessage = append(binary.BigEndian.AppendUint16(nil, uint16(len(encoded))), encoded...), readLengthPrefixed
 	} else {
-		defer time.AfterFunc(firstRetryDelay, func() { repeatRequest(ctx, conn, request.Copy()) }).Stop()
+		defer time.AfterFunc(retryInterval, func() { repeatRequest(ctx, conn, request.Copy()) }).Stop()
 	}
 	for _, err = conn.Write(encoded); err == nil; {
 		if encoded, err = readMessage(conn); err != nil {

@@ -92,17 +92,17 @@ func TestClientResolvesDespiteFaultyServers(t *testing.T) {
 			return response
 		}, answerQuery}, 1, 0},
 		"closed port and loss": {[]mockServer{nil, func(request *dnswire.Msg, _ string) *dnswire.Msg {
-			if queryCount.Add(1) <= 2 {
+			if queryCount.Add(1) <= maxSocketCount {
 				return nil
 			}
 			return buildReply(request, 1)
-		}}, 1, firstRetryDelay + retryInterval},
+		}}, 1, retryInterval},
 		"oversized without TCP": {[]mockServer{func(request *dnswire.Msg, network string) *dnswire.Msg {
 			return map[string]*dnswire.Msg{"udp": buildReply(request, 90)}[network]
 		}}, 90, 0},
 		"beyond the buffer": {[]mockServer{func(request *dnswire.Msg, _ string) *dnswire.Msg { return buildReply(request, 400) }}, maxAddressCount, 0},
 		"EDNS is rejected":  {[]mockServer{requireNoEDNS(new(dnswire.Msg).SetRcodeFormatError)}, 1, 0},
-		"EDNS is dropped":   {[]mockServer{requireNoEDNS(func(*dnswire.Msg) *dnswire.Msg { return nil })}, 1, firstRetryDelay},
+		"EDNS is dropped":   {[]mockServer{requireNoEDNS(func(*dnswire.Msg) *dnswire.Msg { return nil })}, 1, retryInterval},
 		"dot in a label": {[]mockServer{func(request *dnswire.Msg, _ string) *dnswire.Msg {
 			return buildReply(request, 0, `test. 60 SOA ns.test. dns\.admin.test. 1 2 3 4 5`)
 		}}, 0, 0},
@@ -118,6 +118,25 @@ func TestClientResolvesDespiteFaultyServers(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRetriesUseOtherSourcePorts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), lookupTimeout)
+		defer cancel()
+		var socketCount atomic.Int32
+		_, err := client{func(_ context.Context, network, _ string) (net.Conn, error) {
+			local, remote := net.Pipe()
+			isAnswered := socketCount.Add(1) == maxSocketCount
+			go mockServer(func(request *dnswire.Msg, _ string) *dnswire.Msg {
+				return map[bool]*dnswire.Msg{true: buildReply(request, 1)}[isAnswered]
+			}).serveConn(remote, network)
+			return local, nil
+		}}.query(ctx, parseNameServers(""), testQuestion)
+		if err != nil {
+			t.Error(err)
+		}
+	})
 }
 
 func measureResolution(cache *Cache, user wire.UserID) time.Duration {
@@ -142,15 +161,16 @@ func TestUnansweredNamesDoNotBlockTheirUser(t *testing.T) {
 
 func TestRunningLookupsOfAllUsersAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const userCount = 30
+		const userCount, socketCount = 30, 3000
 		defer time.Sleep(3 * lookupTimeout)
 		var lookupCount atomic.Int32
 		cache := newMockCache(&lookupCount)
+		cache.LimitSockets(socketCount)
 		for index := range userCount * 500 {
 			cache.Resolve(wire.UserID(index%userCount), NewQuestion(strconv.Itoa(index), dnswire.TypeTXT), func(Answer) {})
 		}
 		time.Sleep(lookupTimeout / 2)
-		if delay := measureResolution(cache, userCount); delay != time.Millisecond || lookupCount.Load() > maxRunningCount {
+		if delay := measureResolution(cache, userCount); delay != time.Millisecond || lookupCount.Load() > socketCount/maxSocketCount {
 			t.Errorf("another user's answer took %v beside %d lookups", delay, lookupCount.Load())
 		}
 	})
