@@ -86,20 +86,30 @@ func TestLossyGatewayLinkAddsLittleMoreThanItsDelay(t *testing.T) {
 }
 
 func TestDownloadsSurviveSaturatedGatewayLink(t *testing.T) {
-	runSeeds(t, 6, func(t *testing.T, seed uint64) {
-		const duration = 20 * time.Second
-		uplink := gatewayUplink{rate: 15 * wire.Mbit, queueDuration: []time.Duration{200, 60}[seed/3%2] * time.Millisecond}
-		n := newCellBehindUplink(t, seed, []int{6, 12, 20}[seed%3], &uplink)
-		for _, user := range n.users {
-			user.openFlow(planDownload(math.MaxInt32))
-		}
-		n.world.RunFor(duration)
-		uplink.sentCount, uplink.overflowCount = 0, 0
-		n.world.RunFor(duration)
-		loss := float64(uplink.overflowCount) / float64(uplink.sentCount)
-		t.Logf("queue of %v, %d users: loss = %.3f, %d datagrams sent", uplink.queueDuration, len(n.users), loss, uplink.sentCount)
-		deliveredCount := uplink.sentCount - uplink.overflowCount
-		minCount := uplink.rate.GetByteCount(duration) / wire.MaxDatagramSize * 3 / 4
-		n.require(deliveredCount >= minCount, "the link delivered %d datagrams, expected at least %d", deliveredCount, minCount)
-	})
+	runSeeds(t, 6, func(t *testing.T, seed uint64) { measureSaturatedLinkLoss(t, seed) })
+}
+
+func checkSaturatedLinkLoss(t *testing.T, seed uint64) {
+	if loss := measureSaturatedLinkLoss(t, seed); loss > 0.03 {
+		t.Errorf("loss = %.3f, expected at most 0.03", loss)
+	}
+}
+
+// measureSaturatedLinkLoss also checks that the downloads use the gateway's link.
+func measureSaturatedLinkLoss(t *testing.T, seed uint64) float64 {
+	const duration = 20 * time.Second
+	uplink := gatewayUplink{rate: 15 * wire.Mbit, queueDuration: []time.Duration{200, 60}[seed/3%2] * time.Millisecond}
+	n := newCellBehindUplink(t, seed, []int{6, 12, 20}[seed%3], &uplink)
+	for _, user := range n.users {
+		user.openFlow(planDownload(math.MaxInt32))
+	}
+	n.world.RunFor(duration)
+	uplink.sentCount, uplink.overflowCount = 0, 0
+	n.world.RunFor(duration)
+	loss := float64(uplink.overflowCount) / float64(uplink.sentCount)
+	t.Logf("queue of %v, %d users: loss = %.3f, %d datagrams sent", uplink.queueDuration, len(n.users), loss, uplink.sentCount)
+	deliveredCount := uplink.sentCount - uplink.overflowCount
+	minCount := uplink.rate.GetByteCount(duration) / wire.MaxDatagramSize * 3 / 4
+	n.require(deliveredCount >= minCount, "the link delivered %d datagrams, expected at least %d", deliveredCount, minCount)
+	return loss
 }

@@ -2,38 +2,135 @@ package systemtest
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
 	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/wire"
 )
+
+// seededBug is an open bug and the seeds that have shown it. Any change of the protocol moves their traces, so all of them may pass.
+type seededBug struct {
+	id, failurePattern string
+	seeds              []uint64
+}
+
+// runTest runs the seeds in a subtest, up to the first failure.
+func (b seededBug) runTest(t *testing.T, test func(*testing.T, uint64)) {
+	if testing.Short() {
+		return
+	}
+	t.Run(b.id, func(t *testing.T) {
+		t.Parallel()
+		knownbug.AllowFailure(t, b.id, b.failurePattern, func(t *testing.T) {
+			for _, seed := range b.seeds {
+				if !t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { test(t, seed) }) {
+					return
+				}
+			}
+		})
+	})
+}
 
 const resetPattern = "violation: .*Reason:(stalled|gateway unreachable)"
 
-// Any change of the protocol moves the seeds' traces, so each case may pass.
+// knownBugSeeds lists open bugs by the top-level test whose runSeeds shows them.
+var knownBugSeeds = map[string][]seededBug{
+	"TestDownloadsDoNotFillSharedQueue":        {{"known-11", "violation: (the downloads used|queueing delay|failure without a cause)", []uint64{7, 8, 10, 12}}},
+	"TestRateDropBehindDeepQueuesBreaksNoFlow": {{"known-13", resetPattern, []uint64{36, 58, 72, 91, 97, 100, 101, 105, 108}}},
+	"TestFieldConditionsBreakNoFlow": {
+		{"known-14", resetPattern, []uint64{13000278, 40002016}},
+		{"known-15", "waiting for the end of all flows", []uint64{13000913, 13001045}},
+	},
+	"TestFieldConditionsWithFailingRelays":                      {{"known-14", resetPattern, []uint64{13001966, 400080, 400214, 40000394}}},
+	"TestBackloggedSymmetricUserTraversesBelowTheRateThreshold": {{"known-15", "waiting for the end", []uint64{5, 19}}},
+	"TestLongRoundTripBreaksNoFlowAndEvictsNoRelay":             {{"known-29", "honest relays were evicted", []uint64{40000059}}},
+	"TestOverloadDropsDatagramsInsteadOfQueueing":               {{"known-34", "violation: p90 delay", []uint64{31000001, 31000015, 31000023, 31000027}}},
+	"TestTransferSurvivesALongerRoute":                          {{"known-34", "violation: (goodput is|the relays and the queue added)", []uint64{31000012, 31000039, 31000052}}},
+	"TestGoodputRecoversAfterASuspend":                          {{"known-34", "violation: goodput", []uint64{20, 68, 78}}},
+}
+
+// TestKnownBugs has the open bugs that need a scenario of their own.
 func TestKnownBugs(t *testing.T) {
 	t.Parallel()
-	firstSeeds := []uint64{0, 1, 2, 3}
-	for _, bug := range []struct {
-		id, name, failurePattern string
-		seeds                    []uint64
-		test                     func(*testing.T, uint64)
+	const shortRTT = 200 * time.Millisecond
+	seeds := []uint64{0, 1, 2, 3}
+	for name, entry := range map[string]struct {
+		seededBug
+		test func(*testing.T, uint64)
 	}{
-		{"guards-4", "bursts", "late eviction", []uint64{7, 40000000, 40000101}, checkRelaysThatDropHalfOfTheTime},
-		{"guards-4", "random", "late eviction", firstSeeds, checkRelaysThatDropAtRandom},
-		{"history-3", "uplink", resetPattern, firstSeeds, buildIdleFlowTest(20, 200*time.Millisecond, checkUplinkOutageDuringDownload)},
-		{"known-17", "window-death", resetPattern, firstSeeds, buildIdleFlowTest(12, 2*time.Second, checkDeathOfAllKnownRelays)},
-		{"core-3", "address-change", resetPattern, firstSeeds, buildIdleFlowTest(12, 2500*time.Millisecond, checkAddressChange)},
+		"saturated-link": {seededBug{"known-11", "expected at most 0.03", []uint64{0, 1, 2, 3, 4, 5, 13, 51, 115}}, checkSaturatedLinkLoss},
+		"burst-drops":    {seededBug{"guards-4", "late eviction", []uint64{7, 40000000, 40000101}}, checkRelaysThatDropHalfOfTheTime},
+		"random-drops":   {seededBug{"guards-4", "late eviction", seeds}, checkRelaysThatDropAtRandom},
+		"uplink-outage":  {seededBug{"history-3", resetPattern, seeds}, buildIdleFlowTest(20, shortRTT, checkUplinkOutageDuringDownload)},
+		"window-death":   {seededBug{"known-17", resetPattern, seeds}, buildIdleFlowTest(12, 2*time.Second, checkDeathOfAllKnownRelays)},
+		"address-change": {seededBug{"core-3", resetPattern, seeds}, buildIdleFlowTest(12, 2500*time.Millisecond, checkAddressChange)},
+		"late-push":      {seededBug{"known-8", "violation: stall", seeds}, buildIdleFlowTest(12, shortRTT, checkPushAfterDeathOfAllPeers)},
+		"small-window":   {seededBug{"known-19", resetPattern, seeds}, buildIdleFlowTest(2, shortRTT, checkLinkOutage)},
+		"paused-gateway": {seededBug{"known-19", resetPattern, seeds}, buildIdleFlowTest(12, shortRTT, checkLongGatewayPause)},
+		"slow-failover":  {seededBug{"known-20", "no session 10s after", seeds}, checkFailoverAtLongRoundTrip},
+		"slow-recovery":  {seededBug{"known-21", "timeout of 3s", seeds}, buildIdleFlowTest(12, 1500*time.Millisecond, checkOpenAfterLinkOutage)},
+		"starved-host":   {seededBug{"known-39", "violation: capacity", seeds}, checkCapacityOnStarvedHost},
 	} {
-		t.Run(bug.id+"_"+bug.name, func(t *testing.T) {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			knownbug.AllowFailure(t, bug.id, bug.failurePattern, func(t *testing.T) {
-				for _, seed := range bug.seeds {
-					if !t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { bug.test(t, seed) }) {
-						return
-					}
-				}
-			})
+			entry.runTest(t, entry.test)
 		})
 	}
+}
+
+// Over TCP, where no directory answers address requests, the relays' death suffices.
+func checkPushAfterDeathOfAllPeers(n *network, idle *flow) {
+	idle.user.allowFailures(0)
+	n.deployment.Directories[0].Process.Kill()
+	for _, r := range n.relays {
+		r.process.Kill()
+	}
+	idle.origin.appendBytes(1000)
+	idle.client.expectReset(2 * maxStall)
+}
+
+func checkLinkOutage(n *network, idle *flow) {
+	const outage = 15 * time.Second
+	idle.user.partitionLink(outage)
+	n.world.RunFor(outage + maxStall)
+	idle.expectEcho()
+}
+
+func checkLongGatewayPause(n *network, idle *flow) {
+	idle.gateway.Process.Pause(9 * time.Second)
+	n.world.RunFor(2 * maxStall)
+	idle.expectEcho()
+}
+
+func checkFailoverAtLongRoundTrip(t *testing.T, seed uint64) {
+	n := newNetwork(t, networkConfig{seed: seed, gatewayCount: 2})
+	checkFailover(n, n.connectIdleFlow(32, 2500*time.Millisecond), nil)
+}
+
+func checkOpenAfterLinkOutage(n *network, idle *flow) {
+	const outage = 15 * time.Second
+	idle.user.allowFailures(0)
+	idle.user.partitionLink(outage)
+	n.world.RunFor(outage)
+	f := idle.user.openFlow(idlePlan)
+	f.waitUntil(3*time.Second, "the connection", func() bool { return f.client.socket != nil })
+}
+
+// All datagrams wait equally long for the gateway's host. No relay's link has a queue.
+func checkCapacityOnStarvedHost(t *testing.T, seed uint64) {
+	const minCapacity, maxDelay, period = 6 * wire.Mbit, 400 * time.Millisecond, 2 * time.Second
+	n := startDownloadAtStarvedGateway(t, seed)
+	n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+		if getRole(destination) != roleGateway {
+			return true
+		}
+		n.injectLater((time.Duration(n.world.Now())%period-period/2).Abs()*maxDelay/(period/2), source, destination, datagram)
+		return false
+	}
+	gateway := n.deployment.Gateways[0]
+	n.world.RunFor(30 * time.Second)
+	capacity := gateway.Machine.BuildTable(gateway.Process.Now()).Summary.Capacity
+	n.require(capacity >= minCapacity, "capacity = %d bytes/s, expected at least %d", capacity, minCapacity)
 }

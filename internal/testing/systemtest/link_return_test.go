@@ -121,17 +121,21 @@ func (f *flow) expectEcho() {
 }
 
 func TestSenderConnectsSoonAfterItsOnlyGatewayReturns(t *testing.T) {
-	cluster{relayCount: 6}.runTest(t, func(n *network, user *userNode) {
-		gateway, directory := n.deployment.Gateways[0], n.deployment.Directories[0]
-		gateway.Process.Kill()
-		directory.Process.Kill()
-		directory.Start()
-		user.restartSender()
-		n.world.RunFor(drawBetween(n, 70*time.Second, 100*time.Second))
-		gateway.Start()
-		n.waitUntil(time.Minute, "the relays' registrations", func() bool {
-			return len(gateway.Machine.BuildTable(gateway.Process.Now()).Entries) == len(n.relays)
-		})
-		n.waitUntil(maxStall, "a session", user.isConnected)
+	cluster{relayCount: 6}.runTest(t, checkReturnOfOneGateway)
+}
+
+func checkReturnOfOneGateway(n *network, user *userNode) {
+	gateway, directory := n.deployment.Gateways[0], n.deployment.Directories[0]
+	for _, killed := range n.deployment.Gateways {
+		killed.Process.Kill()
+	}
+	directory.Process.Kill()
+	directory.Start()
+	user.restartSender()
+	n.world.RunFor(drawBetween(n, 70*time.Second, 100*time.Second))
+	gateway.Start()
+	n.waitUntil(time.Minute, "the relays' registrations", func() bool {
+		return len(gateway.Machine.BuildTable(gateway.Process.Now()).Entries) == len(n.relays)
 	})
+	n.waitUntil(maxStall, "a session", user.isConnected)
 }

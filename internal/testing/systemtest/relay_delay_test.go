@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/hostile"
 	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -43,21 +45,32 @@ func TestDelayExcludesNoHonestRelay(t *testing.T) {
 	})
 }
 
+// starveProcess pauses process for half of the time, in random intervals.
+func (n *network) starveProcess(process *simulation.Process) {
+	const meanPause = float64(30 * time.Millisecond)
+	pause := time.Duration(n.random.ExpFloat64() * meanPause)
+	process.Pause(pause)
+	n.world.Schedule(pause+time.Duration(n.random.ExpFloat64()*meanPause), func(machine.Time) { n.starveProcess(process) })
+}
+
+// startDownloadAtStarvedGateway returns a network with eight relays of 1 Mbit/s.
+func startDownloadAtStarvedGateway(t *testing.T, seed uint64) *network {
+	n := newNetwork(t, networkConfig{seed: 2 * seed})
+	for range 8 {
+		n.addRelay(starvedLink, wire.Mbit, hostile.Config{})
+	}
+	n.world.RunFor(3 * time.Second)
+	n.connectUsers(1, maxStall)
+	n.users[0].openFlow(planDownload(1 << 30))
+	n.starveProcess(n.deployment.Gateways[0].Process)
+	return n
+}
+
 func TestGatewayPausesDoNotLowerRelayRates(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
-		const meanPause, duration = 30 * time.Millisecond, 30 * time.Second
-		n := newNetwork(t, networkConfig{seed: 2 * seed})
-		for range 8 {
-			n.addRelay(starvedLink, wire.Mbit, hostile.Config{})
-		}
-		n.world.RunFor(3 * time.Second)
-		n.connectUsers(1, maxStall)
-		n.users[0].openFlow(planDownload(1 << 30))
-		for endTime := n.world.Now().Add(duration); n.world.Now() < endTime; {
-			pause := time.Duration(n.random.ExpFloat64() * float64(meanPause))
-			n.deployment.Gateways[0].Process.Pause(pause)
-			n.world.RunFor(pause + time.Duration(n.random.ExpFloat64()*float64(meanPause)))
-		}
+		const duration = 30 * time.Second
+		n := startDownloadAtStarvedGateway(t, seed)
+		n.world.RunFor(duration)
 		goodput := wire.ComputeRate(n.countReadBytes(), duration)
 		n.logEvent("goodput = %d kbit/s", goodput/wire.Kbit)
 		n.require(goodput >= 5100*wire.Kbit, "goodput = %d kbit/s, expected at least 5,100", goodput/wire.Kbit)

@@ -36,6 +36,9 @@ func runSeeds(t *testing.T, defaultCount uint64, test func(t *testing.T, seed ui
 	}
 	if name, _, _ := strings.Cut(t.Name(), "/"); *seedCount == 0 {
 		seeds = append(seeds, regressionSeeds[name]...)
+		for _, bug := range knownBugSeeds[name] {
+			bug.runTest(t, test)
+		}
 	}
 	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
