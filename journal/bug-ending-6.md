@@ -10,4 +10,4 @@ ID: ending-6, a regression of [proxy-17's fix](bug-proxy-17.md). The tester of f
 
 **What remains.** No proxy can tell the two records apart. Two bytes after an origin's own alert are still not reported, and an alert to a TLS 1.3 origin that closed without one is listed as a loss.
 
-**Tests.** `TestOnlyATLSAlertMayBeLostWithoutAReport`. Its first two cases are also the two remaining errors, because their bytes are the same.
+**Tests.** `TestOnlyATLSAlertMayBeLostWithoutAReport`, and for the open part `TestLossOfTwoBytesAfterATLS13AlertIsReported`.

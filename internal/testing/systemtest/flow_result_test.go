@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
@@ -77,10 +78,46 @@ func TestFlowWhoseOriginHasBytesIsNotRefused(t *testing.T) {
 	}
 }
 
-func TestOnlyATLSAlertMayBeLostWithoutAReport(t *testing.T) {
-	buildRecord := func(recordType, size byte) []byte {
-		return append([]byte{recordType, 3, 3, 0, size}, make([]byte, size)...)
+func buildRecord(recordType, size byte) []byte {
+	return append([]byte{recordType, 3, 3, 0, size}, make([]byte, size)...)
+}
+
+// writeToClosedOrigin returns a flow whose client has closed after writes.
+func (u *userNode) writeToClosedOrigin(originSendsAlert bool, writes ...[]byte) *flow {
+	n := u.network
+	f := u.openForwardedFlow(flowPlan{
+		client:       script{writeBytes: 100, staysOpen: true, readDelay: time.Hour},
+		origin:       script{waitBytes: 100, writeBytes: 100, staysOpen: true},
+		originSocket: simulation.SocketConfig{Latency: 20 * time.Millisecond},
+	})
+	n.world.RunFor(time.Second)
+	if originSendsAlert {
+		_, err := f.origin.socket.Write([][]byte{buildRecord(23, 19)})
+		n.requireNoError(err)
 	}
+	f.origin.endScript(nil)
+	n.world.RunFor(time.Second)
+	_, err := f.client.socket.Read([][]byte{n.readBuffer[:]})
+	n.requireNoError(err)
+	for _, data := range writes {
+		_, err := f.client.socket.Write([][]byte{data})
+		n.requireNoError(err)
+		n.world.RunFor(time.Millisecond)
+	}
+	f.client.endScript(nil)
+	return f
+}
+
+// The record holds two bytes of data, the content type and the authentication tag.
+func TestLossOfTwoBytesAfterATLS13AlertIsReported(t *testing.T) {
+	knownbug.ExpectFailure(t, "ending-6", "expected a reported loss to be true", func(t *testing.T) {
+		cluster{}.runTest(t, func(_ *network, user *userNode) {
+			user.writeToClosedOrigin(true, buildRecord(23, 2+1+16)).expectLoss(time.Second, true)
+		})
+	})
+}
+
+func TestOnlyATLSAlertMayBeLostWithoutAReport(t *testing.T) {
 	cluster{}.runTest(t, func(n *network, user *userNode) {
 		for _, test := range []struct {
 			writes                   [][]byte
@@ -93,27 +130,7 @@ func TestOnlyATLSAlertMayBeLostWithoutAReport(t *testing.T) {
 			{[][]byte{make([]byte, 24)}, true, true},
 			{[][]byte{buildRecord(23, 40), buildRecord(23, 19)}, true, true},
 		} {
-			f := user.openForwardedFlow(flowPlan{
-				client:       script{writeBytes: 100, staysOpen: true, readDelay: time.Hour},
-				origin:       script{waitBytes: 100, writeBytes: 100, staysOpen: true},
-				originSocket: simulation.SocketConfig{Latency: 20 * time.Millisecond},
-			})
-			n.world.RunFor(time.Second)
-			if test.originSendsAlert {
-				_, err := f.origin.socket.Write([][]byte{buildRecord(23, 19)})
-				n.requireNoError(err)
-			}
-			f.origin.endScript(nil)
-			n.world.RunFor(time.Second)
-			_, err := f.client.socket.Read([][]byte{n.readBuffer[:]})
-			n.requireNoError(err)
-			for _, data := range test.writes {
-				_, err := f.client.socket.Write([][]byte{data})
-				n.requireNoError(err)
-				n.world.RunFor(time.Millisecond)
-			}
-			f.client.endScript(nil)
-			f.expectLoss(time.Second, test.isLoss)
+			user.writeToClosedOrigin(test.originSendsAlert, test.writes...).expectLoss(time.Second, test.isLoss)
 		}
 	})
 }
