@@ -33,9 +33,17 @@ type rateLimiter struct {
 type limitedDirection struct {
 	handler machine.SocketHandler
 	event   machine.SocketEvents
+	// messages is nil unless turns end between messages.
+	messages messageSource
 	// turnBytes is the size of a turn that has been granted and not used yet.
 	turnBytes int
 	isWaiting bool
+}
+
+// messageSource is a socket that knows the boundaries of its input. The rest of a divided datagram would wait a whole round.
+type messageSource interface {
+	// RoundUpToMessages extends a read of size bytes to the end of a message.
+	RoundUpToMessages(size int) int
 }
 
 type limitedSocket struct {
@@ -59,7 +67,8 @@ func (s *session) limitRate(socket machine.Socket, network wire.Network) machine
 		*limiter = &rateLimiter{shard: s.shard, user: s.user}
 		(*limiter).timer.Owner = *limiter
 	}
-	return &limitedSocket{socket, *limiter, limitedDirection{event: machine.Readable}, limitedDirection{event: machine.Writable}, network}
+	messages, _ := socket.(messageSource)
+	return &limitedSocket{socket, *limiter, limitedDirection{event: machine.Readable, messages: messages}, limitedDirection{event: machine.Writable}, network}
 }
 
 func (s *limitedSocket) SetHandler(handler machine.SocketHandler) {
@@ -86,7 +95,7 @@ func (s *limitedSocket) writeDatagrams(buffers [][]byte) (int, error) {
 		size += len(buffer)
 	}
 	isRateUsed := user.pacer.GetBacklog(now) > 2*limiterQuantum
-	if isRateUsed && user.datagramPacer.GetBacklog(now) > maxDatagramBurst || size > max(user.pacer.GetRate().GetByteCount(limiterRound), 2*wire.MaxSegmentSize) {
+	if isRateUsed && user.datagramPacer.GetBacklog(now) > maxDatagramBurst || size > s.limiter.getMaxDatagramBytes() {
 		return 0, machine.ErrWouldBlock
 	}
 	count, err := s.Socket.Write(buffers)
@@ -94,6 +103,11 @@ func (s *limitedSocket) writeDatagrams(buffers [][]byte) (int, error) {
 		user.datagramPacer.Reserve(now, count)
 	}
 	return count, err
+}
+
+// getMaxDatagramBytes bounds the time for which one transfer of datagrams delays the user's streams.
+func (l *rateLimiter) getMaxDatagramBytes() int {
+	return max(l.user.pacer.GetRate().GetByteCount(limiterRound), 2*wire.MaxSegmentSize)
 }
 
 // getTurnBytes divides a round among the user's waiting limiters, and this limiter's part among directionCount turns.
@@ -114,10 +128,13 @@ func (l *rateLimiter) transfer(direction *limitedDirection, buffers [][]byte, ca
 		l.enqueue(direction)
 		return 0, machine.ErrWouldBlock
 	}
+	if direction.messages != nil {
+		limit = min(direction.messages.RoundUpToMessages(limit), l.getMaxDatagramBytes())
+	}
 	count, err := call(truncateBuffers(buffers, limit))
 	backlog := l.user.pacer.Reserve(now, count)
 	if l.allowanceBytes -= count; l.allowanceBytes <= 0 {
-		l.allowanceBytes, l.readyAt = l.allowanceBytes+l.getTurnBytes(1), now.Add(backlog-2*limiterQuantum)
+		l.allowanceBytes, l.readyAt = max(l.allowanceBytes+l.getTurnBytes(1), 0), now.Add(backlog-2*limiterQuantum)
 	}
 	if count == limit {
 		// The caller waits for an event, which the socket may never send.

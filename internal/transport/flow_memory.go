@@ -73,9 +73,9 @@ func (s *Session) computeShareBytes(freeBytes int64, share memoryShare) int64 {
 	return min(freeBytes, s.traits.maxUserBytes)*int64(share)/int64(fullShare) - 2*stream.ChunkSize
 }
 
-// hasDatagramSendRoom counts the whole reserve as free, because datagrams expire.
+// hasDatagramSendRoom uses the full share and counts the whole reserve as free, because datagrams expire.
 func (s *Session) hasDatagramSendRoom() bool {
-	return s.memory.sendBytes.Load()+firstReadSize < s.computeShareBytes(s.Resources.getFreeBytes(), readAheadShare)
+	return s.memory.sendBytes.Load()+firstReadSize < s.computeShareBytes(s.Resources.getFreeBytes(), fullShare)
 }
 
 // hasDatagramReceiveRoom is hasDatagramSendRoom for the other direction.

@@ -147,6 +147,18 @@ func (s *messageSocket) Read(buffers [][]byte) (total int, err error) {
 	return total, err
 }
 
+// RoundUpToMessages extends a read of size bytes to the end of a message.
+func (s *messageSocket) RoundUpToMessages(size int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dropExpiredInput()
+	end := -s.readOffset
+	for index := 0; index < len(s.input.messages) && end < size; index++ {
+		end += len(s.input.messages[index].data)
+	}
+	return max(end, size)
+}
+
 // Write takes all of buffers as one message, or nothing. No Writable event follows machine.ErrWouldBlock.
 func (s *messageSocket) Write(buffers [][]byte) (int, error) {
 	s.mutex.Lock()

@@ -1,0 +1,27 @@
+package gateway
+
+import (
+	"testing"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+const testMessageSize = 1215
+
+// endlessMessages is a socket that always has further messages of testMessageSize.
+type endlessMessages struct{ machine.Socket }
+
+func (endlessMessages) Read(buffers [][]byte) (int, error) { return len(buffers[0]), nil }
+
+func (endlessMessages) RoundUpToMessages(size int) int {
+	return (size + testMessageSize - 1) / testMessageSize * testMessageSize
+}
+
+func TestTurnReadsWholeDatagrams(t *testing.T) {
+	s := &session{shard: &shard{}, user: &user{}}
+	s.user.pacer.SetRate(256 * wire.Kbit)
+	if count, _ := s.limitRate(endlessMessages{}, wire.NetworkUDP).Read([][]byte{make([]byte, 1<<16)}); count != testMessageSize {
+		t.Errorf("the turn read %d bytes, expected one datagram of %d", count, testMessageSize)
+	}
+}
