@@ -17,6 +17,8 @@ import (
 const (
 	// The lookups of one search are a third of its duration apart, within these bounds.
 	minAssignmentInterval, maxAssignmentInterval = 750 * time.Millisecond, 16 * time.Second
+	// maxMissingTableInterval is the upper bound while a directory has the capacity to answer, and no cell to assign.
+	maxMissingTableInterval = 4 * time.Second
 	// standbyLifetime is the mean age at which a sender that opens flows replaces its standby's candidates.
 	standbyLifetime = 12 * time.Minute
 )
@@ -92,7 +94,11 @@ func (e *exit) handleAssignment(now machine.Time, response discovery.LookupRespo
 	if e.searchStart == 0 {
 		return
 	}
-	a.requestAt = now.Add(s.addJitter(max(min(now.Sub(e.searchStart)/3, maxAssignmentInterval), minAssignmentInterval, response.RetryAfter)))
+	maxInterval := maxAssignmentInterval
+	if a.hasStatus(http.StatusNotFound) {
+		maxInterval = maxMissingTableInterval
+	}
+	a.requestAt = now.Add(s.addJitter(max(min(now.Sub(e.searchStart)/3, maxInterval), minAssignmentInterval, response.RetryAfter)))
 	if err != nil {
 		e.isRedirected = false
 		return
