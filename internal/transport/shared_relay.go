@@ -111,16 +111,19 @@ func (s *Session) recordUpload(now machine.Time, path *Path, number wire.PacketN
 }
 
 // updateRateHint reports whether the user's share of the relay has changed enough to tell the sender.
-func (p *Path) updateRateHint(now machine.Time) bool {
-	if !p.isPooled() || now.Sub(p.hintedAt) < rateHintInterval {
+func (s *Session) updateRateHint(now machine.Time, path *Path) bool {
+	if !path.isPooled() || now.Sub(path.hintedAt) < rateHintInterval {
 		return false
 	}
-	p.hintedAt = now
-	share, isCrowded := p.shared.GetRateHint(now), p.shared.IsFast() && !p.shared.IsAdmitted(now)
-	if p.state == pathActive && isCrowded == p.isCrowded && share > p.hintedRate.Scale(0.95) && share < p.hintedRate.Scale(1.05) {
+	path.hintedAt = now
+	share, isCrowded := path.shared.GetRateHint(now), path.shared.IsFast() && !path.shared.IsAdmitted(now)
+	if s.scheduler.backloggedSince != 0 && s.dataExpectedAt != 0 && path.getPacer().GetBacklog(now) > bulkQueueDelay {
+		share /= 2 // Both directions want the user's share, and only the download waits for the relay's pacer.
+	}
+	if path.state == pathActive && isCrowded == path.isCrowded && share > path.hintedRate.Scale(0.95) && share < path.hintedRate.Scale(1.05) {
 		return false
 	}
-	p.hintedRate, p.isCrowded = share, isCrowded
+	path.hintedRate, path.isCrowded = share, isCrowded
 	return true
 }
 
