@@ -6,3 +6,4 @@
 - **Fix.** A node protects only a policy that it has seen at a majority, which `published.json` records for a restart. It enforces other forks only until all directories agree. `pull` continues the longest fork.
 - **Test.** `TestLoserOfARaceLeavesNoConflict`, `TestUndecidedImportContinuesTheLongestFork`.
 - **Cost.** A published revocation is protected against a lost directory disk only after one poll, half a second later.
+- **Random test.** It now also expects replication alone to end a lost race, and passes 1,000 seeds.

@@ -233,6 +233,21 @@ func (r *randomRun) repeatDirectoryChanges() {
 	}
 }
 
+// expectNoMinority expects replication alone to have ended each fork that lost against a majority with the same keys.
+func (r *randomRun) expectNoMinority() {
+	counts := map[identity.Version]int{}
+	for _, node := range r.directories {
+		counts[node.store.Get().GetVersion()]++
+	}
+	for majority, count := range counts {
+		for other := range counts {
+			if 2*count > len(r.directories) && other != majority && other.Epoch == majority.Epoch && !r.mayNeedForce {
+				r.t.Fatalf("a directory does not follow the majority: %s", r.describeNodes())
+			}
+		}
+	}
+}
+
 func (r *randomRun) pullFile(node *testNode) {
 	_, err := r.root.Import(node.readStored())
 	r.logCommand("pull --manifest of "+node.Name, r.root, err)
@@ -247,6 +262,7 @@ func (r *randomRun) recoverNetwork(*operatorMachine) {
 	if r.replicateManifests(); r.gateway.isConfirmed() && (!r.hasLostDisk || len(r.gateway.store.Get().Directories) > 1) {
 		expectRevoked(r.t, r.gateway.store.Get(), r.publishedUsers...)
 	}
+	r.expectNoMinority()
 	for attempt := 0; attempt < 4 && !r.hasConverged(r.root); attempt++ {
 		r.t.Log(r.describeNodes())
 		if attempt > 0 && r.gateway.store.GetForkError() != nil {
@@ -267,7 +283,9 @@ func (r *randomRun) recoverNetwork(*operatorMachine) {
 		}
 		if r.repeatDirectoryChanges(); attempt > 2 && r.mayNeedForce {
 			// A node whose list of directories was never published, or is obsolete, has no majority to follow.
-			r.logCommand("publish --force", r.root, r.root.publishManifest(true))
+			if r.logCommand("publish --force", r.root, r.root.publishManifest(true)) {
+				r.publishedPorts = nil // It discards the published denials that the manifest lacks.
+			}
 			r.logCommand("the gateway's --manifest", r.root, r.gateway.store.Update(r.root.readSigned()))
 		}
 		r.publishChanges(r.root)
@@ -282,6 +300,7 @@ func runRandomOperations(t *testing.T, seed uint64) {
 	for _, machine := range r.machines {
 		r.backUpMachine(machine)
 	}
+	r.replicateManifests()
 	type actions = []func(*operatorMachine)
 	choices := slices.Concat(
 		slices.Repeat(actions{r.pollOnce, r.deliverUpload}, 10), slices.Repeat(actions{r.signChange, r.startPublication, r.pullChanges}, 4),
@@ -295,7 +314,7 @@ func runRandomOperations(t *testing.T, seed uint64) {
 	}
 	r.runStep(r.recoverNetwork, r.root)
 	for _, port := range r.publishedPorts {
-		if !r.hasLostDisk && !r.root.GetManifest().Policy.IsPortDenied(port) {
+		if !r.root.GetManifest().Policy.IsPortDenied(port) {
 			t.Fatalf("the published denial of port %d is lost", port)
 		}
 	}
