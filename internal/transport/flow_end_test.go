@@ -69,3 +69,16 @@ func TestSuspendedUploadEndsDuringAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestResetBeforeTheOpenLeavesNoEarlyData(t *testing.T) {
+	pair := newTestPair(t)
+	pair.runSteps(5, nil)
+	flow := NewFlow(pair.now, wire.Target{Host: "origin.test", Port: 2}, &pair.sender, &Counters{})
+	flow.SetEarlyData([]byte("request"))
+	pair.sender.session.AddFlow(pair.now, flow)
+	pair.injectFramesFrom(&pair.gateway, &pair.sender, wire.FlowState{Flow: flow.id, Reason: wire.ReasonConnectionReset}.Append(nil))
+	if pair.runSteps(5, nil); pair.gateway.openCount != 1 {
+		t.Errorf("the gateway saw %d opens, expected only that of the first flow", pair.gateway.openCount)
+	}
+	requireReleasedMemory(t, pair.now, pair.sender.session)
+}

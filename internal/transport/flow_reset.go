@@ -49,7 +49,7 @@ func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
 	if f.isResetByPeer {
 		return
 	}
-	f.isResetByPeer = true
+	f.isResetByPeer, f.target = true, nil
 	if reason == wire.ReasonOverloaded && !f.session.traits.acceptsFlows {
 		f.session.refusedAt = now
 	}

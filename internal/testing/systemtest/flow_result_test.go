@@ -117,6 +117,14 @@ func TestLossOfTwoBytesAfterATLS13AlertIsReported(t *testing.T) {
 	})
 }
 
+func TestAlertToATLS13OriginThatSentNoneIsNoLoss(t *testing.T) {
+	knownbug.ExpectFailure(t, "record-2", "expected a reported loss to be false", func(t *testing.T) {
+		cluster{}.runTest(t, func(_ *network, user *userNode) {
+			user.writeToClosedOrigin(false, buildRecord(23, 2+1+16)).expectLoss(time.Second, false)
+		})
+	})
+}
+
 func TestOnlyATLSAlertMayBeLostWithoutAReport(t *testing.T) {
 	cluster{}.runTest(t, func(n *network, user *userNode) {
 		for _, test := range []struct {
