@@ -7,6 +7,6 @@
 **Fix.** While heartbeats and their replies together are over 480 ms late, failure reports do not count. A blackhole could imitate that, so the relay has 2% of its weight until 4 s after the delay.
 The doubling of exclusions now also starts again after 32 minutes without one.
 
-**Remaining.** A sender cannot tell such a relay from a blackhole within 3 s, and still evicts it from its own window.
+**Remaining.** A sender cannot tell such a relay from a blackhole within 3 s, and still evicts it from its own window. `TestKnownBugs` has that case under known-29.
 
 **Test.** `TestDelayExcludesNoHonestRelay` failed 7 of 7 seeds before, and none after.

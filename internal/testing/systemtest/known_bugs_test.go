@@ -71,6 +71,7 @@ func TestKnownBugs(t *testing.T) {
 		"paused-gateway": {seededBug{"known-19", resetPattern, seeds}, buildIdleFlowTest(12, shortRTT, checkLongGatewayPause)},
 		"slow-failover":  {seededBug{"known-20", "no session 10s after", seeds}, checkFailoverAtLongRoundTrip},
 		"slow-recovery":  {seededBug{"known-21", "timeout of 3s", seeds}, buildIdleFlowTest(12, 1500*time.Millisecond, checkOpenAfterLinkOutage)},
+		"relay-delay":    {seededBug{"known-29", "violation: .*evict", seeds}, checkDelayEvictsNoRelay},
 		"starved-host":   {seededBug{"known-39", "violation: capacity", seeds}, checkCapacityOnStarvedHost},
 	} {
 		t.Run(name, func(t *testing.T) {
