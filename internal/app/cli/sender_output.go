@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"os"
 	"runtime"
 	"time"
@@ -14,13 +13,11 @@ import (
 type connectOutput struct {
 	*os.File
 	errorOutput *os.File
-	// interrupted ends the wait in Close.
-	interrupted <-chan struct{}
 }
 
 // newConnectOutput makes every end of a TCP socket other than Close a reset.
-func newConnectOutput(ctx context.Context, output, errorOutput *os.File) connectOutput {
-	o := connectOutput{output, errorOutput, ctx.Done()}
+func newConnectOutput(output, errorOutput *os.File) connectOutput {
+	o := connectOutput{output, errorOutput}
 	o.controlDescriptor(func(fd uintptr) { netio.SetResetOnClose(fd, true) })
 	return o
 }
@@ -31,18 +28,14 @@ func (o connectOutput) controlDescriptor(control func(fd uintptr)) {
 	}
 }
 
-// waitUntilAcknowledged keeps a TCP socket open for a slow reader, because the kernel resets a closed one after some minutes.
-func (o connectOutput) waitUntilAcknowledged() {
+// WaitUntilAcknowledged precedes Close. It keeps a TCP socket open for a slow reader, because the kernel resets a closed one after some minutes.
+func (o connectOutput) WaitUntilAcknowledged() {
 	for delay := time.Millisecond; ; delay = min(2*delay, time.Second) {
 		var isConnected bool
 		if o.controlDescriptor(func(fd uintptr) { isConnected = hasIPPeer(fd) }); !isConnected || !netio.HasUnacknowledgedBytes(o.File) {
 			return
 		}
-		select {
-		case <-o.interrupted:
-			return
-		case <-time.After(delay):
-		}
+		time.Sleep(delay)
 	}
 }
 
@@ -51,7 +44,6 @@ func (o connectOutput) Close() error {
 		netio.SetResetOnClose(fd, false)
 		shutDownWriting(fd)
 	})
-	o.waitUntilAcknowledged()
 	// On Windows, os.SameFile cannot tell two pipes apart.
 	info, err := o.Stat()
 	if errorInfo, _ := o.errorOutput.Stat(); err == nil && runtime.GOOS != "windows" && info.Mode()&os.ModeNamedPipe != 0 && os.SameFile(info, errorInfo) {

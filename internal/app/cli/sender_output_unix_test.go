@@ -21,7 +21,7 @@ func TestConnectOutputEndsWhileAnotherStreamSharesIt(t *testing.T) {
 	for name, fds := range map[string][2]int{"socket": sockets, "pipe": pipe} {
 		clienttest.RequireValue(0, syscall.SetNonblock(fds[0], true))
 		reader, duplicate := os.NewFile(uintptr(fds[0]), name), os.NewFile(uintptr(clienttest.RequireValue(syscall.Dup(fds[1]))), name)
-		clienttest.RequireValue(0, newConnectOutput(t.Context(), os.NewFile(uintptr(fds[1]), name), duplicate).Close())
+		clienttest.RequireValue(0, newConnectOutput(os.NewFile(uintptr(fds[1]), name), duplicate).Close())
 		clienttest.RequireValue(0, reader.SetReadDeadline(time.Now().Add(clienttest.Timeout)))
 		if _, err := io.ReadAll(reader); err != nil {
 			t.Errorf("the reader of the %s got %v, expected EOF", name, err)
@@ -38,7 +38,7 @@ func TestConnectOutputResetsATCPSocketUnlessItIsClosed(t *testing.T) {
 			readErrors <- err
 		})
 		conn := clienttest.RequireValue(net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(address)))
-		output := newConnectOutput(t.Context(), clienttest.RequireValue(conn.File()), os.Stderr)
+		output := newConnectOutput(clienttest.RequireValue(conn.File()), os.Stderr)
 		if isComplete {
 			clienttest.RequireValue(0, output.Close())
 		}
@@ -63,11 +63,14 @@ func TestConnectOutputStaysOpenUntilItIsAcknowledgedOrReset(t *testing.T) {
 			_ = conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
 			writtenBytes, _ = conn.Write(make([]byte, 64<<20))
 		}
-		output := newConnectOutput(t.Context(), clienttest.RequireValue(conn.File()), os.Stderr)
+		output := newConnectOutput(clienttest.RequireValue(conn.File()), os.Stderr)
 		_ = conn.Close()
-		go func() { closed <- output.Close() }()
+		go func() {
+			output.WaitUntilAcknowledged()
+			closed <- output.Close()
+		}()
 		if time.Sleep(100 * time.Millisecond); len(closed) > 0 {
-			t.Error("Close returned with unacknowledged bytes")
+			t.Error("the wait ended with unacknowledged bytes")
 		}
 		close(resumed)
 		clienttest.WaitUntil(t, func() bool { return len(closed) > 0 })

@@ -194,3 +194,22 @@ func TestLossAfterACloseWithUnreadOutputIsReported(t *testing.T) {
 	_ = application.Close()
 	clienttest.WaitUntil(t, func() bool { return len(user.GetStatus().BrokenFlows) == 1 })
 }
+
+func TestUploadToAClosedOriginEndsWithResetBehindItsUnreadResponse(t *testing.T) {
+	server, user := startProxy(t, Config{})
+	application, origin := startExchange(t, server, "PUT URL/ HTTP/1.1\r\nHost: h\r\nContent-Length: 1000000\r\n\r\n")
+	_ = application.SetReadBuffer(60_000)
+	writeText(origin, "HTTP/1.1 200 OK\r\n\r\n"+strings.Repeat("x", 200_000))
+	_ = origin.Close()
+	time.Sleep(500 * time.Millisecond) // The origin's EOF usually reaches the proxy.
+	var writeError error
+	clienttest.WaitUntil(t, func() bool {
+		isBroken := len(user.GetStatus().BrokenFlows) == 1
+		_, writeError = application.Write([]byte{0})
+		return isBroken || writeError != nil
+	})
+	_ = application.CloseWrite()
+	if _, err := io.ReadAll(application); err == nil && writeError == nil {
+		t.Error("the application got EOF after a lost upload, expected a reset")
+	}
+}

@@ -32,7 +32,11 @@ func (u *upstream) runCopier() {
 	case errors.Is(u.copyError, os.ErrDeadlineExceeded), errors.Is(u.copyError, net.ErrClosed):
 	case errors.Is(u.copyError, io.EOF):
 		// An application that has half-closed would take EOF as proof of delivery, so finish sends it.
-		if hasFIN, _ := u.application.checkPeer(); !hasFIN {
+		// It may still half-close or lose bytes while it reads, so no EOF waits behind unacknowledged bytes.
+		u.application.waitUntilAcknowledged(u.server.lifetime)
+		if u.flow.IsBroken() && u.flow.GetDeliveredOffset() < u.flow.GetWrittenOffset() {
+			u.abort()
+		} else if hasFIN, _ := u.application.checkPeer(); !hasFIN {
 			_ = u.application.CloseWrite()
 		}
 	case errors.Is(u.copyError, errUnsolicited) && u.isOrphaned():

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lirra.example/lirra/internal/sender/client"
@@ -233,4 +234,22 @@ func TestDiscardedResponsesAreBounded(t *testing.T) {
 	if err == nil || count > 32<<20 {
 		t.Errorf("discarded %d bytes with error %v, expected an error after 32 MiB", count, err)
 	}
+}
+
+func TestSlowInputIsDiscardedForLessThanTenSeconds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		input, inputWriter := io.Pipe()
+		defer input.Close()
+		go func() {
+			defer inputWriter.Close()
+			for range 9 {
+				time.Sleep(time.Second)
+				_, _ = inputWriter.Write([]byte{0})
+			}
+		}()
+		if discardInput(input) {
+			t.Error("the writer got no error in 9 s")
+		}
+		_, _ = io.Copy(io.Discard, input)
+	})
 }

@@ -15,6 +15,8 @@ import (
 const (
 	streamBufferSize      = 256 << 10
 	maxDiscardedInputSize = 64 << 10
+	// maxDiscardDuration leaves time for the reset within 10 s of the first lost byte.
+	maxDiscardDuration = 7 * time.Second
 	// failureFlushTimeout is how long the failure of a flow waits for the reader of the bytes before it, as with a socket.
 	failureFlushTimeout = 500 * time.Millisecond
 	// interruptFlushTimeout is how long the reset of an interrupted flow waits for the bytes before it, as that of a socket does.
@@ -75,10 +77,16 @@ type streamFlow interface {
 }
 
 // discardInput keeps an application from blocking in a write to a flow that has ended, so that it can
-// read the rest of the origin's complete stream. It returns false if input exceeds maxDiscardedInputSize.
+// read the rest of the origin's complete stream. It returns false if input exceeds maxDiscardedInputSize or maxDiscardDuration.
 func discardInput(input io.Reader) bool {
-	_, err := io.CopyN(io.Discard, input, maxDiscardedInputSize)
-	return err != nil
+	deadline := time.Now().Add(maxDiscardDuration)
+	for buffer := make([]byte, maxDiscardedInputSize); len(buffer) > 0 && time.Now().Before(deadline); {
+		count, err := input.Read(buffer)
+		if buffer = buffer[count:]; err != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // copyStreams calls abandonOutput, possibly after its return, if the output must no longer wait for its reader.
@@ -112,6 +120,10 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 	go func() {
 		// The ReadFrom method of a file would use a smaller buffer.
 		_, err := io.CopyBuffer(struct{ io.Writer }{output}, conn, make([]byte, streamBufferSize))
+		// An EOF that waited behind unread bytes would reach the reader even if its input is lost meanwhile.
+		if socket, canWait := output.(interface{ WaitUntilAcknowledged() }); canWait && err == nil {
+			socket.WaitUntilAcknowledged()
+		}
 		copied <- err
 	}()
 	select {
