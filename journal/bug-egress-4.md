@@ -4,7 +4,7 @@
 
 **Cause.** Every attempt within the 8 s was abandoned before its handshake could complete.
 
-**Fix.** The first seven attempts take 4 s together. The eighth, and each repeated one, gets 3 s.
+**Fix.** After at most 5 s of short attempts, one gets 3 s. The first version gave that to [every repeated attempt](bug-fork-4.md).
 
 **Test.** `TestSlowOriginWithManyAddressesConnects`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A second attempt started after 250 ms, and the kernel completed both before the loop canceled one. Parallel attempts can always do that.
 
-**Fix.** Attempts never overlap. If another address is available, an attempt is abandoned after 0.5 s, the second after 1 s, and [the eighth and repeated ones](bug-egress-4.md) after 3 s.
+**Fix.** Attempts never overlap. If another address is available, an attempt is abandoned after 0.5 s, the second after 1 s, and [repeated ones](bug-fork-4.md) later.
 Before an attempt is abandoned, a socket filter drops further segments and a poll checks the handshake. A completed one is kept. On other systems than Linux only the first part applies.
 
 **Tests.** `TestCompletedAttemptPreventsTheNext`, `TestAbandonedAddressIsTriedAgain`, `TestCanceledDialKeepsACompletedHandshake`. On real processes the origin accepts 100 connections.

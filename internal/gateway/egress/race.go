@@ -12,14 +12,22 @@ import (
 )
 
 const (
-	// An attempt is abandoned after attemptTimeout if another address is available. The second gets twice
-	// that, and the last one and repeated ones get longAttemptTimeout, because the origin may merely be slow.
-	attemptTimeout     = 500 * time.Millisecond
-	longAttemptTimeout = 3 * time.Second
+	// An attempt is abandoned after attemptTimeout if another address is available. The second gets twice that,
+	// because the origin may merely be slow. After at most shortAttemptsDuration, one gets longAttemptTimeout.
+	attemptTimeout         = 500 * time.Millisecond
+	repeatedAttemptTimeout = 1250 * time.Millisecond
+	longAttemptTimeout     = 3 * time.Second
+	shortAttemptsDuration  = defaultTimeout - longAttemptTimeout
 	// resolutionDelay is the wait for the preferred family once the other has resolved (RFC 8305).
 	resolutionDelay = 50 * time.Millisecond
 	maxAttemptCount = 8
 )
+
+// triedAddress is an address with the sum of the timeouts of its attempts.
+type triedAddress struct {
+	netip.Addr
+	duration time.Duration
+}
 
 // connectRace tries the addresses of one target as they resolve, until one connects.
 // Its attempts never overlap, because the origin would accept each one that completes.
@@ -29,11 +37,14 @@ type connectRace struct {
 	host   string
 	port   uint16
 	// done is nil once it has been called.
-	done doneFunc
-	// abandonedAddresses are tried again after addresses.
-	addresses, abandonedAddresses []netip.Addr
-	lastAddress                   netip.Addr
-	lastFamily                    wire.Family
+	done      doneFunc
+	addresses []netip.Addr
+	// abandonedAddresses are tried again after addresses, the one with the least duration first.
+	abandonedAddresses []triedAddress
+	lastAddress        triedAddress
+	// abandonedDuration is the sum of the timeouts of the abandoned attempts, and lastTimeout that of the latest attempt.
+	abandonedDuration, lastTimeout time.Duration
+	lastFamily                     wire.Family
 	// resolutionReason is reported only if no attempt has started.
 	resolutionReason, connectReason wire.Reason
 
@@ -94,24 +105,34 @@ func (r *connectRace) advance(now machine.Time) {
 func (r *connectRace) abandonAttempt() {
 	if cancel := r.cancelAttempt; cancel != nil {
 		r.cancelAttempt, r.abandonedAddresses = nil, append(r.abandonedAddresses, r.lastAddress)
+		slices.SortStableFunc(r.abandonedAddresses, func(a, b triedAddress) int { return cmp.Compare(a.duration, b.duration) })
+		r.abandonedDuration += r.lastTimeout
 		cancel()
 	}
 }
 
-// startAttempt alternates the families, so that an unreachable one costs one attempt.
-func (r *connectRace) startAttempt() {
-	candidates, timeout := &r.addresses, attemptTimeout
-	switch {
-	case !r.hasNewAddress():
-		candidates, timeout = &r.abandonedAddresses, longAttemptTimeout
-	case r.startedCount == maxAttemptCount-1:
-		timeout = longAttemptTimeout
-	case r.startedCount == 1:
-		timeout *= 2
+// takeAddress alternates the families, so that an unreachable one costs one attempt.
+func (r *connectRace) takeAddress() (next triedAddress, timeout time.Duration) {
+	if r.hasNewAddress() {
+		index := max(slices.IndexFunc(r.addresses, func(address netip.Addr) bool { return wire.GetFamily(address) != r.lastFamily }), 0)
+		next.Addr, timeout = r.addresses[index].Unmap(), attemptTimeout
+		r.addresses = slices.Delete(r.addresses, index, index+1)
+	} else {
+		next, r.abandonedAddresses, timeout = r.abandonedAddresses[0], r.abandonedAddresses[1:], repeatedAttemptTimeout
 	}
-	index := max(slices.IndexFunc(*candidates, func(address netip.Addr) bool { return wire.GetFamily(address) != r.lastFamily }), 0)
-	address := (*candidates)[index].Unmap()
-	*candidates, r.lastAddress, r.lastFamily = slices.Delete(*candidates, index, index+1), address, wire.GetFamily(address)
+	if r.startedCount == 1 {
+		timeout *= 2
+	} else if r.abandonedDuration+timeout > shortAttemptsDuration {
+		timeout = longAttemptTimeout
+	}
+	next.duration += timeout
+	return next, timeout
+}
+
+func (r *connectRace) startAttempt() {
+	r.lastAddress, r.lastTimeout = r.takeAddress()
+	address := r.lastAddress.Addr
+	r.lastFamily = wire.GetFamily(address)
 	r.startedCount++
 	source, _ := r.dialer.config.Sources.selectSource(r.user, r.lastFamily)
 	destination := netip.AddrPortFrom(address, r.port)
@@ -123,7 +144,7 @@ func (r *connectRace) startAttempt() {
 			r.handleConnection(now, socket, destination)
 		}
 	})
-	r.startDelay(timeout)
+	r.startDelay(r.lastTimeout)
 }
 
 func (r *connectRace) startDelay(delay time.Duration) {

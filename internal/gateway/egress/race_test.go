@@ -58,6 +58,19 @@ func TestSlowOriginWithManyAddressesConnects(t *testing.T) {
 	}
 }
 
+func TestLastAddressIsRepeatedBeforeTheLongAttempt(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, Config{Timeout: time.Hour})
+	f.outcomes = map[string]error{"192.0.2.1": errNoResponse, "192.0.2.2": errNoResponse, "192.0.2.3": errNoResponse}
+	f.connect = func(address netip.AddrPort, source netip.Addr, timeout time.Duration, done func(machine.Time, machine.Socket, error)) func() {
+		if len(f.attempts) == 3 {
+			delete(f.outcomes, "192.0.2.3")
+		}
+		return f.connectMock(address, source, timeout, done)
+	}
+	f.checkDial("name/192.0.2.1/192.0.2.2/192.0.2.3", 80, wire.ReasonNone, "192.0.2.1", "192.0.2.2", "192.0.2.3", "192.0.2.1", "192.0.2.3")
+}
+
 func TestResolverFailureIsNoMissingName(t *testing.T) {
 	f, failure := newFixture(t, Config{}), dns.Answer{Err: errors.New("SERVFAIL")}
 	answers := map[string][2]dns.Answer{
