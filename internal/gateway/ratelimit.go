@@ -110,12 +110,18 @@ func (l *rateLimiter) getMaxDatagramBytes() int {
 	return max(l.user.pacer.GetRate().GetByteCount(limiterRound), 2*wire.MaxSegmentSize)
 }
 
+// countLimiters returns the number of the user's waiting limiters, l included.
+func (l *rateLimiter) countLimiters() int {
+	count := int(l.user.waitingLimiterCount.Load())
+	if len(l.waiting) == 0 {
+		count++
+	}
+	return count
+}
+
 // getTurnBytes divides a round among the user's waiting limiters, and this limiter's part among directionCount turns.
 func (l *rateLimiter) getTurnBytes(directionCount int) int {
-	rate, limiterCount := l.user.pacer.GetRate(), int(l.user.waitingLimiterCount.Load())
-	if len(l.waiting) == 0 {
-		limiterCount++
-	}
+	rate, limiterCount := l.user.pacer.GetRate(), l.countLimiters()
 	return min(max(rate.GetByteCount(limiterQuantum), wire.MaxSegmentSize), 1+rate.GetByteCount(limiterRound)/(limiterCount*directionCount))
 }
 
@@ -134,7 +140,11 @@ func (l *rateLimiter) transfer(direction *limitedDirection, buffers [][]byte, ca
 	count, err := call(truncateBuffers(buffers, limit))
 	backlog := l.user.pacer.Reserve(now, count)
 	if l.allowanceBytes -= count; l.allowanceBytes <= 0 {
-		l.allowanceBytes, l.readyAt = max(l.allowanceBytes+l.getTurnBytes(1), 0), now.Add(backlog-2*limiterQuantum)
+		l.allowanceBytes += l.getTurnBytes(1)
+		// After a datagram that exceeds the allowance, each other limiter gets the time for as many bytes.
+		excessBytes := max(-l.allowanceBytes, 0)
+		l.allowanceBytes += excessBytes
+		l.readyAt = now.Add(backlog - 2*limiterQuantum + l.user.pacer.GetRate().GetDuration(excessBytes*(l.countLimiters()-1)))
 	}
 	if count == limit {
 		// The caller waits for an event, which the socket may never send.
