@@ -213,3 +213,28 @@ func TestUploadToAClosedOriginEndsWithResetBehindItsUnreadResponse(t *testing.T)
 		t.Error("the application got EOF after a lost upload, expected a reset")
 	}
 }
+
+func TestIdleCloseDoesNotWaitForAnUnreadBody(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	listener := clienttest.RequireValue(ListenTCP(clienttest.LoopbackAddress))
+	server.address = convertAddress(listener.Addr())
+	// This session's idle timeout follows its first response at once.
+	server.startAccepting(listener, func(conn *applicationConn) {
+		session := &httpSession{server: server, conn: conn}
+		request := clienttest.RequireValue(session.readRequest())
+		opened, unsentHead, err := server.connectUpstream(conn, &request)
+		session.upstream = clienttest.RequireValue(opened, err)
+		clienttest.RequireValue(0, session.forwardRequest(request, unsentHead))
+		opened.waitForEvent(opened.latest.completed)
+		session.finish(errIdle)
+	})
+	body := strings.Repeat("x", 150_000)
+	application, origin := startExchange(t, server, "PUT URL/ HTTP/1.1\r\nHost: h\r\nContent-Length: 150000\r\n\r\n")
+	_ = origin.SetReadBuffer(60_000)
+	writeText(application, body)
+	writeText(origin, okResponse)
+	if response, err := io.ReadAll(application); err != nil || string(response) != okResponse {
+		t.Fatalf("received %q and error %v, expected the response and EOF", response, err)
+	}
+	checkBytes(t, origin, body)
+}

@@ -313,13 +313,13 @@ func (u *upstream) stopCopying() bool {
 }
 
 // finish sends EOF to the origin, and closes both connections after the origin's, or at once if they are idle.
-// The application gets a reset instead of EOF unless this origin and the earlier ones have all of its bytes.
+// An application that has half-closed gets a reset instead of EOF unless this origin and the earlier ones have all of its bytes.
 func (u *upstream) finish(isIdle bool, earlier []*upstream) {
 	if isIdle {
 		_ = u.flow.SetReadDeadline(time.Now())
 	}
 	u.sendEOF()
-	if u.waitForEvent(u.stopped) && u.waitForDelivery(append(earlier, u)) {
+	if u.waitForEvent(u.stopped) && (isIdle || u.waitForDelivery(append(earlier, u))) {
 		_ = u.flow.Close()
 		_ = u.application.CloseWrite()
 		u.application.waitUntilAcknowledged(u.server.lifetime)
