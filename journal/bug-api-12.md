@@ -9,4 +9,4 @@ The core tester's script now measures 1.95 MB and 378 kbit/s.
 
 **Tests.** `TestDataCapCountsTCPRetransmissionsInTheLocalZone`, `TestOverheadDelaysForwardedDatagrams`.
 
-**Cost and limits.** One system call per sample. After a loss, the opposite direction's headers count at their maximum size. The kernel does not report the payload of received duplicates, and systems other than Linux still have only the constant.
+**Cost and limits.** One system call per sample. After a loss, the opposite direction's headers count at their maximum size. The kernel does not report the payload of received duplicates, and systems other than Linux still have only the constant (`TestPortableSocketMeasuresItsTraffic`, expected to fail).

@@ -8,4 +8,4 @@ The API tester restarted a relay behind a Linux NAT. It was listed as public and
 
 **Tests.** `TestMappingIsAdoptedAfterACrashAndItsLossIsDetected` on a Linux NAT, and `TestProbePortChangesWhileSocketsAreAvailable`.
 
-**Cost.** The default probe port is no longer the one after the listen port. A gateway with an explicit `--probe-port` keeps that port, and this weakness.
+**Cost.** The default probe port is no longer the one after the listen port. A gateway with an explicit `--probe-port` keeps that port, and this weakness (`TestFixedProbePortDetectsAClosedFirewall`, expected to fail).

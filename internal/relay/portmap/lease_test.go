@@ -185,3 +185,18 @@ func TestFailuresOfAnotherProtocolDoNotDelayTheRetryOfALostMapping(t *testing.T)
 		}
 	}
 }
+
+func TestFailedDeletionOfAnAdoptedLeaseIsRepeated(t *testing.T) {
+	router := startTableRouter(t, map[string]string{"UDP 40123": "192.0.2.2"}, "Disconnected")
+	router.setDown(true)
+	ctx, cancel := context.WithCancel(t.Context())
+	mapping := NewMapping(Request{Protocol: UDP, Port: testPort}, func() (Router, error) { return router.Router, nil })
+	mapping.AdoptLeases([]Lease{{UDP, "UPnP", router.Address, netip.MustParseAddrPort("192.0.2.2:40123"), 40123}}, func([]Lease) {
+		router.setDown(false)
+		cancel()
+	})
+	if err := mapping.DeleteLeases(ctx); err != nil {
+		t.Error(err)
+	}
+	router.expectTable(t, nil)
+}

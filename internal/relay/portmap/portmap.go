@@ -193,11 +193,27 @@ func (m *Mapping) Maintain(ctx context.Context, report func(Result)) error {
 		case <-ctx.Done():
 		}
 	}
-	return m.DeleteLeases(ctx)
+	return m.deleteMappings(ctx)
 }
 
-// DeleteLeases deletes the mappings, also after the end of ctx.
+// DeleteLeases replaces Maintain. It tries to delete the adopted leases until that succeeds, and for the last time when ctx ends.
 func (m *Mapping) DeleteLeases(ctx context.Context) error {
+	var schedule requestSchedule
+	for {
+		isLastAttempt := ctx.Err() != nil
+		err := m.deleteMappings(ctx)
+		if err == nil || isLastAttempt {
+			return err
+		}
+		select {
+		case <-time.After(schedule.computeDelay(grant{}, err)):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// deleteMappings also works after the end of ctx.
+func (m *Mapping) deleteMappings(ctx context.Context) error {
 	var deletions errgroup.Group
 	router, routerError := m.findRouter()
 	for _, e := range m.entries {
