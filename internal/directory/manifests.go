@@ -106,6 +106,9 @@ func (s *Server) storeManifest(request *apiRequest) error {
 	} else if err != nil || request.URL.Query().Has(discovery.AsyncParameter) {
 		return err
 	}
+	if request.URL.Query().Has(discovery.PublishedParameter) {
+		store.RecordAgreement(uploaded.GetVersion(), identity.Agreement{IsPublished: true})
+	}
 	if err := store.Flush(); err != nil {
 		s.config.Logger.Warn("cannot store the manifest", "error", err)
 		return &discovery.StatusError{Code: http.StatusInsufficientStorage, Message: "the directory uses the manifest, but cannot write it to its disk"}

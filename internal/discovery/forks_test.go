@@ -59,9 +59,10 @@ func TestLoserOfARaceLeavesNoConflict(t *testing.T) {
 
 func TestMajorityOfAnOutdatedAndAReplacedDirectoryErasesNoRevocation(t *testing.T) {
 	d := startDeployment(t, 3)
+	d.replicateManifests()
 	d.setReachable(d.directories[2], false)
 	d.createDailyMachine().publishRevocation(7)
-	d.pollDirectories(d.directories[1])
+	d.startNode(d.directories[1], nil) // It restarts before its next poll.
 	d.setReachable(d.directories[2], true)
 	d.replaceDirectoryKey(d.directories[0])
 	requireSuccess(t, d.root.publishManifest(false))
@@ -221,5 +222,29 @@ func TestRotationFromAnOutdatedMachineAtAReplacedDirectoryErasesNoRevocation(t *
 		d.replaceDirectoryKey(d.directories[0])
 		d.replicateManifests()
 		expectRevoked(t, d.gateway.store.Get(), 7)
+	})
+}
+
+func TestReinstalledDirectoryWithAnUnpublishedManifestFollowsTheMajority(t *testing.T) {
+	d := startDeployment(t, 3)
+	outdated := d.createDailyMachine()
+	d.root.publishRevocation(7)
+	requireSuccess(t, outdated.revokeUser(8))
+	d.directories[0].stateDirectory = t.TempDir()
+	d.startNode(d.directories[0], outdated.readSigned())
+	d.expectConvergence(7)
+}
+
+func TestGatewayForgetsALostRaceWhileItsDirectoryIsDown(t *testing.T) {
+	knownbug.ExpectFailure(t, "fork-5", "conflicting policies", func(t *testing.T) {
+		d := startDeployment(t, 3)
+		loser := d.createDailyMachine()
+		requireSuccess(t, loser.revokeUser(8))
+		d.uploadToDirectory(0, loser)
+		d.root.publishRevocation(7)
+		d.pollDirectories(d.gateway)
+		d.setReachable(d.directories[0], false)
+		d.pollDirectories(d.gateway)
+		requireSuccess(t, d.gateway.store.GetForkError())
 	})
 }

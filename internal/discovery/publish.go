@@ -18,6 +18,8 @@ const (
 	ForceParameter = "force"
 	// AsyncParameter asks for the response before the disk has the manifest.
 	AsyncParameter = "async"
+	// PublishedParameter states that more than half of the directories have stored the manifest.
+	PublishedParameter = "published"
 )
 
 // minorityDelay is how long a command waits for the other directories once more than half have succeeded.
@@ -106,7 +108,14 @@ func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed 
 		return uploadManifest(ctx, directories[index], fmt.Sprintf("%s?%s=%t", ManifestPath, ForceParameter, isForced), signed, keys)
 	})
 	if err != nil {
-		err = fmt.Errorf("manifest %d may or may not take effect: %w", manifest.GetLatestSerial(), err)
+		return results, fmt.Errorf("manifest %d may or may not take effect: %w", manifest.GetLatestSerial(), err)
 	}
-	return results, err
+	// A directory that misses this learns of the publication from its next poll of the others.
+	_, _ = askMajority(ctx, len(directories), "know of the publication", func(ctx context.Context, index int) error {
+		if results[index] != nil {
+			return results[index]
+		}
+		return uploadManifest(ctx, directories[index], ManifestPath+"?"+PublishedParameter, signed, keys)
+	})
+	return results, nil
 }

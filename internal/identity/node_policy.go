@@ -18,7 +18,7 @@ type nodePolicy struct {
 	accepted storedManifest
 	// complete is the last accepted manifest that had a policy, and written the one in the node's file.
 	complete, written *Manifest
-	// published is the last one that the node has seen at more than half of the directories, or else the one that it started with.
+	// published is the last one that the node has seen at more than half of the directories, or else the one that it had stored at its start.
 	published *Manifest
 	// earlierPublished, unless zero, is the last version that the node saw published before it stored published and restarted.
 	earlierPublished Version

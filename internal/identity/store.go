@@ -205,6 +205,7 @@ func (s *ManifestStore) Overrule(signed []byte, decided Version) error {
 	}
 	if s.node != nil {
 		s.node = newNodePolicy(s.node.key, update)
+		s.node.published = &Manifest{} // A first manifest, such as that of --manifest, may be unpublished.
 	} else if current != nil {
 		switch err := current.checkSuccessor(next); {
 		case errors.Is(err, ErrConflict) && isDecided:

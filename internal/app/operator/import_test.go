@@ -83,6 +83,20 @@ func TestOnlyAnUnpublishedRevocationCoversAPostdatedInvitation(t *testing.T) {
 	}
 }
 
+func TestRevocationOfAPostdatedInvitationCoversItsUnrecordedReissues(t *testing.T) {
+	network := createNetwork(t)
+	network.inviteUser("alice", InviteOptions{})
+	requireSuccess(t, errors.Join(network.revokeNames("alice"), network.revokeNames("alice")))
+	network.inviteUser("alice", InviteOptions{})
+	backup := openCopy(t, network.directory)
+	for range 2 {
+		reissued, restored := network.inviteUser("alice", InviteOptions{Reissues: true}), openCopy(t, backup.directory)
+		requireSuccess(t, restored.revokeNames("alice"))
+		restored.importDiverged(t, network)
+		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, reissued)
+	}
+}
+
 func TestImportOfALaterReissueKeepsThatInvitation(t *testing.T) {
 	network := createNetwork(t)
 	other := openCopy(t, network.directory)

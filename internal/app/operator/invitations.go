@@ -143,11 +143,13 @@ func (n *Network) listUnrecorded(records, valid []User, derivedIDs ...wire.UserI
 	return unrecorded
 }
 
-// widenRevocation returns own so that it also covers an invitation that follows published, if that was signed
-// earlier and postdated by maxClockSkew. Only a date after now shows that a revocation is postdated.
-func widenRevocation(own, published identity.Revocation, now time.Time) identity.Revocation {
-	ownTime, publishedTime := own.IssuedBefore.Time(), published.IssuedBefore.Time()
-	if limit := now.Add(time.Minute); ownTime.Before(limit) && publishedTime.After(limit) && publishedTime.Sub(ownTime) <= maxClockSkew {
+// widenRevocation returns own so that it also covers a postdated invitation that follows published: see maxClockSkew. Only a date
+// after now shows that a revocation is postdated. lastIssueTime is that of the user's last invitation on record.
+func widenRevocation(own, published identity.Revocation, lastIssueTime, now time.Time) identity.Revocation {
+	ownTime, publishedTime, limit := own.IssuedBefore.Time(), published.IssuedBefore.Time(), now.Add(time.Minute)
+	isSignedLater := ownTime.Before(limit) && publishedTime.Sub(ownTime) <= maxClockSkew
+	endsPostdatedInvitation := lastIssueTime.After(limit) && ownTime.After(lastIssueTime) && !publishedTime.Before(ownTime)
+	if publishedTime.After(limit) && (isSignedLater || endsPostdatedInvitation) {
 		own.IssuedBefore, own.ExpiryTime = published.IssuedBefore.GetSuccessor(), 0
 	}
 	return own
@@ -170,6 +172,10 @@ func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 	for _, users := range groups {
 		latest := users[len(users)-1]
 		if valid := n.selectValid(users, now); len(valid) > 0 && latest.Name != "" {
+			for index := range valid {
+				// For a postdated invitation, a reissue that a restored backup lacks would otherwise have signed the same policy.
+				valid[index].IssueTime = valid[index].IssueTime.Add(time.Millisecond)
+			}
 			revocations = append(revocations, buildRevocations(valid, now)...)
 			continue
 		}
