@@ -131,3 +131,18 @@ func TestEOFIsWithheldFromARemoteClientWhoseFINIsBlocked(t *testing.T) {
 		})
 	})
 }
+
+// The origin's FIN is already in the sender's socket when the client writes.
+func TestSlowReaderThatWritesToAClosedOriginGetsAllBytes(t *testing.T) {
+	knownbug.ExpectFailure(t, "record-5", "the download is incomplete", func(t *testing.T) {
+		cluster{}.runTest(t, func(n *network, user *userNode) {
+			user.allowFailures(0)
+			f := user.openFlow(flowPlan{client: script{staysOpen: true, readRate: 80 * wire.Kbit}, origin: script{writeBytes: 250_000, closesAfterFIN: true}})
+			n.world.RunFor(time.Second)
+			f.client.appendBytes(1)
+			f.expectLoss(time.Minute, true)
+			f.waitUntil(time.Minute, "the end", f.isEnded)
+			n.require(f.client.readBytes == f.origin.writtenBytes, "the download is incomplete: %v", f)
+		})
+	})
+}
