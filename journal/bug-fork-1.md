@@ -4,5 +4,5 @@
 - **Symptom.** One that stopped before its next poll later discarded the last copy of a published revocation. One that started from an unpublished `--manifest` never followed the majority.
 - **Cause.** A directory learned of a publication only by polling, and took its first manifest for published.
 - **Fix.** `publish` tells the directories of its majority before it exits. A first manifest counts as unpublished.
-- **Test.** `TestMajorityOfAnOutdatedAndAReplacedDirectoryErasesNoRevocation`, `TestReinstalledDirectoryWithAnUnpublishedManifestFollowsTheMajority`.
+- **Test.** `TestDirectoryThatStopsRightAfterAPublicationKeepsItsRevocation`, `TestReinstalledDirectoryWithAnUnpublishedManifestFollowsTheMajority`.
 - **Cost.** `publish` uploads the file twice. That shows that the caller has the policy, and directories of `eb34efd` accept it.

@@ -248,3 +248,18 @@ func TestGatewayForgetsALostRaceWhileItsDirectoryIsDown(t *testing.T) {
 		requireSuccess(t, d.gateway.store.GetForkError())
 	})
 }
+
+func TestDirectoryThatStopsRightAfterAPublicationKeepsItsRevocation(t *testing.T) {
+	d := startDeployment(t, 3)
+	d.replicateManifests()
+	d.setReachable(d.directories[2], false)
+	d.createDailyMachine().publishRevocation(7)
+	d.startNode(d.directories[0], nil)
+	d.directories[1].stateDirectory = t.TempDir()
+	d.startNode(d.directories[1], d.root.readSigned())
+	d.setReachable(d.directories[2], true)
+	d.root.publishRevocation(8)
+	d.replicateManifests()
+	d.root.pullAndPublish()
+	d.expectConvergence(7, 8)
+}
