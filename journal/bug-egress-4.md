@@ -4,8 +4,6 @@
 
 **Cause.** Every attempt within the 8 s was abandoned before its handshake could complete.
 
-**Fix.** After at most 5 s of short attempts, one gets 3 s. The first version gave that to [every repeated attempt](bug-fork-4.md).
+**Fix.** The [sequential attempts](bug-stream-11.md) were undone.
 
-**Test.** `TestSlowOriginWithManyAddressesConnects`.
-
-**Remaining.** Above a round trip of 3 s, only an origin with one address connects.
+**Test.** `TestSlowAddressBehindSilentOnesConnects`.

@@ -4,8 +4,6 @@
 
 **Cause.** The repeated attempts of the silent addresses took 3 s each.
 
-**Fix.** A repeated attempt gets 1.25 s, and goes to the address that has had the least time. Only the attempt after at most 5 s gets 3 s.
+**Fix.** The [sequential attempts](bug-stream-11.md) were undone.
 
-**Test.** `TestLastAddressIsRepeatedBeforeTheLongAttempt`.
-
-**Remaining.** Attempts cannot overlap, so behind four or more silent addresses a working one may get a single attempt of 0.5 s.
+**Test.** `TestSlowAddressBehindSilentOnesConnects`.

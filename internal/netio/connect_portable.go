@@ -22,9 +22,9 @@ func (l *Loop) postConn(conn *net.TCPConn, deliver func(machine.Socket, error)) 
 }
 
 // startConnect calls finish on the loop when the connection is established or has failed.
-func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish func(machine.Socket, error)) (abort, freezeHandshake func(), err error) {
+func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish func(machine.Socket, error)) (abort func(), err error) {
 	if l.poller.isClosed() {
-		return nil, nil, net.ErrClosed
+		return nil, net.ErrClosed
 	}
 	dialer := &net.Dialer{KeepAlive: -1, Control: l.configureDialedSocket}
 	if source.IsValid() {
@@ -44,7 +44,7 @@ func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish fu
 			l.postConn(conn.(*net.TCPConn), complete)
 		}
 	}()
-	return cancel, func() {}, nil
+	return cancel, nil
 }
 
 func (l *Loop) startListener(address netip.AddrPort, accept acceptFunc) (*Listener, error) {

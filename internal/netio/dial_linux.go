@@ -27,12 +27,12 @@ type connectAttempt struct {
 }
 
 // startConnect calls finish on the loop when the connection is established or has failed.
-func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish func(machine.Socket, error)) (abort, freezeHandshake func(), err error) {
+func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish func(machine.Socket, error)) (abort func(), err error) {
 	attempt := &connectAttempt{loop: l, address: address, source: source, finish: finish, windowSize: l.poller.windowBudget.getFirstWindow()}
 	if l.poller.ports == (portRange{}) {
-		return attempt.abort, attempt.freezeHandshake, attempt.enqueue()
+		return attempt.abort, attempt.enqueue()
 	}
-	return attempt.abort, attempt.freezeHandshake, attempt.register(attempt.openConnectingSocket())
+	return attempt.abort, attempt.register(attempt.openConnectingSocket())
 }
 
 // openConnectingSocket is safe for use outside the loop.
@@ -80,21 +80,6 @@ func (a *connectAttempt) register(fd int, err error) error {
 func (a *connectAttempt) abort() {
 	if a.isAborted = true; a.socket != nil {
 		a.socket.Reset()
-	}
-}
-
-// freezeHandshake drops all further segments before it polls, because the process may pause between the poll and abort.
-func (a *connectAttempt) freezeHandshake() {
-	if a.socket == nil {
-		return
-	}
-	fd := a.socket.fd
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-	_ = unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll) // The poll alone covers all but such a pause.
-	descriptors := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}
-	if count, _ := unix.Poll(descriptors, 0); count > 0 {
-		_ = setOption(fd, unix.SOL_SOCKET, unix.SO_DETACH_FILTER, int32(0)) // It fails only without a filter.
-		a.socket.handleEvents(uint32(descriptors[0].Revents))
 	}
 }
 

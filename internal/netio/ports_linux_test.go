@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/netns"
 )
 
@@ -51,24 +50,4 @@ func FuzzListUnreserved(f *testing.F) {
 			t.Errorf("%q gave %v", reservedPorts, ports)
 		}
 	})
-}
-
-func TestCanceledDialKeepsACompletedHandshake(t *testing.T) {
-	loop, events := startLoop(t), make(chan machine.SocketEvents, 16)
-	listener, address := listenPeerTCP(t)
-	var socket machine.Socket
-	callOnLoop(t, loop, func() {
-		cancel := loop.DialTCPOrFinish(address, netip.Addr{}, 0, func(_ machine.Time, connected machine.Socket, _ error) { socket = connected })
-		peer := requireValue(listener.Accept())
-		defer peer.Close()
-		if cancel(); socket != nil {
-			socket.SetHandler(handlerFunc(func(reported machine.SocketEvents) { events <- reported }))
-		}
-	})
-	if socket == nil {
-		t.Fatal("cancel discarded a connection that the peer had accepted")
-	}
-	for isClosed := false; !isClosed; {
-		isClosed = receiveValue(t, events)&machine.PeerClosed != 0
-	}
 }

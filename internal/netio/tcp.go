@@ -52,24 +52,6 @@ func (l *Loop) AdoptTCP(conn *net.TCPConn) (machine.Socket, error) {
 func (l *Loop) DialTCP(address netip.AddrPort, source netip.Addr, timeout time.Duration,
 	done func(now machine.Time, socket machine.Socket, err error),
 ) (cancel func()) {
-	return l.startDial(address, source, timeout, done).cancel
-}
-
-// DialTCPOrFinish is DialTCP, but on Linux its cancel calls done instead if the handshake has already ended.
-// The peer's application therefore never accepts an abandoned attempt.
-func (l *Loop) DialTCPOrFinish(address netip.AddrPort, source netip.Addr, timeout time.Duration,
-	done func(now machine.Time, socket machine.Socket, err error),
-) (cancel func()) {
-	dial := l.startDial(address, source, timeout, done)
-	return func() {
-		if dial.abort != nil {
-			dial.freezeHandshake()
-		}
-		dial.cancel()
-	}
-}
-
-func (l *Loop) startDial(address netip.AddrPort, source netip.Addr, timeout time.Duration, done func(machine.Time, machine.Socket, error)) *tcpDial {
 	dial := &tcpDial{loop: l, done: done}
 	address = l.config.NAT64.translateDestination(address)
 	if address, source = unmapAddress(address), source.Unmap(); source.IsUnspecified() {
@@ -82,7 +64,7 @@ func (l *Loop) startDial(address netip.AddrPort, source netip.Addr, timeout time
 	case source.IsValid() && source.Is4() != address.Addr().Is4():
 		err = os.NewSyscallError("bind", syscall.EAFNOSUPPORT)
 	default:
-		dial.abort, dial.freezeHandshake, err = l.startConnect(address, source, dial.finish)
+		dial.abort, err = l.startConnect(address, source, dial.finish)
 	}
 	if err != nil {
 		l.Post(func(machine.Time) { dial.finish(nil, err) })
@@ -90,7 +72,7 @@ func (l *Loop) startDial(address netip.AddrPort, source netip.Addr, timeout time
 		dial.timer.Owner = func(machine.Time) { dial.finish(nil, os.ErrDeadlineExceeded) }
 		l.timers.Schedule(&dial.timer, Now().Add(timeout))
 	}
-	return dial
+	return dial.cancel
 }
 
 // tcpDial is one pending DialTCP call.
@@ -99,9 +81,7 @@ type tcpDial struct {
 	timer timer
 	// abort releases the connecting socket, if there is one.
 	abort func()
-	// freezeHandshake calls finish if the handshake has ended, and otherwise keeps it from completing.
-	freezeHandshake func()
-	done            func(now machine.Time, socket machine.Socket, err error)
+	done  func(now machine.Time, socket machine.Socket, err error)
 }
 
 func (d *tcpDial) finish(socket machine.Socket, err error) {

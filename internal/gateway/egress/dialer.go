@@ -78,7 +78,7 @@ func NewDialer(loop *netio.Loop, config Config) *Dialer {
 	config.Sources = slices.DeleteFunc(slices.Clone(config.Sources), netip.Addr.IsUnspecified)
 	return &Dialer{
 		loop: loop, config: config, policy: newPolicy(config, listLocalAddresses),
-		connect: loop.DialTCPOrFinish, listenUDP: config.Budget.listenUDP, maxDatagramDelay: maxDatagramDelay,
+		connect: loop.DialTCP, listenUDP: config.Budget.listenUDP, maxDatagramDelay: maxDatagramDelay,
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/netip"
 	"os"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -13,62 +12,36 @@ import (
 	"lirra.example/lirra/internal/gateway/egress/dns"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
 )
 
-// The first handshake completes unnoticed, as during a pause of the process.
-func TestCompletedAttemptPreventsTheNext(t *testing.T) {
-	f := newFixture(t, Config{Timeout: time.Hour})
-	f.connect = func(address netip.AddrPort, source netip.Addr, timeout time.Duration, done func(machine.Time, machine.Socket, error)) func() {
-		if len(f.attempts) > 0 {
-			return f.connectMock(address, source, timeout, done)
-		}
-		f.attempts = append(f.attempts, address.Addr().String())
-		return func() {
-			if socket, _ := netio.NewPipe(f.loop.Post); len(f.attempts) == 1 {
-				done(netio.Now(), socket, nil)
-			}
-		}
-	}
-	f.checkDial("name/192.0.2.1/192.0.2.2", 80, wire.ReasonNone, "192.0.2.1")
-}
-
-func TestAbandonedAddressIsTriedAgain(t *testing.T) {
-	f := newFixture(t, Config{Timeout: time.Hour})
-	f.outcomes = map[string]error{"192.0.2.1": errNoResponse, "192.0.2.2": syscall.ECONNREFUSED}
-	f.connect = func(address netip.AddrPort, source netip.Addr, timeout time.Duration, done func(machine.Time, machine.Socket, error)) func() {
-		defer delete(f.outcomes, address.Addr().String())
-		return f.connectMock(address, source, timeout, done)
-	}
-	f.checkDial("name/192.0.2.1/192.0.2.2", 80, wire.ReasonNone, "192.0.2.1", "192.0.2.2", "192.0.2.1")
-}
-
-func TestSlowOriginWithManyAddressesConnects(t *testing.T) {
-	t.Parallel()
-	const roundTrip = 2500 * time.Millisecond
-	f := newFixture(t, Config{Timeout: time.Hour})
+// delayHandshakes makes the addresses outside f.outcomes accept after roundTrip, and the others never.
+func (f *fixture) delayHandshakes(roundTrip time.Duration) {
 	f.connect = func(address netip.AddrPort, _ netip.Addr, _ time.Duration, done func(machine.Time, machine.Socket, error)) func() {
-		f.attempts = append(f.attempts, address.Addr().String())
+		if f.attempts = append(f.attempts, address.Addr().String()); f.outcomes[address.Addr().String()] != nil {
+			return func() {}
+		}
 		socket, _ := netio.NewPipe(f.loop.Post)
 		return f.loop.Schedule(roundTrip, func(now machine.Time) { done(now, socket, nil) })
 	}
-	result := f.dialTarget(wire.Target{Host: "name" + strings.Repeat("/192.0.2.1", 20), Port: 80})
-	if scheduledTime := time.Duration(len(f.attempts))*attemptTimeout + roundTrip; result.reason != wire.ReasonNone || scheduledTime >= defaultTimeout {
-		t.Errorf("the result is %q after %d attempts, which take %v", result.reason, len(f.attempts), scheduledTime)
-	}
 }
 
-func TestLastAddressIsRepeatedBeforeTheLongAttempt(t *testing.T) {
+// During a pause of the gateway, its kernel completes every pending handshake.
+func TestHandshakesOfOneFlowDoNotOverlap(t *testing.T) {
+	knownbug.AllowFailure(t, "stream-11", "after attempts", func(t *testing.T) {
+		f := newFixture(t, Config{Timeout: time.Hour})
+		f.delayHandshakes(400 * time.Millisecond)
+		f.checkDial("name/192.0.2.1/192.0.2.2", 80, wire.ReasonNone, "192.0.2.1")
+	})
+}
+
+func TestSlowAddressBehindSilentOnesConnects(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, Config{Timeout: time.Hour})
-	f.outcomes = map[string]error{"192.0.2.1": errNoResponse, "192.0.2.2": errNoResponse, "192.0.2.3": errNoResponse}
-	f.connect = func(address netip.AddrPort, source netip.Addr, timeout time.Duration, done func(machine.Time, machine.Socket, error)) func() {
-		if len(f.attempts) == 3 {
-			delete(f.outcomes, "192.0.2.3")
-		}
-		return f.connectMock(address, source, timeout, done)
-	}
-	f.checkDial("name/192.0.2.1/192.0.2.2/192.0.2.3", 80, wire.ReasonNone, "192.0.2.1", "192.0.2.2", "192.0.2.3", "192.0.2.1", "192.0.2.3")
+	f.outcomes = map[string]error{"192.0.2.1": errNoResponse, "192.0.2.2": errNoResponse}
+	f.delayHandshakes(1100 * time.Millisecond)
+	f.checkDial("name/192.0.2.1/192.0.2.2/192.0.2.3", 80, wire.ReasonNone, "192.0.2.1", "192.0.2.2", "192.0.2.3")
 }
 
 func TestResolverFailureIsNoMissingName(t *testing.T) {
