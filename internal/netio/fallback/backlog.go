@@ -13,6 +13,8 @@ const (
 	// The ten connections of a window share the user's link, so together they start with the initial window of one.
 	minBacklogBytes = lengthSize + wire.MaxDatagramSize
 	backlogDuration = 2 * time.Second
+	// The limit grows only while that duration exceeds the round trip, so it is at least minBacklogRoundTrips of them.
+	minBacklogRoundTrips = 2
 	// maxExemptSize covers signals, acknowledgments and progress rounds.
 	maxExemptSize = wire.MaxDatagramSize / 2
 )
@@ -23,7 +25,7 @@ type backlogLimiter struct {
 	// backlogBytes is an upper bound of the unacknowledged bytes, and was exact at sampleTime.
 	backlogBytes int
 	sampleTime   machine.Time
-	// deliveredBytes sums the acknowledged bytes, and decays with the time constant backlogDuration.
+	// deliveredBytes sums the acknowledged bytes, and decays with the duration of the limit as its time constant.
 	deliveredBytes float64
 }
 
@@ -31,16 +33,25 @@ func (l *backlogLimiter) hasRoom(size int) bool {
 	return float64(l.backlogBytes+size) <= minBacklogBytes+l.deliveredBytes
 }
 
-func (l *backlogLimiter) addSample(now machine.Time, backlogBytes int) {
-	l.deliveredBytes = l.deliveredBytes*math.Exp(-now.Sub(l.sampleTime).Seconds()/backlogDuration.Seconds()) + float64(l.backlogBytes-backlogBytes)
+func (l *backlogLimiter) addSample(now machine.Time, backlogBytes int, minRTT time.Duration) {
+	duration := max(backlogDuration, minBacklogRoundTrips*minRTT)
+	l.deliveredBytes = l.deliveredBytes*math.Exp(-now.Sub(l.sampleTime).Seconds()/duration.Seconds()) + float64(l.backlogBytes-backlogBytes)
 	l.backlogBytes, l.sampleTime = backlogBytes, now
+}
+
+// getMinRTT returns zero on systems that do not report it.
+func (c *connection) getMinRTT() time.Duration {
+	if socket, isMeasured := c.socket.(interface{ GetMinRTT() time.Duration }); isMeasured {
+		return socket.GetMinRTT()
+	}
+	return 0
 }
 
 // admitFrame reports whether the connection takes a frame of size bytes, and counts it if so.
 func (c *connection) admitFrame(size int) bool {
 	if !c.backlog.hasRoom(size) {
 		unacknowledgedBytes, _ := c.socket.GetUnacknowledgedBytes() // The next write returns any error again.
-		c.backlog.addSample(c.carrier.now, unacknowledgedBytes+len(c.output))
+		c.backlog.addSample(c.carrier.now, unacknowledgedBytes+len(c.output), c.getMinRTT())
 	}
 	if len(c.output)+size > maxOutputBytes || size > maxExemptSize && !c.backlog.hasRoom(size) {
 		return false

@@ -2,6 +2,7 @@ package fallback
 
 import (
 	"testing"
+	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
@@ -29,5 +30,25 @@ func TestFirstFlightOfAWindowFitsASlowLink(t *testing.T) {
 	}
 	if deliveredBytes := sendFlight(); deliveredBytes < 10*len(datagram) {
 		t.Errorf("the seventh flight has %d bytes, expected at least 10 datagrams", deliveredBytes)
+	}
+}
+
+// distantSocket has a round trip of 3 s. Its connection's output stands for the unacknowledged bytes.
+type distantSocket struct{ machine.Socket }
+
+func (distantSocket) GetUnacknowledgedBytes() (int, error) { return 0, nil }
+func (distantSocket) GetMinRTT() time.Duration             { return 3 * time.Second }
+
+func TestBacklogLimitGrowsAtALongRoundTrip(t *testing.T) {
+	const frameSize = lengthSize + wire.MaxDatagramSize
+	c := &connection{carrier: &carrier{}, socket: distantSocket{}}
+	for range 9 {
+		c.carrier.now, c.output = c.carrier.now.Add(distantSocket{}.GetMinRTT()), nil
+		for c.admitFrame(frameSize) {
+			c.output = append(c.output, make([]byte, frameSize)...)
+		}
+	}
+	if count := len(c.output) / frameSize; count != maxOutputBytes/frameSize {
+		t.Errorf("the last flight has %d datagrams, expected %d", count, maxOutputBytes/frameSize)
 	}
 }
