@@ -1,4 +1,4 @@
-# history-3: a link that returned for 0.3 s during an outage reset idle flows
+# history-3, record-6: a link that returned for 0.3 s during an outage reset idle flows
 
 **Found by** the history tester: 7 and 10 of 24 idle flows were reset, 4.3 s after the gap.
 
@@ -11,3 +11,4 @@ A session also no longer ends as `gateway unreachable` while the gateway's packe
 
 **Open.** Returns that are under 2.5 s apart look like heavy loss. And an outage of only the uplink during a download still resets idle flows in 119 of 200 seeds, against 200:
 the gateway's packets prevent the silence, while its unconfirmed data holds the watermark back. `TestKnownBugs` has that case.
+The record tester showed it on real processes beside a push of 100 bytes/s. The watermark does not say which flows wait, so the sender cannot spare the idle ones without a change of the protocol.
