@@ -7,3 +7,5 @@ Found by the proxy tester. Without a running sender, 8 of 64 parallel commands f
 **Fix.** It first waits for its session: 9 s or 12 round trips, not counting the time at the rate limit. It connects only to its target's region. A running sender's opens wait 18 s instead of 9 s at that limit.
 
 **Tests.** `TestStartWaitsForASlowLinkOrTheRateLimit`.
+
+**Still open.** Another new sender whose first flow comes at once is refused after 18 s at a round trip of 2.9 s (`TestFirstOpenOfANewSenderSucceedsAtALongRoundTrip`). A longer wait would break the promise of a refusal within 19 s.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -51,4 +52,21 @@ func TestBacklogLimitGrowsAtALongRoundTrip(t *testing.T) {
 	if count := len(c.output) / frameSize; count != maxOutputBytes/frameSize {
 		t.Errorf("the last flight has %d datagrams, expected %d", count, maxOutputBytes/frameSize)
 	}
+}
+
+// The transport needs several round trips to resend each datagram that the limit drops.
+func TestShortTransferTakesTwoFlightsAtALongRoundTrip(t *testing.T) {
+	knownbug.ExpectFailure(t, "record-4", "two flights of a window carry", func(t *testing.T) {
+		const relayCount, transferSize, frameSize = 10, 100_000, lengthSize + wire.MaxDatagramSize
+		c, carriedBytes := &connection{carrier: &carrier{}, socket: distantSocket{}}, 0
+		for range 2 {
+			c.carrier.now, c.output = c.carrier.now.Add(distantSocket{}.GetMinRTT()), nil
+			for ; c.admitFrame(frameSize); carriedBytes += relayCount * wire.MaxSegmentSize {
+				c.output = append(c.output, make([]byte, frameSize)...)
+			}
+		}
+		if carriedBytes < transferSize {
+			t.Errorf("two flights of a window carry %d bytes, expected %d", carriedBytes, transferSize)
+		}
+	})
 }
