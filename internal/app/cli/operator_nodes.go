@@ -49,7 +49,7 @@ SIGTERM or SIGINT starts a drain: users move to other gateways, and open flows g
 	flags.Var(config.NewValue(&settings.DrainTimeout, "DURATION", "60s", config.ParseDuration), "drain-timeout", "time after SIGTERM at which the remaining flows are reset")
 	flags.Var(config.NewList(&settings.EgressSources, "IP,...", config.ParseIP), "egress-source", "source addresses of connections to origins; each user keeps one per IP version")
 	flags.Var(config.NewList(&settings.EgressAllow, "CIDR,...", config.ParsePrefix), "egress-allow", "private or local prefixes that users may reach")
-	flags.Var(config.NewCount(&limits.MaxFlowCount, 200_000, 1, math.MaxInt32), "max-flows", "limit on open flows; lowered to fit the descriptor limit")
+	flags.Var(config.NewCount(&limits.MaxFlowCount, 200_000, 1, math.MaxInt32), "max-flows", "limit on open flows; lowered to fit the descriptor limit and --buffer-memory")
 	flags.Var(config.NewCount(&limits.MaxSessionCount, 100_000, 1, math.MaxInt32), "max-sessions", "limit on sessions")
 	flags.Var(config.NewCount(&limits.MaxUserFlowCount, 2048, 1, math.MaxInt32), "max-user-flows", "limit on one user's open flows; each of the user's senders can have at most 4096")
 	flags.Var(config.NewValue((*int64)(&limits.UserRate), "RATE", "unlimited", config.ParseRate), "user-rate", "limit on one user's rate, both directions together")
