@@ -1,6 +1,9 @@
 package netio
 
-import "syscall"
+import (
+	"syscall"
+	"time"
+)
 
 // HasUnacknowledgedBytes reports whether the peer is known to lack bytes that were written to conn.
 func HasUnacknowledgedBytes(conn syscall.Conn) bool {
@@ -9,4 +12,9 @@ func HasUnacknowledgedBytes(conn syscall.Conn) bool {
 		_ = rawConn.Control(func(fd uintptr) { byteCount, _ = getKernelSendQueueBytes(fd, false) })
 	}
 	return byteCount > 0
+}
+
+// GetSendQueuePollDelay returns the time until the next call of HasUnacknowledgedBytes, which adds about 2% to waitDuration.
+func GetSendQueuePollDelay(waitDuration time.Duration) time.Duration {
+	return min(max(waitDuration/50, time.Millisecond), 250*time.Millisecond)
 }

@@ -30,12 +30,12 @@ func (o connectOutput) controlDescriptor(control func(fd uintptr)) {
 
 // WaitUntilAcknowledged precedes Close. It keeps a TCP socket open for a slow reader, because the kernel resets a closed one after some minutes.
 func (o connectOutput) WaitUntilAcknowledged() {
-	for delay := time.Millisecond; ; delay = min(2*delay, time.Second) {
+	for startTime := time.Now(); ; {
 		var isConnected bool
 		if o.controlDescriptor(func(fd uintptr) { isConnected = hasIPPeer(fd) }); !isConnected || !netio.HasUnacknowledgedBytes(o.File) {
 			return
 		}
-		time.Sleep(delay)
+		time.Sleep(netio.GetSendQueuePollDelay(time.Since(startTime)))
 	}
 }
 

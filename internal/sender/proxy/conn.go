@@ -53,14 +53,14 @@ func (c *applicationConn) reset() {
 // waitUntilAcknowledged returns once the application's TCP has the written bytes, the connection has failed, or ctx
 // has ended. A reset would discard those bytes at once, and the kernel does so a few minutes after a close.
 func (c *applicationConn) waitUntilAcknowledged(ctx context.Context) {
-	for delay := time.Millisecond; netio.HasUnacknowledgedBytes(c.tcpConn); delay = min(2*delay, peerCheckInterval) {
+	for startTime := time.Now(); netio.HasUnacknowledgedBytes(c.tcpConn); {
 		if _, err := c.checkPeer(); err != nil {
 			return
 		}
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(delay):
+		case <-time.After(netio.GetSendQueuePollDelay(time.Since(startTime))):
 		}
 	}
 }

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"io"
 	"net"
@@ -34,7 +35,7 @@ func (u *upstream) runCopier() {
 		// An application that has half-closed would take EOF as proof of delivery, so finish sends it.
 		// It may still half-close or lose bytes while it reads, so no EOF waits behind unacknowledged bytes.
 		u.application.waitUntilAcknowledged(u.server.lifetime)
-		if u.flow.IsBroken() && u.flow.GetDeliveredOffset() < u.flow.GetWrittenOffset() {
+		if u.flow.IsBroken() && u.flow.GetDeliveredOffset() < cmp.Or(u.requestEnd.Load(), u.flow.GetWrittenOffset()) {
 			u.abort()
 		} else if hasFIN, _ := u.application.checkPeer(); !hasFIN {
 			_ = u.application.CloseWrite()

@@ -72,6 +72,8 @@ type upstream struct {
 	discardedBytes  int
 	// sendEOF ends the requests once, and returns the offset of their end.
 	sendEOF func() int64
+	// requestEnd is that offset, or zero before the call. It excludes the closing alert of TLS.
+	requestEnd atomic.Int64
 	// stopWatching must be called when the application has finished with this origin.
 	stopWatching func()
 	// abandoned is closed when the application's connection has failed, and irregular at the first response that is not regular.
@@ -117,9 +119,9 @@ func (s *Server) connectUpstream(application *applicationConn, request *proxyReq
 	u.requestsEnded, u.endRequests = newEvent()
 	u.sendEOF = sync.OnceValue(func() int64 {
 		u.endRequests()
-		requestEnd := flow.GetWrittenOffset()
+		u.requestEnd.Store(flow.GetWrittenOffset())
 		_, _ = u.stream.CloseWrite(), flow.CloseWrite()
-		return requestEnd
+		return u.requestEnd.Load()
 	})
 	var finished <-chan struct{}
 	finished, u.stopWatching = newEvent()
@@ -180,9 +182,9 @@ func (u *upstream) addExchange(request proxyRequest) *exchange {
 }
 
 // completeMessage records the end of a request or its response. After both of the application's last exchange,
-// the origin gets EOF: the application may wait for the origin's, having asked only the proxy to close.
+// an origin that has announced no close gets EOF: the application may wait for the origin's, having asked only the proxy to close.
 func (u *upstream) completeMessage(exchange *exchange) {
-	if exchange.completeMessageCount.Add(1) == 2 && exchange.isLast {
+	if exchange.completeMessageCount.Add(1) == 2 && exchange.isLast && !u.hasLastResponse {
 		u.sendEOF()
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -252,4 +253,17 @@ func TestSlowInputIsDiscardedForLessThanTenSeconds(t *testing.T) {
 		}
 		_, _ = io.Copy(io.Discard, input)
 	})
+}
+
+// With TLS, that EOF includes an alert, to which an origin that has closed would answer with a reset.
+func TestOriginThatAnnouncesItsCloseGetsNoEarlyEOF(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	application, origin := startExchange(t, server, closeRequest)
+	const response = "HTTP/1.1 204 OK\r\nConnection: close\r\n\r\n"
+	writeText(origin, response)
+	checkBytes(t, application, response)
+	_ = origin.SetReadDeadline(time.Now().Add(300 * time.Millisecond))
+	if _, err := origin.Read(make([]byte, 1)); !os.IsTimeout(err) {
+		t.Errorf("the origin's read returned %v, expected a timeout", err)
+	}
 }
