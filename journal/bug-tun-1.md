@@ -6,4 +6,4 @@
 - **Test.** `TestOtherDatagramsDoNotKeepAnUnansweredRelayOffTCP`, `TestFallingUplinkMTUMovesADownloadToTCP`, `TestOneRelayCannotVerifyThePathMTUForOthers`.
 - **Cost.** A dead relay is dialed for up to 10 s. A recheck on a lossy link sends up to six padded requests instead of two.
 - **Not covered.** Two colluding relays in one window can still feign an uplink's MTU.
-- **Failed attempt.** One budget for both kinds of recheck. The device tester showed that 5% loss of uploads used it up before the MTU fell. Such loss can still delay the recheck of the uplink alone by up to 30 s.
+- **Failed attempt.** One budget for both kinds of recheck. The device tester showed (device-1) that 5% loss of uploads used it up before the MTU fell. Such loss can still delay the recheck of the uplink alone by up to 30 s.

@@ -6,4 +6,4 @@
 - **Test.** `TestRestoreNetworkAbortsBoundSocketsAndContainersConnections`.
 - **Failed attempt.** Connection tracking at first had no entry for the container, because the kernel deletes masqueraded entries with their device. The device now outlives a crash.
 - **Cost.** After a crash, an idle connection to the internet from before the tunnel's start is aborted too.
-- **Regressions that the device tester found.** After a crash, `eb34efd` took the remaining device for a running sender, so a surviving supervisor now removes it. A firewall's reload hid the crash, so the device counts as evidence too.
+- **Regressions that the device tester found (device-5, device-7).** After a crash, `eb34efd` took the remaining device for a running sender, so a surviving supervisor now removes it. A firewall's reload hid the crash, so the device counts as evidence too.

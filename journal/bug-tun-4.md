@@ -6,7 +6,7 @@
 
 **Fix.** Both use the codec of `github.com/miekg/dns`. The retry logic stays ours, because `net.Resolver` reports neither TTLs nor arbitrary records.
 
-The first version had a bug of its own, which a tester of `--tun` found: that library's `Unpack` and `Pack` change a CAA or URI value with a backslash.
+The first version had a bug of its own, which the device tester found (device-8): that library's `Unpack` and `Pack` change a CAA or URI value with a backslash.
 `dnsrecord.UnpackMessage` now decodes only the types with addresses or compressed names, and keeps the bytes of all others.
 
 **Tests.** `TestClientResolvesDespiteFaultyServers`, `TestAnswersAreTheNameServersWithoutDeniedRecords`, `TestRecordDataSurvivesUnpackAndPack`, `TestTUNResolvesNamesWithAnyBytesInALabel`.
