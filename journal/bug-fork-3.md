@@ -1,8 +1,9 @@
-# fork-3: a restored backup's `revoke` missed the reissue of a postdated invitation
+# fork-3, recheck-2: a restored backup missed the successor of a postdated invitation
 
-- **Found by** the second tester of the fixes to publication.
+- **Found by** the testers of the fixes to publication.
 - **Symptom.** `revoke`, `pull` and `publish` exited with 0, and the user was served.
-- **Cause.** Each revocation of a postdated invitation is dated one millisecond after it, so `revoke` and the unknown reissue had the same date, and after one reissue even the same signed policy.
-- **Fix.** `pull` moves a local revocation that ends the user's last, postdated invitation after the published one. `revoke` dates it one millisecond later than a reissue does, so that the policies differ.
+- **Cause.** A revocation of a postdated invitation was dated one millisecond after it, whenever it was signed. The backup therefore repeated the date, or even the policy, of a change that it lacked.
+- **Fix.** Such a revocation is dated 48 hours after its signature, so later ones have later dates.
 - **Test.** `TestRevocationOfAPostdatedInvitationCoversItsUnrecordedReissues`.
-- **Cost.** If that revocation was already published by a merge, and the user invited again within the two days, the backup's `pull` revokes the user again.
+- **Cost.** Each reissue within the two days starts them again.
+- **Failed attempt.** Dating `revoke` one millisecond later than a reissue only separated those two commands.

@@ -226,13 +226,17 @@ func TestRotationFromAnOutdatedMachineAtAReplacedDirectoryErasesNoRevocation(t *
 }
 
 func TestReinstalledDirectoryWithAnUnpublishedManifestFollowsTheMajority(t *testing.T) {
-	d := startDeployment(t, 3)
-	outdated := d.createDailyMachine()
-	d.root.publishRevocation(7)
-	requireSuccess(t, outdated.revokeUser(8))
-	d.directories[0].stateDirectory = t.TempDir()
-	d.startNode(d.directories[0], outdated.readSigned())
-	d.expectConvergence(7)
+	for _, restartsNode := range []bool{false, true} {
+		d := startDeployment(t, 3)
+		outdated := d.createDailyMachine()
+		d.root.publishRevocation(7)
+		requireSuccess(t, outdated.revokeUser(8))
+		d.directories[0].stateDirectory = t.TempDir()
+		if d.startNode(d.directories[0], outdated.readSigned()); restartsNode {
+			d.startNode(d.directories[0], nil)
+		}
+		d.expectConvergence(7)
+	}
 }
 
 func TestGatewayForgetsALostRaceWhileItsDirectoryIsDown(t *testing.T) {

@@ -20,8 +20,8 @@ type nodePolicy struct {
 	complete, written *Manifest
 	// published is the last one that the node has seen at more than half of the directories, or else the one that it had stored at its start.
 	published *Manifest
-	// earlierPublished, unless zero, is the last version that the node saw published before it stored published and restarted.
-	earlierPublished Version
+	// earlierPublished, unless nil, is the last version that the node saw published before it stored published and restarted. Zero means none.
+	earlierPublished *Version
 	// retained holds the published revocations that complete lacks, and provisional those of forks that a directory may still hold.
 	retained, provisional revocationsByEpoch
 	// refusedMajority is the policy of more than half of the directories while this node refuses it, or nil.
@@ -69,7 +69,8 @@ func (n *nodePolicy) isPredecessor(other *Manifest) bool {
 
 // hasLostRaceTo reports whether the node started with a manifest that it never saw published, and decided has all that it did see.
 func (n *nodePolicy) hasLostRaceTo(decided *Manifest) bool {
-	return n.earlierPublished.Hash != 0 && decided.DescendsFrom(n.earlierPublished)
+	earlier := n.earlierPublished
+	return earlier != nil && (*earlier == Version{} || earlier.Hash != 0 && decided.DescendsFrom(*earlier))
 }
 
 // checkPublicUpdate fails unless next, which has no policy, may replace the accepted manifest.
@@ -141,7 +142,7 @@ func (n *nodePolicy) recordRefusal(refused *Manifest, cause error, isDecided boo
 func (n *nodePolicy) recordAgreement(agreement Agreement) bool {
 	listCount, refusedMajority := len(n.retained)+len(n.provisional), n.refusedMajority
 	if agreement.IsPublished {
-		n.published, n.earlierPublished = n.complete, Version{}
+		n.published, n.earlierPublished = n.complete, nil
 	}
 	if agreement.HasKeyMajority {
 		isReplaced := func(epoch uint32, _ RevocationList) bool { return epoch < n.complete.getEpoch() }

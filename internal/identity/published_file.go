@@ -19,24 +19,30 @@ type publishedContent struct {
 	Version Version `json:"version"`
 }
 
-// loadVersion reads the file beside manifestPath, unless that is empty. The version stays zero if the file is unusable.
-func (f *publishedFile) loadVersion(manifestPath string) {
+// loadVersion reads the file beside manifestPath, unless that is empty, and reports whether it is usable.
+func (f *publishedFile) loadVersion(manifestPath string) bool {
 	if manifestPath == "" {
-		return
+		return false
 	}
 	f.path = filepath.Join(filepath.Dir(manifestPath), publishedFileName)
 	var content publishedContent
-	if data, err := os.ReadFile(f.path); err == nil && decodeVersioned(data, &content) == nil {
-		f.version = content.Version
+	if data, err := os.ReadFile(f.path); err != nil || decodeVersioned(data, &content) != nil {
+		return false
 	}
+	f.version = content.Version
+	return true
 }
 
 // storeVersion writes version in the background, or repeats a failed write.
 func (f *publishedFile) storeVersion(version Version) {
 	if version == f.version {
 		f.RetryWrite()
-		return
+	} else {
+		f.writeVersion(version)
 	}
+}
+
+func (f *publishedFile) writeVersion(version Version) {
 	data, _ := json.Marshal(publishedContent{formatHeader{formatVersion}, version}) // It has only numbers.
 	f.version = version
 	f.scheduleWrite(data)

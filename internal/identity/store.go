@@ -118,8 +118,8 @@ func (s *ManifestStore) SetNodeKey(key ed25519.PublicKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.node = newNodePolicy(key, *s.current.Load())
-	if s.publishedFile.loadVersion(s.path); s.Get() != nil && s.publishedFile.version != s.Get().GetVersion() {
-		s.node.earlierPublished = s.publishedFile.version
+	if s.publishedFile.loadVersion(s.path) && s.Get() != nil && s.publishedFile.version != s.Get().GetVersion() {
+		s.node.earlierPublished = new(s.publishedFile.version)
 	}
 }
 
@@ -206,6 +206,8 @@ func (s *ManifestStore) Overrule(signed []byte, decided Version) error {
 	if s.node != nil {
 		s.node = newNodePolicy(s.node.key, update)
 		s.node.published = &Manifest{} // A first manifest, such as that of --manifest, may be unpublished.
+		s.publishedFile.writeVersion(Version{})
+		_ = s.publishedFile.Flush() // It precedes the manifest, which would otherwise count as published after a restart.
 	} else if current != nil {
 		switch err := current.checkSuccessor(next); {
 		case errors.Is(err, ErrConflict) && isDecided:

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/identity"
-	"lirra.example/lirra/internal/wire"
 )
 
 // ReplacedManifestFileName keeps a manifest whose unpublished changes Import has discarded.
@@ -44,7 +43,8 @@ func (n *Network) Import(published []byte, forks ...[]byte) (hasDiverged bool, e
 	hasDiverged = !m.base.manifest.Extends(n.manifest)
 	log, err := n.recordImports(received)
 	if err == nil && hasDiverged {
-		err = errors.Join(n.addOwnChanges(&m, log), identity.WriteFileAtomically(n.getPath(ReplacedManifestFileName), n.signed))
+		n.addOwnChanges(&m, log)
+		err = identity.WriteFileAtomically(n.getPath(ReplacedManifestFileName), n.signed)
 	}
 	if err != nil {
 		return false, err
@@ -120,15 +120,7 @@ func (n *Network) recordImports(received []signedManifest) (changeLog, error) {
 }
 
 // addOwnChanges sets the fields of m that describe the local manifest, whose changes m.base lacks.
-func (n *Network) addOwnChanges(m *merge, log changeLog) error {
-	users, err := n.ListUsers()
-	if err != nil {
-		return err
-	}
-	lastIssueTimes := make(map[wire.UserID]time.Time, len(users))
-	for _, user := range users {
-		lastIssueTimes[user.ID] = user.IssueTime
-	}
+func (n *Network) addOwnChanges(m *merge, log changeLog) {
 	local, base := n.manifest, m.base.manifest
 	localEpoch, baseEpoch := local.GetVersion().Epoch, base.GetVersion().Epoch
 	own, published := local.ListRevocations(), base.ListRevocations()
@@ -140,11 +132,10 @@ func (n *Network) addOwnChanges(m *merge, log changeLog) error {
 	for _, change := range log.Signed {
 		m.repeatsRotation = m.repeatsRotation || change.IsRotation && change.Version.Epoch == localEpoch && !bytes.Equal(local.PolicyKey, base.PolicyKey)
 		for _, revocation := range change.Revocations {
-			own = append(own, widenRevocation(revocation, published.Find(revocation.User), lastIssueTimes[revocation.User], time.Now()))
+			own = append(own, widenRevocation(revocation, published.Find(revocation.User), time.Now()))
 		}
 	}
 	m.ownRevocations = own.Subtract(published)
-	return nil
 }
 
 func (n *Network) commitMerge(m merge) error {

@@ -89,11 +89,22 @@ func TestRevocationOfAPostdatedInvitationCoversItsUnrecordedReissues(t *testing.
 	requireSuccess(t, errors.Join(network.revokeNames("alice"), network.revokeNames("alice")))
 	network.inviteUser("alice", InviteOptions{})
 	backup := openCopy(t, network.directory)
-	for range 2 {
-		reissued, restored := network.inviteUser("alice", InviteOptions{Reissues: true}), openCopy(t, backup.directory)
-		requireSuccess(t, restored.revokeNames("alice"))
+	for index := range 4 {
+		restored, reissues := openCopy(t, backup.directory), index < 2
+		if !reissues {
+			requireSuccess(t, network.revokeNames("alice"))
+		}
+		unrecorded := network.inviteUser("alice", InviteOptions{Reissues: reissues})
+		time.Sleep(20 * time.Millisecond) // Each earlier revocation may have added a millisecond to the dates.
+		var current []string
+		if index%2 == 0 {
+			requireSuccess(t, restored.revokeNames("alice"))
+		} else {
+			current = append(current, restored.inviteUser("alice", InviteOptions{Reissues: true}))
+		}
 		restored.importDiverged(t, network)
-		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, reissued)
+		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, unrecorded)
+		restored.expectResults(t, time.Now(), nil, current...)
 	}
 }
 

@@ -22,6 +22,9 @@ import (
 // maxClockSkew is how far the clock that dated an unrecorded invitation may have been ahead of this machine's.
 const maxClockSkew = 48 * time.Hour
 
+// isPostdated reports whether date is too far after now to be the time of a signature.
+func isPostdated(date, now time.Time) bool { return date.Sub(now) > time.Minute }
+
 // InviteOptions holds the parameters of InviteUsers.
 type InviteOptions struct {
 	// ExpiryTime is zero for invitations that never expire.
@@ -143,13 +146,11 @@ func (n *Network) listUnrecorded(records, valid []User, derivedIDs ...wire.UserI
 	return unrecorded
 }
 
-// widenRevocation returns own so that it also covers a postdated invitation that follows published: see maxClockSkew. Only a date
-// after now shows that a revocation is postdated. lastIssueTime is that of the user's last invitation on record.
-func widenRevocation(own, published identity.Revocation, lastIssueTime, now time.Time) identity.Revocation {
-	ownTime, publishedTime, limit := own.IssuedBefore.Time(), published.IssuedBefore.Time(), now.Add(time.Minute)
-	isSignedLater := ownTime.Before(limit) && publishedTime.Sub(ownTime) <= maxClockSkew
-	endsPostdatedInvitation := lastIssueTime.After(limit) && ownTime.After(lastIssueTime) && !publishedTime.Before(ownTime)
-	if publishedTime.After(limit) && (isSignedLater || endsPostdatedInvitation) {
+// widenRevocation returns own so that it also covers an invitation that follows published, if that was signed
+// earlier and postdated by maxClockSkew. Only a date after now shows that a revocation is postdated.
+func widenRevocation(own, published identity.Revocation, now time.Time) identity.Revocation {
+	ownTime, publishedTime := own.IssuedBefore.Time(), published.IssuedBefore.Time()
+	if !isPostdated(ownTime, now) && isPostdated(publishedTime, now) && publishedTime.Sub(ownTime) <= maxClockSkew {
 		own.IssuedBefore, own.ExpiryTime = published.IssuedBefore.GetSuccessor(), 0
 	}
 	return own
@@ -157,7 +158,11 @@ func widenRevocation(own, published identity.Revocation, lastIssueTime, now time
 
 func buildRevocations(users []User, now time.Time) (revocations []identity.Revocation) {
 	for _, user := range users {
-		issuedBefore := max(identity.NewTimestamp(now), identity.NewTimestamp(user.IssueTime)).GetSuccessor()
+		date := now
+		if isPostdated(user.IssueTime, now) {
+			date = now.Add(maxClockSkew) // A restored backup may lack later invitations, which are postdated too.
+		}
+		issuedBefore := max(identity.NewTimestamp(date), identity.NewTimestamp(user.IssueTime)).GetSuccessor()
 		revocations = append(revocations, identity.Revocation{User: user.ID, IssuedBefore: issuedBefore, ExpiryTime: identity.NewTimestamp(user.ExpiryTime)})
 	}
 	return revocations
@@ -172,10 +177,6 @@ func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 	for _, users := range groups {
 		latest := users[len(users)-1]
 		if valid := n.selectValid(users, now); len(valid) > 0 && latest.Name != "" {
-			for index := range valid {
-				// For a postdated invitation, a reissue that a restored backup lacks would otherwise have signed the same policy.
-				valid[index].IssueTime = valid[index].IssueTime.Add(time.Millisecond)
-			}
 			revocations = append(revocations, buildRevocations(valid, now)...)
 			continue
 		}
