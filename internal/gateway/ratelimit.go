@@ -94,13 +94,18 @@ func (s *limitedSocket) writeDatagrams(buffers [][]byte) (int, error) {
 	for _, buffer := range buffers {
 		size += len(buffer)
 	}
-	isRateUsed := user.pacer.GetBacklog(now) > 2*limiterQuantum
+	// Between two turns the backlog is low although sockets wait.
+	isRateUsed := user.waitingLimiterCount.Load() > 0 || user.pacer.GetBacklog(now) > 2*limiterQuantum
 	if isRateUsed && user.datagramPacer.GetBacklog(now) > maxDatagramBurst || size > s.limiter.getMaxDatagramBytes() {
 		return 0, machine.ErrWouldBlock
 	}
 	count, err := s.Socket.Write(buffers)
 	if user.pacer.Reserve(now, count); isRateUsed {
 		user.datagramPacer.Reserve(now, count)
+		// The time that a reply has left to streams must not go to outgoing datagrams.
+		if s.limiter.readyAt > now {
+			s.limiter.readyAt = s.limiter.readyAt.Add(user.pacer.GetRate().GetDuration(count))
+		}
 	}
 	return count, err
 }
