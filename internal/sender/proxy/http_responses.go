@@ -85,6 +85,9 @@ func (u *upstream) copyResponses(reader *bufio.Reader) error {
 func (u *upstream) deferIdleClose(latest *exchange, cause error) error {
 	flowError, isFlowError := errors.AsType[*client.FlowError](cause)
 	isClosedByOrigin := errors.Is(cause, io.EOF) || isFlowError && flowError.Reason == wire.ReasonConnectionReset
+	if isClosedByOrigin && u.origin.usesTLS && latest != nil && latest.isLast && latest.completeMessageCount.Load() == 2 {
+		return io.EOF // An origin that has closed answers the closing alert of TLS with a reset.
+	}
 	if !isClosedByOrigin || latest == nil || latest.completeMessageCount.Load() < 2 || u.hasLastResponse || len(u.pending) > 0 {
 		return cause
 	}

@@ -182,9 +182,9 @@ func (u *upstream) addExchange(request proxyRequest) *exchange {
 }
 
 // completeMessage records the end of a request or its response. After both of the application's last exchange,
-// an origin that has announced no close gets EOF: the application may wait for the origin's, having asked only the proxy to close.
+// the origin gets EOF: the application may wait for the origin's, having asked only the proxy to close.
 func (u *upstream) completeMessage(exchange *exchange) {
-	if exchange.completeMessageCount.Add(1) == 2 && exchange.isLast && !u.hasLastResponse {
+	if exchange.completeMessageCount.Add(1) == 2 && exchange.isLast {
 		u.sendEOF()
 	}
 }

@@ -5,11 +5,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"net"
 	"net/http"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -18,6 +18,7 @@ import (
 
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/sender/client/clienttest"
+	"lirra.example/lirra/internal/wire"
 )
 
 func TestInterruptedSharedFlowEndsAndReportsItsLoss(t *testing.T) {
@@ -255,15 +256,23 @@ func TestSlowInputIsDiscardedForLessThanTenSeconds(t *testing.T) {
 	})
 }
 
-// With TLS, that EOF includes an alert, to which an origin that has closed would answer with a reset.
-func TestOriginThatAnnouncesItsCloseGetsNoEarlyEOF(t *testing.T) {
+func TestOriginThatAnnouncesItsCloseGetsEOF(t *testing.T) {
 	server, _ := startProxy(t, Config{})
 	application, origin := startExchange(t, server, closeRequest)
 	const response = "HTTP/1.1 204 OK\r\nConnection: close\r\n\r\n"
 	writeText(origin, response)
 	checkBytes(t, application, response)
-	_ = origin.SetReadDeadline(time.Now().Add(300 * time.Millisecond))
-	if _, err := origin.Read(make([]byte, 1)); !os.IsTimeout(err) {
-		t.Errorf("the origin's read returned %v, expected a timeout", err)
+	if _, err := io.ReadAll(origin); err != nil {
+		t.Errorf("the origin's read returned %v, expected EOF", err)
+	}
+}
+
+func TestResetAfterTheLastExchangeIsEOFOnlyWithTLS(t *testing.T) {
+	for _, usesTLS := range []bool{true, false} {
+		u, last := &upstream{origin: httpOrigin{usesTLS: usesTLS}, hasLastResponse: true}, &exchange{isLast: true}
+		last.completeMessageCount.Store(2)
+		if err := u.deferIdleClose(last, &client.FlowError{Reason: wire.ReasonConnectionReset, Opened: true}); errors.Is(err, io.EOF) != usesTLS {
+			t.Errorf("with usesTLS = %t, the responses end with %v", usesTLS, err)
+		}
 	}
 }
