@@ -6,6 +6,7 @@ import (
 	"runtime"
 	runtimemetrics "runtime/metrics"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -24,11 +25,16 @@ const (
 	// maxPendingPerCore bounds the accepted connections whose goroutines have not yet
 	// run, and with them the run queue in which the admitted ones wait for each later step.
 	maxPendingPerCore = 8 * maxRunnablePerCore
+	// Up to maxShortQueueLength unfinished handshakes, none is refused. Their delay then
+	// comes from a pause or from other work, which a refusal would not shorten.
+	maxShortQueueLength = 8
 )
 
 // handshakeAdmission measures saturation, because no fixed rate fits every processor.
 type handshakeAdmission struct {
 	isSaturated func() bool
+	// queueLength counts the accepted connections whose handshake has not ended.
+	queueLength atomic.Int32
 
 	mutex     sync.Mutex
 	sampledAt time.Time
@@ -59,7 +65,8 @@ func (a *handshakeAdmission) getRefusalFraction(now time.Time) float64 {
 
 // admitConnection decides before the key exchange, after which a refusal costs almost as much as an answer.
 func (a *handshakeAdmission) admitConnection(socket net.Conn) bool {
-	return rand.Float64() >= a.getRefusalFraction(time.Now()) && getInputAge(socket) < maxQueueDelay
+	refusalFraction := a.getRefusalFraction(time.Now())
+	return a.queueLength.Load() <= maxShortQueueLength || rand.Float64() >= refusalFraction && getInputAge(socket) < maxQueueDelay
 }
 
 // refusalAlert is the TLS record of a fatal internal_error alert, which stands for discovery.ErrHandshakeRefused.

@@ -3,6 +3,7 @@ package directory
 import (
 	"errors"
 	"math"
+	"net"
 	"net/http"
 	"net/netip"
 	"sync"
@@ -35,6 +36,14 @@ func TestOnlySustainedSaturationCausesRefusals(t *testing.T) {
 	}
 }
 
+// queueSilentConnections opens count connections that never start their handshake.
+func queueSilentConnections(t *testing.T, server *Server, count int) {
+	for range count {
+		socket := identitytest.RequireValue(net.Dial("tcp", server.GetAddress().String()))
+		t.Cleanup(func() { _ = socket.Close() })
+	}
+}
+
 func TestSaturatedReplicaRefusesHandshakesAndServesOpenConnections(t *testing.T) {
 	network := identitytest.NewNetwork(1)
 	server := identitytest.RequireValue(Listen(Config{Key: network.Directories[0], Store: network.NewStore(1), Address: netip.MustParseAddrPort("127.0.0.1:0")}))
@@ -50,6 +59,8 @@ func TestSaturatedReplicaRefusesHandshakesAndServesOpenConnections(t *testing.T)
 	}
 	connected := discovery.NewReplica(entry, "", nil)
 	defer connected.Close()
+	identitytest.RequireValue(0, sendRequest(connected))
+	queueSilentConnections(t, server, maxShortQueueLength)
 	var refusal *discovery.StatusError
 	for deadline := time.Now().Add(20 * time.Second); refusal == nil && time.Now().Before(deadline); time.Sleep(saturationSampleInterval) {
 		if err := sendRequest(connected); err != nil {

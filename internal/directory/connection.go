@@ -69,12 +69,7 @@ func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
 		s.sockets.removeSocket(socket)
 		c.endTransfer()
 	}()
-	if c.setTimeout(discovery.StallTimeout); !s.admission.admitConnection(socket.Conn) {
-		s.metrics.refusals.Add(1)
-		sendRefusal(socket.Conn)
-		return
-	}
-	if c.stream.Handshake() != nil {
+	if !s.runHandshake(c) {
 		return
 	}
 	c.reader, c.headerLimiter.R = readerPool.Get().(*bufio.Reader), c.stream
@@ -85,6 +80,17 @@ func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
 	}
 	c.reader.Reset(nil)
 	readerPool.Put(c.reader)
+}
+
+// runHandshake removes c from the admission's queue, and reports whether it was admitted and completed its handshake.
+func (s *Server) runHandshake(c *connection) bool {
+	defer s.admission.queueLength.Add(-1)
+	if c.setTimeout(discovery.StallTimeout); !s.admission.admitConnection(c.socket.Conn) {
+		s.metrics.refusals.Add(1)
+		sendRefusal(c.socket.Conn)
+		return false
+	}
+	return c.stream.Handshake() == nil
 }
 
 // serveRequest answers the next request, and reports whether the connection can carry another.

@@ -161,6 +161,7 @@ func (s *Server) acceptConnections(ctx context.Context, listener net.Listener, g
 			s.metrics.evictions.Add(1)
 			_ = evicted.Close() // Its goroutine may have closed it.
 		}
+		s.admission.queueLength.Add(1)
 		pending <- struct{}{}
 		group.Go(func() {
 			<-pending
