@@ -6,6 +6,18 @@
 - **Fix.** A gateway or directory judges each update against its last policy (`identity/node_policy.go`). A directory refuses one that lacks its published revocations, even from a majority, so that `pull` finds them. A gateway follows the directories, enforces both sides, keeps its file, and warns. Signing fails if the decoded result lacks a revocation of its predecessor.
 - **Test.** `TestDirectoryKeyFromAnOutdatedMachineErasesNoRevocation`, and `TestRandomOperationsLoseNoPublishedChange`, which runs the real operator, directory and replication code in a seeded order.
 - **Cost.** A revocation whose `publish` failed has effect while a directory holds it.
-- **Still open.** If the outdated machine also rotates a key, and that manifest gains a majority through a replaced or restored directory, nodes take it for `publish --force` and discard the revocation. The two cases have the same signed bytes: `--force` is not signed, because `publish` needs no key.
-  Letting directories record `--force` was designed and rejected: a leaked key's revocations at a minority, followed by an ordinary rotation, give the same state, and there the rotation must win.
-  `TestRotationFromAnOutdatedMachineAtAReplacedDirectoryErasesNoRevocation` is marked as expected to fail.
+
+## With a key rotation
+
+- **Symptom.** If the outdated machine also rotated a key, and that manifest gained a majority through a replaced or restored directory, nodes discarded the revocation.
+- **Cause.** Nodes and `pull` took every rotation that a majority held for `publish --force`. The two have the same signed bytes.
+- **Fix.** A directory records the epoch that `publish --force` sends, and reports it with its version. Nodes and `pull` discard only the revocations of lower epochs.
+  Any other rotation is an ordinary fork, so a gateway also enforces the revocations of a listed directory with older keys.
+- **Test.** `TestRotationFromAnOutdatedMachineAtAReplacedDirectoryErasesNoRevocation`, `TestDirectoryWithOlderKeysKeepsTheLastCopyOfARevocation`, `TestRandomRotationsDiscardRevocationsOnlyIfForced`.
+- **Cost.** Two optional fields in the version response, one in `published.json`, and one more request per directory in `pull`.
+  What a leaked key has published at a directory that missed the rotation stays in force until `publish --force`.
+  While most directories run `eb34efd`, the old rule applies, because `--force` would otherwise have no effect on gateways.
+- **Wrong guess.** We first rejected this design, because an ordinary rotation must win against a leaked key's revocations at a minority.
+  It still does unless that directory takes them for published, and then `--force` is the documented command.
+- **Rejected.** Signing the override into the policy: `publish --force` would need a key, and the root machine may be offline.
+  Letting `pull` keep its own copies of pulled revocations after an unforced rotation: if the only directory is replaced after `--force`, it would sign the leaked key's revocations again.

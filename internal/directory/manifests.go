@@ -55,7 +55,7 @@ func (s *Server) mayReadPolicy(key ed25519.PublicKey) bool {
 	return manifest.IsOperatorKey(key) || manifest.IsIssuingKey(key) || s.manifests.gatewayKeys.isRecent(key, time.Now())
 }
 
-func (s *Server) getVersion() ([]byte, error) { return json.Marshal(s.config.Store.Get().GetVersion()) }
+func (s *Server) getVersion() ([]byte, error) { return json.Marshal(s.config.Store.GetVersionReport()) }
 
 // getNewerManifest returns the compressed manifest, unless the body holds a revision that is at least as high.
 func (s *Server) getNewerManifest(request *apiRequest) ([]byte, error) {
@@ -98,17 +98,19 @@ func (s *Server) storeManifest(request *apiRequest) error {
 		return errors.New("the manifest lacks its policy, as a sender's or relay's copy does")
 	}
 	var decided identity.Version
-	if request.URL.Query().Get(discovery.ForceParameter) == "true" && uploaded.GetVersion().Epoch > store.Get().GetVersion().Epoch {
+	agreement := identity.Agreement{IsPublished: request.URL.Query().Has(discovery.PublishedParameter)}
+	if request.URL.Query().Get(discovery.ForceParameter) == "true" {
+		agreement.ForcedEpoch = uploaded.GetVersion().Epoch
+	}
+	if agreement.ForcedEpoch > store.Get().GetVersion().Epoch {
 		decided = uploaded.GetVersion() // The replaced key may have signed anything.
 	}
-	if err := store.Overrule(body, decided); errors.Is(err, identity.ErrConflict) {
+	if err := store.Overrule(body, decided, agreement.ForcedEpoch); errors.Is(err, identity.ErrConflict) {
 		return &discovery.StatusError{Code: http.StatusConflict, Message: err.Error()}
 	} else if err != nil || request.URL.Query().Has(discovery.AsyncParameter) {
 		return err
 	}
-	if request.URL.Query().Has(discovery.PublishedParameter) {
-		store.RecordAgreement(uploaded.GetVersion(), identity.Agreement{IsPublished: true})
-	}
+	store.RecordAgreement(uploaded.GetVersion(), agreement)
 	if err := store.Flush(); err != nil {
 		s.config.Logger.Warn("cannot store the manifest", "error", err)
 		return &discovery.StatusError{Code: http.StatusInsufficientStorage, Message: "the directory uses the manifest, but cannot write it to its disk"}

@@ -213,18 +213,6 @@ func TestRevocationsDecideBeyondTheHistory(t *testing.T) {
 	d.expectConvergence(7)
 }
 
-func TestRotationFromAnOutdatedMachineAtAReplacedDirectoryErasesNoRevocation(t *testing.T) {
-	knownbug.ExpectFailure(t, "operator-11", "does not revoke user 7", func(t *testing.T) {
-		d := startDeployment(t, 1)
-		d.createDailyMachine().publishRevocation(7)
-		d.replicateManifests()
-		requireSuccess(t, d.root.RotatePolicyKey())
-		d.replaceDirectoryKey(d.directories[0])
-		d.replicateManifests()
-		expectRevoked(t, d.gateway.store.Get(), 7)
-	})
-}
-
 func TestReinstalledDirectoryWithAnUnpublishedManifestFollowsTheMajority(t *testing.T) {
 	for _, restartsNode := range []bool{false, true} {
 		d := startDeployment(t, 3)

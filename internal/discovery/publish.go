@@ -3,7 +3,6 @@ package discovery
 import (
 	"context"
 	"crypto/ed25519"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -54,13 +53,6 @@ func askMajority(ctx context.Context, count int, action string, ask func(ctx con
 	return results, nil
 }
 
-func parseVersion(content []byte, err error) (version identity.Version, _ error) {
-	if err == nil {
-		err = json.Unmarshal(content, &version)
-	}
-	return version, err
-}
-
 // uploadManifest succeeds once the directory's disk holds signed. Only an upload with one of the directory's
 // current operator keys is exempt from its limit, so a refused one is repeated with each of keys.
 func uploadManifest(ctx context.Context, directory identity.DirectoryEntry, path string, signed []byte, keys []ed25519.PrivateKey) error {
@@ -84,7 +76,8 @@ func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed 
 	checks, err := askMajority(ctx, len(directories), "can accept it", func(ctx context.Context, index int) error {
 		replica := NewReplica(directories[index], "", nil)
 		defer replica.Close()
-		switch version, err := parseVersion(replica.Call(ctx, http.MethodGet, VersionPath, nil)); {
+		report, err := parseVersionReport(replica.Call(ctx, http.MethodGet, VersionPath, nil))
+		switch version := report.Version; {
 		case err != nil || isForced:
 			return err
 		case version == identity.Version{}:

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"errors"
+	"net/http"
 	"reflect"
 	"slices"
 
@@ -21,6 +22,8 @@ type DirectoryState struct {
 type manifestAnswer struct {
 	*identity.Manifest
 	signed []byte
+	// report was requested after signed, so it includes a `publish --force` of that manifest.
+	report identity.VersionReport
 }
 
 var errUndecidedRotation = errors.New("the answering directories have conflicting policies with different keys, and the others decide " +
@@ -58,13 +61,8 @@ func downloadAnswers(ctx context.Context, local *identity.Manifest, keys []ed255
 	answers := make([]manifestAnswer, len(directories))
 	results, err := askMajority(ctx, len(directories), "sent their manifest", func(ctx context.Context, index int) error {
 		for _, key := range keys {
-			replica := NewReplica(directories[index], BuildOperatorAuthorization(key, directories[index].SigningKey), nil)
-			signed, err := replica.downloadManifest(ctx, 0)
-			if replica.Close(); err != nil {
-				return err
-			}
-			if manifest, err := identity.VerifyManifest(signed, root); err != nil || manifest.HasPolicy() {
-				answers[index] = manifestAnswer{manifest, signed}
+			if answer, err := downloadAnswer(ctx, directories[index], key, root); err != nil || answer.HasPolicy() {
+				answers[index] = answer
 				return err
 			}
 		}
@@ -74,6 +72,19 @@ func downloadAnswers(ctx context.Context, local *identity.Manifest, keys []ed255
 		err = errors.Join(append([]error{err}, results...)...)
 	}
 	return slices.DeleteFunc(answers, func(answer manifestAnswer) bool { return answer.Manifest == nil }), err
+}
+
+// downloadAnswer authorizes itself with key. root is the network's first root key.
+func downloadAnswer(ctx context.Context, directory identity.DirectoryEntry, key ed25519.PrivateKey, root ed25519.PublicKey) (answer manifestAnswer, err error) {
+	replica := NewReplica(directory, BuildOperatorAuthorization(key, directory.SigningKey), nil)
+	defer replica.Close()
+	if answer.signed, err = replica.downloadManifest(ctx, 0); err == nil {
+		answer.report, err = parseVersionReport(replica.Call(ctx, http.MethodGet, VersionPath, nil))
+	}
+	if err == nil {
+		answer.Manifest, err = identity.VerifyManifest(answer.signed, root)
+	}
+	return answer, err
 }
 
 // classifyAnswers returns the fields of DirectoryState for the answers of directoryCount directories.
@@ -89,14 +100,18 @@ func classifyAnswers(answers []manifestAnswer, directoryCount int) (published ma
 		return 2*count > directoryCount, 2*(count+directoryCount-len(answers)) > directoryCount
 	}
 	var newest []manifestAnswer
+	var reports []identity.VersionReport
 	for _, answer := range answers {
+		reports = append(reports, answer.report)
 		if !slices.ContainsFunc(newest, func(other manifestAnswer) bool { return other.HasChangesOf(answer.Manifest) }) {
 			newest = append(slices.DeleteFunc(newest, func(other manifestAnswer) bool { return answer.HasChangesOf(other.Manifest) }), answer)
 		}
 	}
-	publishedIndex, publishableCount := -1, 0
+	publishedIndex, publishableCount, forcedEpoch := -1, 0, findForcedEpoch(reports, directoryCount)
 	for _, answer := range newest {
-		isDiscarded, mayBeDiscarded := countMajority(func(other *identity.Manifest) bool { return other.GetVersion().Epoch > answer.GetVersion().Epoch })
+		isDiscarded, mayBeDiscarded := countMajority(func(other *identity.Manifest) bool {
+			return min(other.GetVersion().Epoch, forcedEpoch) > answer.GetVersion().Epoch
+		})
 		if isDiscarded {
 			continue
 		} else if mayBeDiscarded {

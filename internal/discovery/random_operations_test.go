@@ -17,8 +17,8 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of TestRandomOperationsLoseNoPublishedChange")
-	seedCount = flag.Uint64("seed-count", 6, "number of seeds of TestRandomOperationsLoseNoPublishedChange")
+	firstSeed = flag.Uint64("first-seed", 0, "first seed of the TestRandom tests")
+	seedCount = flag.Uint64("seed-count", 6, "number of seeds of each TestRandom test")
 )
 
 // randomRun applies random commands and faults to a deployment, and records what they have confirmed.
@@ -36,6 +36,8 @@ type randomRun struct {
 	firstManifest []byte
 	// With losesDisk, at most one directory loses its disk.
 	losesDisk, hasLostDisk bool
+	// hasLostMajority is set once a minority of the directories may hold the last copy of a published change.
+	hasLostMajority bool
 	// mayNeedForce is set after a change of the directories, or if the root machine has no key that they accept.
 	mayNeedForce bool
 
@@ -241,7 +243,7 @@ func (r *randomRun) expectNoMinority() {
 	}
 	for majority, count := range counts {
 		for other := range counts {
-			if 2*count > len(r.directories) && other != majority && other.Epoch == majority.Epoch && !r.mayNeedForce {
+			if 2*count > len(r.directories) && other != majority && other.Epoch == majority.Epoch && !r.mayNeedForce && !r.hasLostMajority {
 				r.t.Fatalf("a directory does not follow the majority: %s", r.describeNodes())
 			}
 		}
@@ -293,25 +295,41 @@ func (r *randomRun) recoverNetwork(*operatorMachine) {
 	r.expectConvergence(r.publishedUsers...)
 }
 
-func runRandomOperations(t *testing.T, seed uint64) {
+func startRandomRun(t *testing.T, seed uint64) *randomRun {
 	random := rand.New(rand.NewPCG(seed, 0))
-	r := &randomRun{deployment: startDeployment(t, pickElement(random, []int{1, 2, 3, 3, 3, 4})), random: random, ownUsers: map[string][]wire.UserID{}, losesDisk: seed%2 == 0}
+	r := &randomRun{deployment: startDeployment(t, pickElement(random, []int{1, 2, 3, 3, 3, 4})), random: random, ownUsers: map[string][]wire.UserID{}}
 	r.machines, r.backups, r.firstManifest = []*operatorMachine{r.root, r.createDailyMachine(), r.createDailyMachine()}, make([]*operatorMachine, 3), r.root.readSigned()
 	for _, machine := range r.machines {
 		r.backUpMachine(machine)
 	}
 	r.replicateManifests()
-	type actions = []func(*operatorMachine)
-	choices := slices.Concat(
+	return r
+}
+
+type actions = []func(*operatorMachine)
+
+// listCommonActions repeats each action by its weight.
+func (r *randomRun) listCommonActions() actions {
+	return slices.Concat(
 		slices.Repeat(actions{r.pollOnce, r.deliverUpload}, 10), slices.Repeat(actions{r.signChange, r.startPublication, r.pullChanges}, 4),
-		actions{r.racePublications, r.racePublications, r.publishChanges, r.backUpMachine, r.restoreMachine, r.restartNode, r.changePartition, r.changeDirectories})
+		actions{r.racePublications, r.racePublications, r.publishChanges, r.backUpMachine, r.restoreMachine, r.restartNode, r.changePartition})
+}
+
+func (r *randomRun) runRandomSteps(choices actions, stepCount int) {
+	for range stepCount {
+		r.runStep(pickElement(r.random, choices), pickElement(r.random, r.machines))
+	}
+}
+
+func runRandomOperations(t *testing.T, seed uint64) {
+	r := startRandomRun(t, seed)
+	r.losesDisk = seed%2 == 0
+	choices := append(r.listCommonActions(), r.changeDirectories)
 	if !r.losesDisk {
-		// A rotation that gains its majority through a lost disk cannot be told from a forced one: see journal/bug-operator-11.md.
+		// TestRandomRotationsDiscardRevocationsOnlyIfForced combines rotations with a lost disk.
 		choices = append(choices, r.rotateKey, r.root.copyPolicyKey, r.root.copyPolicyKey)
 	}
-	for range 120 {
-		r.runStep(pickElement(random, choices), pickElement(random, r.machines))
-	}
+	r.runRandomSteps(choices, 120)
 	r.runStep(r.recoverNetwork, r.root)
 	for _, port := range r.publishedPorts {
 		if !r.root.GetManifest().Policy.IsPortDenied(port) {

@@ -33,7 +33,7 @@ type Replicator struct {
 
 	mutex sync.Mutex
 	// versions holds, by signing key, the last answer of each directory that answers.
-	versions map[string]identity.Version
+	versions map[string]identity.VersionReport
 }
 
 // NewReplicator returns the replicator of the node with key. The store must hold a manifest. The logger may be nil.
@@ -41,7 +41,7 @@ func NewReplicator(key ed25519.PrivateKey, store *identity.ManifestStore, logger
 	confirmed := make(chan struct{})
 	return &Replicator{
 		key: key, store: store, logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), downloadSlot: make(chan struct{}, 1),
-		confirmed: confirmed, confirm: sync.OnceFunc(func() { close(confirmed) }), versions: map[string]identity.Version{},
+		confirmed: confirmed, confirm: sync.OnceFunc(func() { close(confirmed) }), versions: map[string]identity.VersionReport{},
 	}
 }
 
@@ -99,9 +99,9 @@ func (r *Replicator) followDirectory(ctx context.Context, entry identity.Directo
 
 // pollDirectory asks one directory for its version, and exchanges manifests with it if they differ.
 func (r *Replicator) pollDirectory(ctx context.Context, entry identity.DirectoryEntry, poll *repeatedCall, last *exchange) error {
-	version, err := parseVersion(poll.send(ctx, http.MethodGet, VersionPath, nil))
-	if r.recordVersion(entry, version); err == nil {
-		err = r.reconcile(ctx, poll.replica, version, last)
+	report, err := parseVersionReport(poll.send(ctx, http.MethodGet, VersionPath, nil))
+	if r.recordVersion(entry, report); err == nil {
+		err = r.reconcile(ctx, poll.replica, report.Version, last)
 	}
 	manifest := r.store.Get()
 	own := manifest.GetVersion()
@@ -113,6 +113,7 @@ func (r *Replicator) pollDirectory(ctx context.Context, entry identity.Directory
 		IsPublished:    2*(ownCount+r.countDirectories(manifest, func(other identity.Version) bool { return other == own })) > len(manifest.Directories),
 		HasKeyMajority: r.hasMajority(manifest, func(other identity.Version) bool { return other.Epoch == own.Epoch && manifest.DescendsFrom(other) }),
 		IsUnanimous:    ownCount+r.countDirectories(manifest, manifest.DescendsFrom) == len(manifest.Directories),
+		ForcedEpoch:    findForcedEpoch(r.listReports(manifest), len(manifest.Directories)),
 	})
 	if r.hasMajority(manifest, manifest.DescendsFrom) {
 		r.confirm()
@@ -121,17 +122,27 @@ func (r *Replicator) pollDirectory(ctx context.Context, entry identity.Directory
 }
 
 // recordVersion takes the zero version for a directory that did not answer or has no policy.
-func (r *Replicator) recordVersion(entry identity.DirectoryEntry, version identity.Version) {
+func (r *Replicator) recordVersion(entry identity.DirectoryEntry, report identity.VersionReport) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.versions[string(entry.SigningKey)] = version
+	r.versions[string(entry.SigningKey)] = report
 }
 
-func (r *Replicator) countDirectories(manifest *identity.Manifest, isMatch func(identity.Version) bool) (count int) {
+// listReports returns the answers of those directories of manifest that answer and have a policy.
+func (r *Replicator) listReports(manifest *identity.Manifest) (reports []identity.VersionReport) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for _, entry := range manifest.Directories {
-		if version := r.versions[string(entry.SigningKey)]; version != (identity.Version{}) && isMatch(version) {
+		if report := r.versions[string(entry.SigningKey)]; report.Version != (identity.Version{}) {
+			reports = append(reports, report)
+		}
+	}
+	return reports
+}
+
+func (r *Replicator) countDirectories(manifest *identity.Manifest, isMatch func(identity.Version) bool) (count int) {
+	for _, report := range r.listReports(manifest) {
+		if isMatch(report.Version) {
 			count++
 		}
 	}
@@ -146,6 +157,7 @@ func (r *Replicator) hasMajority(manifest *identity.Manifest, isMatch func(ident
 type exchangeInput struct {
 	own, reported, decided        identity.Version
 	ownRevision, reportedRevision uint64
+	forcedEpoch                   uint32
 }
 
 // exchange is a completed transfer. A fork can last for days, and repeating the transfer would be useless.
@@ -162,13 +174,14 @@ func (r *Replicator) reconcile(ctx context.Context, replica *Replica, version id
 	if r.hasMajority(manifest, func(other identity.Version) bool { return other == version }) {
 		input.decided = version
 	}
+	input.forcedEpoch = findForcedEpoch(r.listReports(manifest), len(manifest.Directories))
 	if input == last.input && time.Now().Before(last.expiryTime) {
 		return last.err
 	}
 	*last = exchange{}
 	isDownload := input.reportedRevision > input.ownRevision || !manifest.DescendsFrom(version)
 	if isDownload {
-		err = r.download(ctx, replica, manifest, input.decided)
+		err = r.download(ctx, replica, manifest, input)
 	}
 	if !isDownload && version != input.own || errors.Is(err, identity.ErrOutdatedManifest) && manifest.IsBeyondHistory(version) {
 		_, err = replica.Call(ctx, http.MethodPut, ManifestPath+"?"+AsyncParameter, r.store.GetSigned())
@@ -180,7 +193,7 @@ func (r *Replicator) reconcile(ctx context.Context, replica *Replica, version id
 }
 
 // download replaces outdated, unless a download from another directory does so first.
-func (r *Replicator) download(ctx context.Context, replica *Replica, outdated *identity.Manifest, decided identity.Version) error {
+func (r *Replicator) download(ctx context.Context, replica *Replica, outdated *identity.Manifest, input exchangeInput) error {
 	select {
 	case r.downloadSlot <- struct{}{}:
 		defer func() { <-r.downloadSlot }()
@@ -193,5 +206,5 @@ func (r *Replicator) download(ctx context.Context, replica *Replica, outdated *i
 	if err != nil {
 		return err
 	}
-	return r.store.Overrule(signed, decided)
+	return r.store.Overrule(signed, input.decided, input.forcedEpoch)
 }

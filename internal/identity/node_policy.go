@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -11,7 +12,7 @@ import (
 // nodePolicy decides which manifest a gateway or directory uses, so that no fork ends a published revocation.
 // A directory refuses a policy that lacks one, and `lirra network pull` finds it there.
 // A gateway follows the directories, and also enforces the revocations of the other side of the fork.
-// Only a decided key rotation discards published revocations, because the replaced key may have signed anything.
+// Only a key rotation that `publish --force` has sent discards published revocations, because a leaked key may have signed anything.
 type nodePolicy struct {
 	key ed25519.PublicKey
 	// accepted is the manifest in use, as it was signed.
@@ -22,6 +23,8 @@ type nodePolicy struct {
 	published *Manifest
 	// earlierPublished, unless nil, is the last version that the node saw published before it stored published and restarted. Zero means none.
 	earlierPublished *Version
+	// forcedEpoch is VersionReport.ForcedEpoch, and at most the epoch of complete. The revocations of lower epochs are discarded.
+	forcedEpoch uint32
 	// retained holds the published revocations that complete lacks, and provisional those of forks that a directory may still hold.
 	retained, provisional revocationsByEpoch
 	// refusedMajority is the policy of more than half of the directories while this node refuses it, or nil.
@@ -56,6 +59,15 @@ type Agreement struct {
 	IsPublished, HasKeyMajority bool
 	// IsUnanimous means that all hold it or predecessors.
 	IsUnanimous bool
+	// ForcedEpoch is the highest epoch that `publish --force` has sent to one of them.
+	ForcedEpoch uint32
+}
+
+// updateSource describes where an update came from. The zero value stands for a file or an unauthenticated server.
+type updateSource struct {
+	// isReplicated is true for the argument of ManifestStore.Overrule, and isDecided if that has the decided version.
+	isReplicated, isDecided bool
+	forcedEpoch             uint32
 }
 
 // errUnchanged reports a valid update that has no effect.
@@ -73,6 +85,11 @@ func (n *nodePolicy) hasLostRaceTo(decided *Manifest) bool {
 	return earlier != nil && (*earlier == Version{} || earlier.Hash != 0 && decided.DescendsFrom(*earlier))
 }
 
+// buildReport leaves the report's own Version zero.
+func (n *nodePolicy) buildReport() *VersionReport {
+	return &VersionReport{Published: cmp.Or(n.earlierPublished, new(n.published.GetVersion())), ForcedEpoch: n.forcedEpoch}
+}
+
 // checkPublicUpdate fails unless next, which has no policy, may replace the accepted manifest.
 // Its ancestry is unknown, so a directory takes it only to learn of its own removal.
 func (n *nodePolicy) checkPublicUpdate(next *Manifest) error {
@@ -87,9 +104,9 @@ func (n *nodePolicy) checkPublicUpdate(next *Manifest) error {
 }
 
 // checkUpdate fails unless next may replace the accepted manifest.
-func (n *nodePolicy) checkUpdate(next *Manifest, isDecided bool) error {
+func (n *nodePolicy) checkUpdate(next *Manifest, source updateSource) error {
 	current := n.accepted.manifest
-	isAcceptable := isDecided || next.GetRevision() >= current.GetRevision() && next.Succeeds(n.complete)
+	isAcceptable := source.isDecided || next.GetRevision() >= current.GetRevision() && next.Succeeds(n.complete)
 	switch {
 	case !next.HasPolicy():
 		return n.checkPublicUpdate(next)
@@ -100,8 +117,8 @@ func (n *nodePolicy) checkUpdate(next *Manifest, isDecided bool) error {
 		isAcceptable = false // Format 1 has no hash.
 	case next.getEpoch() < current.getEpoch() || n.isPredecessor(next):
 		return current.describeRefusal(ErrOutdatedManifest, next)
-	case n.isDirectory() && isDecided:
-		isAcceptable = next.getEpoch() > n.published.getEpoch() || next.HasRevocationsOf(n.published) || n.hasLostRaceTo(next)
+	case n.isDirectory() && source.isDecided:
+		isAcceptable = min(source.forcedEpoch, next.getEpoch()) > n.published.getEpoch() || next.HasRevocationsOf(n.published) || n.hasLostRaceTo(next)
 	case n.isDirectory():
 		isAcceptable = isAcceptable && next.HasRevocationsOf(n.complete)
 	case next.RootChain.Len() > max(current.RootChain.Len(), 1):
@@ -113,25 +130,28 @@ func (n *nodePolicy) checkUpdate(next *Manifest, isDecided bool) error {
 	return nil
 }
 
-func (n *nodePolicy) acceptUpdate(next storedManifest, isDecided bool) {
+func (n *nodePolicy) acceptUpdate(next storedManifest, source updateSource) {
 	if n.accepted = next; !next.manifest.HasPolicy() {
 		return
 	}
 	previous := n.complete
 	n.complete, n.refusedMajority = next.manifest, nil
-	if isDecided && n.hasLostRaceTo(n.complete) {
+	if source.isDecided && n.hasLostRaceTo(n.complete) {
 		n.published = n.complete
 	}
 	n.retained.addMissing(n.published, n.complete)
 	n.provisional.addMissing(previous, n.complete)
-	n.recordAgreement(Agreement{IsPublished: isDecided, HasKeyMajority: isDecided})
+	n.recordAgreement(Agreement{IsPublished: source.isDecided, HasKeyMajority: source.isDecided, ForcedEpoch: source.forcedEpoch})
 }
 
 // recordRefusal reports whether the refused manifest changes what the node enforces.
-func (n *nodePolicy) recordRefusal(refused *Manifest, cause error, isDecided bool) bool {
-	if isDecided && !n.isPredecessor(refused) {
+func (n *nodePolicy) recordRefusal(refused *Manifest, cause error, source updateSource) bool {
+	// A directory with older keys may hold the last copy of a published revocation.
+	isOlderFork := source.isReplicated && errors.Is(cause, ErrOutdatedManifest) && refused.HasPolicy() && !n.isPredecessor(refused) &&
+		refused.getEpoch() >= max(n.forcedEpoch, source.forcedEpoch)
+	if source.isDecided && !n.isPredecessor(refused) {
 		n.refusedMajority = &refused.Policy
-	} else if n.isDirectory() || !errors.Is(cause, ErrConflict) {
+	} else if n.isDirectory() || !errors.Is(cause, ErrConflict) && !isOlderFork {
 		return false
 	}
 	n.provisional.addMissing(refused, n.complete)
@@ -141,11 +161,12 @@ func (n *nodePolicy) recordRefusal(refused *Manifest, cause error, isDecided boo
 // recordAgreement reports whether agreement, which is that with complete, changes what the node enforces.
 func (n *nodePolicy) recordAgreement(agreement Agreement) bool {
 	listCount, refusedMajority := len(n.retained)+len(n.provisional), n.refusedMajority
+	n.forcedEpoch = min(max(n.forcedEpoch, agreement.ForcedEpoch), n.complete.getEpoch())
 	if agreement.IsPublished {
 		n.published, n.earlierPublished = n.complete, nil
 	}
 	if agreement.HasKeyMajority {
-		isReplaced := func(epoch uint32, _ RevocationList) bool { return epoch < n.complete.getEpoch() }
+		isReplaced := func(epoch uint32, _ RevocationList) bool { return epoch < n.forcedEpoch }
 		maps.DeleteFunc(n.retained, isReplaced)
 		maps.DeleteFunc(n.provisional, isReplaced)
 		n.refusedMajority = nil
@@ -181,7 +202,10 @@ func (n *nodePolicy) buildEnforced(path string) storedManifest {
 	if n.refusedMajority != nil {
 		policy.Restrictions = n.refusedMajority.Restrictions
 	}
-	if n.written != n.complete {
+	if n.written.getEpoch() < n.complete.getEpoch() {
+		enforced.forkError = fmt.Errorf("the directories' policy lacks revocations of %s, which has older keys: with the root key, run `lirra network pull --manifest` with a copy of that file, "+
+			"repeat any later change of the directories, then `pull` and `publish`; if a leaked key signed them, run `publish --force` instead", path)
+	} else if n.written != n.complete {
 		enforced.forkError = fmt.Errorf("the directories' policy lacks revocations of %s: run `lirra network pull --manifest` with a copy of that file, then `pull` and `publish`", path)
 	} else if len(n.retained)+len(n.provisional) > 0 || n.refusedMajority != nil {
 		enforced.forkError = errors.New("the nodes hold conflicting policies: run `lirra network pull` and `publish`")

@@ -60,7 +60,7 @@ func TestRootRotationReachesOfflineNodesAndOutranksTheLeakedKey(t *testing.T) {
 	for _, stored := range [][]byte{format1, first, identity.StripPolicy(first), leaked} {
 		for _, update := range [][]byte{third, identity.StripPolicy(third)} {
 			store := openStoreWith(stored)
-			if err := store.Overrule(update, openStoreWith(third).Get().GetVersion()); err != nil || !store.Get().RootKey.Equal(network.GetRootKey(2).Public()) {
+			if err := store.Overrule(update, openStoreWith(third).Get().GetVersion(), 0); err != nil || !store.Get().RootKey.Equal(network.GetRootKey(2).Public()) {
 				t.Errorf("the third root key was not adopted: %v", err)
 			}
 			if err := store.Update(leaked); !errors.Is(err, identity.ErrOutdatedManifest) {

@@ -39,6 +39,8 @@ type storedManifest struct {
 type ManifestStore struct {
 	backgroundFile
 	current atomic.Pointer[storedManifest]
+	// report holds the result of nodePolicy.buildReport, or nil. It is stored before current.
+	report atomic.Pointer[VersionReport]
 	// announcedRevision is the highest that a directory has announced since the last TakeAnnouncement.
 	announcedRevision atomic.Uint64
 	announcements     chan struct{}
@@ -121,6 +123,10 @@ func (s *ManifestStore) SetNodeKey(key ed25519.PublicKey) {
 	if s.publishedFile.loadVersion(s.path) && s.Get() != nil && s.publishedFile.version != s.Get().GetVersion() {
 		s.node.earlierPublished = new(s.publishedFile.version)
 	}
+	if s.Get() != nil {
+		s.node.recordAgreement(Agreement{ForcedEpoch: s.publishedFile.forcedEpoch})
+		s.report.Store(s.node.buildReport())
+	}
 }
 
 // Flush waits until the latest content is durable, or its write has failed.
@@ -134,6 +140,14 @@ func (s *ManifestStore) GetForkError() error { return s.current.Load().forkError
 
 // Get returns the current manifest, or nil.
 func (s *ManifestStore) Get() *Manifest { return s.current.Load().manifest }
+
+// GetVersionReport returns the version of the current manifest, and what the node knows of the publications.
+func (s *ManifestStore) GetVersionReport() VersionReport {
+	version := s.Get().GetVersion()
+	report := *cmp.Or(s.report.Load(), &VersionReport{})
+	report.Version = version
+	return report
+}
 
 // GetSigned returns the signed encoding of the current manifest, or nil.
 func (s *ManifestStore) GetSigned() []byte { return s.current.Load().signed }
@@ -184,11 +198,18 @@ func (s *ManifestStore) getTrustedNetwork() Network {
 }
 
 // Update verifies signed and applies it if it succeeds the current manifest. See ErrOutdatedManifest and ErrConflict.
-func (s *ManifestStore) Update(signed []byte) error { return s.Overrule(signed, Version{}) }
+func (s *ManifestStore) Update(signed []byte) error {
+	return s.applyUpdate(signed, Version{}, updateSource{})
+}
 
 // Overrule is Update, except that a manifest with the version decided also replaces one that it conflicts with.
 // A version is decided if more than half of the directories hold it, or if `publish --force` sends it.
-func (s *ManifestStore) Overrule(signed []byte, decided Version) error {
+// A node discards published revocations only if their epoch is below forcedEpoch.
+func (s *ManifestStore) Overrule(signed []byte, decided Version, forcedEpoch uint32) error {
+	return s.applyUpdate(signed, decided, updateSource{isReplicated: true, forcedEpoch: forcedEpoch})
+}
+
+func (s *ManifestStore) applyUpdate(signed []byte, decided Version, source updateSource) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	trusted := s.getTrustedNetwork()
@@ -197,20 +218,21 @@ func (s *ManifestStore) Overrule(signed []byte, decided Version) error {
 		return err
 	}
 	update, current := storedManifest{manifest: next, signed: signed}, s.Get()
-	isDecided := next.HasPolicy() && next.GetVersion() == decided
+	source.isDecided = next.HasPolicy() && next.GetVersion() == decided
 	if err = next.RootChain.checkPrefix(trusted.ChainPrefix); current != nil && s.node != nil {
-		return s.updateNode(update, isDecided, cmp.Or(err, s.node.checkUpdate(next, isDecided)))
+		return s.updateNode(update, source, cmp.Or(err, s.node.checkUpdate(next, source)))
 	} else if err != nil {
 		return err
 	}
 	if s.node != nil {
 		s.node = newNodePolicy(s.node.key, update)
 		s.node.published = &Manifest{} // A first manifest, such as that of --manifest, may be unpublished.
-		s.publishedFile.writeVersion(Version{})
+		s.report.Store(s.node.buildReport())
+		s.publishedFile.writeVersion(Version{}, 0)
 		_ = s.publishedFile.Flush() // It precedes the manifest, which would otherwise count as published after a restart.
 	} else if current != nil {
 		switch err := current.checkSuccessor(next); {
-		case errors.Is(err, ErrConflict) && isDecided:
+		case errors.Is(err, ErrConflict) && source.isDecided:
 		case err != nil:
 			return err
 		case next.GetRevision() > current.GetRevision() && !next.HasPolicy():
@@ -228,14 +250,14 @@ func (s *ManifestStore) Overrule(signed []byte, decided Version) error {
 }
 
 // updateNode applies the result of nodePolicy.checkUpdate, and returns that of Overrule.
-func (s *ManifestStore) updateNode(update storedManifest, isDecided bool, refusal error) error {
+func (s *ManifestStore) updateNode(update storedManifest, source updateSource, refusal error) error {
 	switch {
 	case errors.Is(refusal, errUnchanged):
 		return nil
 	case refusal == nil:
-		s.node.acceptUpdate(update, isDecided)
+		s.node.acceptUpdate(update, source)
 		s.applyNodePolicy()
-	case s.node.recordRefusal(update.manifest, refusal, isDecided):
+	case s.node.recordRefusal(update.manifest, refusal, source):
 		s.applyNodePolicy()
 	}
 	return refusal
@@ -251,8 +273,9 @@ func (s *ManifestStore) RecordAgreement(version Version, agreement Agreement) {
 	if s.node.recordAgreement(agreement) {
 		s.applyNodePolicy()
 	}
+	s.report.Store(s.node.buildReport())
 	if agreement.IsPublished && s.node.written == s.node.published {
-		s.publishedFile.storeVersion(version)
+		s.publishedFile.storeVersion(version, s.node.forcedEpoch)
 	}
 }
 
@@ -260,6 +283,7 @@ func (s *ManifestStore) applyNodePolicy() {
 	if signed := s.node.takeWrite(); signed != nil {
 		s.scheduleWrite(signed)
 	}
+	s.report.Store(s.node.buildReport())
 	s.setCurrent(s.node.buildEnforced(s.path))
 }
 

@@ -33,6 +33,15 @@ type Version struct {
 	Hash   uint64 `json:"hash,string"`
 }
 
+// VersionReport is a directory's answer to a request for its version.
+type VersionReport struct {
+	Version
+	// Published is the last version that the directory knows to be published, or zero. Release eb34efd omits it.
+	Published *Version `json:"published,omitempty"`
+	// ForcedEpoch is the highest epoch that `publish --force` is known to have sent.
+	ForcedEpoch uint32 `json:"forced_epoch,omitempty"`
+}
+
 // getEpoch puts the root chain first, so that nothing signed with a leaked key outranks its replacement.
 func (m *Manifest) getEpoch() uint32 {
 	return uint32(max(m.RootChain.Len()-1, 0))<<16 | uint32(m.PolicyKeyIndex)

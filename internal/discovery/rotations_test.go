@@ -1,0 +1,115 @@
+package discovery_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/wire"
+)
+
+// leakedKeyUser is revoked only by a leaked key.
+const leakedKeyUser wire.UserID = 1 << 20
+
+var keyRotations = []func(*operatorMachine) error{(*operatorMachine).RotatePolicyKey, (*operatorMachine).rotateRoot}
+
+func (d *deployment) expectNoLeakedRevocation(nodes ...*testNode) {
+	d.t.Helper()
+	for _, node := range nodes {
+		if identitytest.IsRevoked(node.store.Get(), leakedKeyUser) {
+			d.t.Fatalf("%s enforces the revocation that only the leaked key has signed: %s", node.Name, d.describeNodes())
+		}
+	}
+}
+
+func TestRotationFromAnOutdatedMachineAtAReplacedDirectoryErasesNoRevocation(t *testing.T) {
+	for _, rotateKey := range keyRotations {
+		d := startDeployment(t, 1)
+		d.createDailyMachine().publishRevocation(7)
+		d.replicateManifests()
+		requireSuccess(t, rotateKey(d.root))
+		d.replaceDirectoryKey(d.directories[0])
+		requireSuccess(t, d.root.publishManifest(false))
+		for range 2 {
+			d.startNode(d.gateway, nil)
+			d.replicateManifests()
+			expectRevoked(t, d.gateway.store.Get(), 7)
+		}
+		if warning := fmt.Sprint(d.gateway.store.GetForkError()); !strings.Contains(warning, "repeat any later change of the directories") {
+			t.Fatalf("the gateway's warning is %q, expected the remedy for a file with older keys", warning)
+		}
+		identitytest.RequireValue(d.root.Import(d.gateway.readStored()))
+		requireSuccess(t, d.root.UpdateDirectory(d.directories[0].Node))
+		d.root.pullAndPublish()
+		d.expectConvergence(7)
+	}
+}
+
+func TestDirectoryWithOlderKeysKeepsTheLastCopyOfARevocation(t *testing.T) {
+	for _, rotateKey := range keyRotations {
+		d := startDeployment(t, 3)
+		// An earlier `publish --force` must not extend to later rotations.
+		requireSuccess(t, errors.Join(d.root.RotatePolicyKey(), d.root.publishManifest(true)))
+		d.replicateManifests()
+		d.setReachable(d.directories[2], false)
+		d.createDailyMachine().publishRevocation(7)
+		d.setReachable(d.directories[2], true)
+		d.directories[0].stateDirectory = t.TempDir()
+		d.startNode(d.directories[0], d.root.readSigned())
+		requireSuccess(t, errors.Join(rotateKey(d.root), d.root.publishManifest(false)))
+		for range 2 {
+			d.replicateManifests()
+			for _, node := range []*testNode{d.directories[1], d.gateway} {
+				expectRevoked(t, node.store.Get(), 7)
+				d.startNode(node, nil)
+			}
+		}
+		d.root.pullAndPublish()
+		d.expectConvergence(7)
+	}
+}
+
+func TestForcedRotationReachesNodesThatWereDown(t *testing.T) {
+	for _, rotateKey := range keyRotations {
+		d := startDeployment(t, 3)
+		d.createDailyMachine().publishRevocation(leakedKeyUser)
+		d.replicateManifests()
+		d.setReachable(d.directories[2], false)
+		requireSuccess(t, errors.Join(rotateKey(d.root), d.root.publishManifest(true), rotateKey(d.root)))
+		d.root.publishRevocation(7)
+		for _, node := range d.listNodes() {
+			d.startNode(node, nil)
+		}
+		d.root.pullAndPublish()
+		d.expectConvergence(7)
+		d.expectNoLeakedRevocation(d.listNodes()...)
+	}
+}
+
+func TestPublishedRotationCanBeForcedLater(t *testing.T) {
+	d := startDeployment(t, 1)
+	d.createDailyMachine().publishRevocation(leakedKeyUser)
+	d.replicateManifests()
+	requireSuccess(t, d.root.RotatePolicyKey())
+	d.replaceDirectoryKey(d.directories[0])
+	requireSuccess(t, d.root.publishManifest(false))
+	d.replicateManifests()
+	expectRevoked(t, d.gateway.store.Get(), leakedKeyUser)
+	requireSuccess(t, d.root.publishManifest(true))
+	d.expectConvergence()
+	d.expectNoLeakedRevocation(d.gateway)
+}
+
+func TestReplacedKeyRevokesNobodyThroughAnUploadOrAnUnauthenticatedServer(t *testing.T) {
+	d := startDeployment(t, 1)
+	leaked := d.createDailyMachine()
+	requireSuccess(t, errors.Join(leaked.revokeUser(leakedKeyUser), d.root.RotatePolicyKey(), d.root.publishManifest(false)))
+	d.replicateManifests()
+	if d.uploadManifest(d.root.GetManifest().Directories[0], leaked.readSigned()) == nil || !errors.Is(d.gateway.store.Update(leaked.readSigned()), identity.ErrOutdatedManifest) {
+		t.Error("a node accepted a policy of the replaced key")
+	}
+	d.expectNoLeakedRevocation(d.listNodes()...)
+}
