@@ -7,7 +7,6 @@ import (
 	"lirra.example/lirra/internal/app/operator"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
-	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -228,17 +227,36 @@ func TestReinstalledDirectoryWithAnUnpublishedManifestFollowsTheMajority(t *test
 }
 
 func TestGatewayForgetsALostRaceWhileItsDirectoryIsDown(t *testing.T) {
-	knownbug.ExpectFailure(t, "fork-5", "conflicting policies", func(t *testing.T) {
+	d := startDeployment(t, 3)
+	loser := d.createDailyMachine()
+	requireSuccess(t, loser.revokeUser(8))
+	d.uploadToDirectory(0, loser)
+	d.root.publishRevocation(7)
+	d.pollDirectories(d.gateway)
+	d.setReachable(d.directories[0], false)
+	d.pollDirectories(d.gateway)
+	if requireSuccess(t, d.gateway.store.GetForkError()); identitytest.IsRevoked(d.gateway.store.Get(), 8) {
+		t.Error("the gateway enforces the revocation that lost the race")
+	}
+}
+
+func TestGatewayKeepsAPublishedForkWhileItsLastDirectoryIsDown(t *testing.T) {
+	for polledIndex := range 2 {
 		d := startDeployment(t, 3)
-		loser := d.createDailyMachine()
-		requireSuccess(t, loser.revokeUser(8))
-		d.uploadToDirectory(0, loser)
-		d.root.publishRevocation(7)
-		d.pollDirectories(d.gateway)
+		d.replicateManifests()
+		d.setReachable(d.directories[2], false)
+		d.createDailyMachine().publishRevocation(7)
+		d.pollEntry(d.gateway, d.root.GetManifest().Directories[polledIndex])
 		d.setReachable(d.directories[0], false)
-		d.pollDirectories(d.gateway)
-		requireSuccess(t, d.gateway.store.GetForkError())
-	})
+		d.directories[1].stateDirectory = t.TempDir()
+		d.startNode(d.directories[1], d.root.readSigned())
+		d.setReachable(d.directories[2], true)
+		d.root.publishRevocation(8)
+		for range 2 {
+			d.pollDirectories(d.gateway)
+		}
+		expectRevoked(t, d.gateway.store.Get(), 7, 8)
+	}
 }
 
 func TestDirectoryThatStopsRightAfterAPublicationKeepsItsRevocation(t *testing.T) {

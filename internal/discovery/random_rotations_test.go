@@ -18,8 +18,10 @@ func (r *randomRun) publishAtMajority(signChange func(*operatorMachine)) []*test
 	machine := r.createDailyMachine()
 	signChange(machine)
 	requireSuccess(r.t, machine.publishManifest(false))
-	if r.recordPublication(machine.GetManifest()); len(majority) == 1 || r.random.IntN(2) == 0 {
+	if r.recordPublication(machine.GetManifest()); len(majority) == 1 || r.random.IntN(3) == 0 {
 		r.pollDirectories(r.gateway)
+	} else if r.random.IntN(3) > 0 {
+		r.pollEntry(r.gateway, pickElement(r.random, machine.GetManifest().Directories))
 	}
 	return majority
 }
@@ -54,9 +56,31 @@ func (r *randomRun) rotateAfterLeak() {
 	}
 }
 
+// stopLoserOfARace expects the gateway to forget a fork that only a stopped directory holds.
+func (r *randomRun) stopLoserOfARace() {
+	index, loser := r.random.IntN(len(r.directories)), r.createDailyMachine()
+	r.signChange(loser)
+	r.uploadToDirectory(index, loser)
+	r.signChange(r.root)
+	r.publishChanges(r.root)
+	for range 4 {
+		r.pollEntry(r.gateway, pickElement(r.random, loser.GetManifest().Directories))
+	}
+	r.setReachable(r.directories[index], false)
+	r.pollDirectories(r.gateway)
+	requireSuccess(r.t, r.gateway.store.GetForkError())
+	r.runStep(r.recoverNetwork, r.root)
+}
+
+// pollAcrossPartition lets the gateway see each directory's answer or failure.
+func (r *randomRun) pollAcrossPartition(*operatorMachine) {
+	r.changePartition(r.root)
+	r.pollDirectories(r.gateway)
+}
+
 func runRandomRotations(t *testing.T, seed uint64) {
 	r := startRandomRun(t, seed)
-	choices := append(r.listCommonActions(), r.rotateKey, r.root.copyPolicyKey, r.root.copyPolicyKey, r.restartNode, r.restartNode)
+	choices := append(r.listCommonActions(), r.rotateKey, r.root.copyPolicyKey, r.root.copyPolicyKey, r.restartNode, r.restartNode, r.pollAcrossPartition, r.pollAcrossPartition)
 	r.runRandomSteps(choices, 20)
 	r.uploads = nil
 	r.runStep(r.recoverNetwork, r.root)
@@ -65,12 +89,16 @@ func runRandomRotations(t *testing.T, seed uint64) {
 		requireSuccess(t, r.root.publishManifest(r.random.IntN(2) == 0))
 		r.replicateManifests()
 	}
+	if len(r.directories) > 2 {
+		r.stopLoserOfARace()
+	}
 	if seed%3 == 0 {
 		r.rotateAfterLeak()
 	} else {
 		r.rotateAtLostDisk()
 		r.firstManifest = r.gateway.readStored() // With one directory, the gateway has the last copy of the change.
 	}
+	r.runStep(r.pollAcrossPartition, r.root)
 	r.runRandomSteps(choices, 50)
 	r.runStep(r.recoverNetwork, r.root)
 	r.expectNoLeakedRevocation(r.listNodes()...)

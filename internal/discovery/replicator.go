@@ -6,8 +6,10 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
+	"maps"
 	"net/http"
 	"reflect"
+	"slices"
 	"sync"
 	"time"
 
@@ -32,8 +34,10 @@ type Replicator struct {
 	confirm      func()
 
 	mutex sync.Mutex
-	// versions holds, by signing key, the last answer of each directory that answers.
+	// versions holds, by signing key, the last answer of each directory that has ever answered. It is zero while that does not answer.
 	versions map[string]identity.VersionReport
+	// publishedForks holds the versions that a directory has reported as published, until a published one descends from them or no directory holds them.
+	publishedForks map[identity.Version]bool
 }
 
 // NewReplicator returns the replicator of the node with key. The store must hold a manifest. The logger may be nil.
@@ -41,7 +45,7 @@ func NewReplicator(key ed25519.PrivateKey, store *identity.ManifestStore, logger
 	confirmed := make(chan struct{})
 	return &Replicator{
 		key: key, store: store, logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), downloadSlot: make(chan struct{}, 1),
-		confirmed: confirmed, confirm: sync.OnceFunc(func() { close(confirmed) }), versions: map[string]identity.VersionReport{},
+		confirmed: confirmed, confirm: sync.OnceFunc(func() { close(confirmed) }), versions: map[string]identity.VersionReport{}, publishedForks: map[identity.Version]bool{},
 	}
 }
 
@@ -101,7 +105,7 @@ func (r *Replicator) followDirectory(ctx context.Context, entry identity.Directo
 func (r *Replicator) pollDirectory(ctx context.Context, entry identity.DirectoryEntry, poll *repeatedCall, last *exchange) error {
 	report, err := parseVersionReport(poll.send(ctx, http.MethodGet, VersionPath, nil))
 	if r.recordVersion(entry, report); err == nil {
-		err = r.reconcile(ctx, poll.replica, report.Version, last)
+		err = r.reconcile(ctx, poll.replica, report, last)
 	}
 	manifest := r.store.Get()
 	own := manifest.GetVersion()
@@ -109,12 +113,14 @@ func (r *Replicator) pollDirectory(ctx context.Context, entry identity.Directory
 	if manifest.FindDirectoryIndex(identity.GetPublicKey(r.key)) >= 0 {
 		ownCount = 1
 	}
-	r.store.RecordAgreement(own, identity.Agreement{
+	agreement := identity.Agreement{
 		IsPublished:    2*(ownCount+r.countDirectories(manifest, func(other identity.Version) bool { return other == own })) > len(manifest.Directories),
 		HasKeyMajority: r.hasMajority(manifest, func(other identity.Version) bool { return other.Epoch == own.Epoch && manifest.DescendsFrom(other) }),
 		IsUnanimous:    ownCount+r.countDirectories(manifest, manifest.DescendsFrom) == len(manifest.Directories),
 		ForcedEpoch:    findForcedEpoch(r.listReports(manifest), len(manifest.Directories)),
-	})
+	}
+	agreement.IsUnanimous = r.resolveForks(manifest, agreement)
+	r.store.RecordAgreement(own, agreement)
 	if r.hasMajority(manifest, manifest.DescendsFrom) {
 		r.confirm()
 	}
@@ -125,7 +131,32 @@ func (r *Replicator) pollDirectory(ctx context.Context, entry identity.Directory
 func (r *Replicator) recordVersion(entry identity.DirectoryEntry, report identity.VersionReport) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.versions[string(entry.SigningKey)] = report
+	if _, hasAnswered := r.versions[string(entry.SigningKey)]; hasAnswered || report.Version != (identity.Version{}) {
+		r.versions[string(entry.SigningKey)] = report
+	}
+	if published := report.GetPublished(); published != (identity.Version{}) {
+		r.publishedForks[published] = true
+	}
+}
+
+// resolveForks updates publishedForks, and reports whether every fork of manifest has ended or lost a race.
+// A directory that has stopped answering may hold the last copy of a change only if one has reported that change as published.
+func (r *Replicator) resolveForks(manifest *identity.Manifest, agreement identity.Agreement) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	maps.DeleteFunc(r.publishedForks, func(version identity.Version, _ bool) bool {
+		if manifest.DescendsFrom(version) {
+			return agreement.IsPublished
+		}
+		return agreement.IsUnanimous
+	})
+	return agreement.IsUnanimous || agreement.IsPublished && len(r.publishedForks) == 0 && !slices.ContainsFunc(manifest.Directories, func(entry identity.DirectoryEntry) bool {
+		report, hasAnswered := r.versions[string(entry.SigningKey)]
+		if !hasAnswered {
+			return !entry.SigningKey.Equal(identity.GetPublicKey(r.key))
+		}
+		return report.Version != (identity.Version{}) && !manifest.DescendsFrom(report.Version)
+	})
 }
 
 // listReports returns the answers of those directories of manifest that answer and have a policy.
@@ -155,9 +186,9 @@ func (r *Replicator) hasMajority(manifest *identity.Manifest, isMatch func(ident
 
 // exchangeInput holds the values that determine the result of a transfer to or from one directory.
 type exchangeInput struct {
-	own, reported, decided        identity.Version
-	ownRevision, reportedRevision uint64
-	forcedEpoch                   uint32
+	own, reported, published, decided identity.Version
+	ownRevision, reportedRevision     uint64
+	forcedEpoch                       uint32
 }
 
 // exchange is a completed transfer. A fork can last for days, and repeating the transfer would be useless.
@@ -167,10 +198,10 @@ type exchange struct {
 	expiryTime time.Time
 }
 
-// reconcile exchanges manifests with a directory that has reported version, unless that would repeat last. It updates last.
-func (r *Replicator) reconcile(ctx context.Context, replica *Replica, version identity.Version, last *exchange) (err error) {
-	manifest := r.store.Get()
-	input := exchangeInput{own: manifest.GetVersion(), reported: version, ownRevision: manifest.GetRevision(), reportedRevision: replica.revision.Load()}
+// reconcile exchanges manifests with a directory that has sent report, unless that would repeat last. It updates last.
+func (r *Replicator) reconcile(ctx context.Context, replica *Replica, report identity.VersionReport, last *exchange) (err error) {
+	manifest, version := r.store.Get(), report.Version
+	input := exchangeInput{own: manifest.GetVersion(), reported: version, published: report.GetPublished(), ownRevision: manifest.GetRevision(), reportedRevision: replica.revision.Load()}
 	if r.hasMajority(manifest, func(other identity.Version) bool { return other == version }) {
 		input.decided = version
 	}

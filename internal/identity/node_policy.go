@@ -57,7 +57,7 @@ func (r revocationsByEpoch) addMissing(source, current *Manifest) {
 type Agreement struct {
 	// IsPublished means that more than half hold that version, and HasKeyMajority that they hold it or predecessors with its keys.
 	IsPublished, HasKeyMajority bool
-	// IsUnanimous means that all hold it or predecessors.
+	// IsUnanimous means that all hold it or predecessors, or that it is published and has overruled the forks of those that do not answer.
 	IsUnanimous bool
 	// ForcedEpoch is the highest epoch that `publish --force` has sent to one of them.
 	ForcedEpoch uint32

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -41,6 +42,9 @@ type VersionReport struct {
 	// ForcedEpoch is the highest epoch that `publish --force` is known to have sent.
 	ForcedEpoch uint32 `json:"forced_epoch,omitempty"`
 }
+
+// GetPublished returns Published, or without it the directory's version, which may be published.
+func (r VersionReport) GetPublished() Version { return *cmp.Or(r.Published, &r.Version) }
 
 // getEpoch puts the root chain first, so that nothing signed with a leaked key outranks its replacement.
 func (m *Manifest) getEpoch() uint32 {
