@@ -21,9 +21,19 @@ type Policy struct {
 	ManifestDigest []byte `json:"manifest_digest"`
 	// RemovedGateways holds the signing keys of former gateways, which get their IDs back if they are added again.
 	RemovedGateways map[wire.GatewayID]ed25519.PublicKey `json:"removed_gateways,omitempty"`
+	// PortChanges has an element for each directory whose port has changed, by name.
+	PortChanges map[string]PortChange `json:"port_changes,omitempty"`
 
 	Revocations RevocationList `json:"revocations,omitempty"`
 	Restrictions
+}
+
+// PortChange lets `publish` reach a directory that does not yet know of its new port.
+type PortChange struct {
+	// Serial is that of the last change of the port.
+	Serial uint64 `json:"serial"`
+	// PreviousPorts starts with the newest.
+	PreviousPorts []uint16 `json:"previous_ports"`
 }
 
 // Restrictions names the relays that may not register and the destinations that users may not reach.
