@@ -5,4 +5,4 @@
 - **Cause.** The fix of operator-10 took every later published revocation for a postdated one.
 - **Fix.** Only a date in the future shows that, and the local revocation must be the one that was signed later.
 - **Test.** `TestImportOfALaterReissueKeepsThatInvitation`.
-- **Cost.** A `pull` that follows the end of the two days does not widen the revocation.
+- **Cost.** A `pull` that follows the end of the two days did not widen the revocation, until the policy [listed such dates](bug-operator-10.md).

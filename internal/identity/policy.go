@@ -25,6 +25,8 @@ type Policy struct {
 	PortChanges map[string]PortChange `json:"port_changes,omitempty"`
 
 	Revocations RevocationList `json:"revocations,omitempty"`
+	// PostdatedTimes holds the last values of IssuedBefore that were ahead of the signer's clock, in ascending order.
+	PostdatedTimes []Timestamp `json:"postdated_times,omitempty"`
 	Restrictions
 }
 

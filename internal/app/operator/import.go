@@ -132,7 +132,7 @@ func (n *Network) addOwnChanges(m *merge, log changeLog) {
 	for _, change := range log.Signed {
 		m.repeatsRotation = m.repeatsRotation || change.IsRotation && change.Version.Epoch == localEpoch && !bytes.Equal(local.PolicyKey, base.PolicyKey)
 		for _, revocation := range change.Revocations {
-			own = append(own, widenRevocation(revocation, published.Find(revocation.User), time.Now()))
+			own = append(own, widenRevocation(revocation, &local.Policy, &base.Policy, time.Now()))
 		}
 	}
 	m.ownRevocations = own.Subtract(published)

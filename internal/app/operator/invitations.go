@@ -19,12 +19,6 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// maxClockSkew is how far the clock that dated an unrecorded invitation may have been ahead of this machine's.
-const maxClockSkew = 48 * time.Hour
-
-// isPostdated reports whether date is too far after now to be the time of a signature.
-func isPostdated(date, now time.Time) bool { return date.Sub(now) > time.Minute }
-
 // InviteOptions holds the parameters of InviteUsers.
 type InviteOptions struct {
 	// ExpiryTime is zero for invitations that never expire.
@@ -144,16 +138,6 @@ func (n *Network) listUnrecorded(records, valid []User, derivedIDs ...wire.UserI
 		}
 	}
 	return unrecorded
-}
-
-// widenRevocation returns own so that it also covers an invitation that follows published, if that was signed
-// earlier and postdated by maxClockSkew. Only a date after now shows that a revocation is postdated.
-func widenRevocation(own, published identity.Revocation, now time.Time) identity.Revocation {
-	ownTime, publishedTime := own.IssuedBefore.Time(), published.IssuedBefore.Time()
-	if !isPostdated(ownTime, now) && isPostdated(publishedTime, now) && publishedTime.Sub(ownTime) <= maxClockSkew {
-		own.IssuedBefore, own.ExpiryTime = published.IssuedBefore.GetSuccessor(), 0
-	}
-	return own
 }
 
 func buildRevocations(users []User, now time.Time) (revocations []identity.Revocation) {

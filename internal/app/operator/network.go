@@ -186,6 +186,7 @@ func (n *Network) commitPolicy(parent, next *identity.Manifest, envelope []byte)
 	if len(next.Policy.Revocations) > minPrunedCount {
 		next.Policy.Revocations.RemoveExpired(time.Now())
 	}
+	next.Policy.PostdatedTimes = listPostdatedTimes(&parent.Policy, &next.Policy, time.Now())
 	signed, err := identity.SignPolicy(envelope, next.Policy, key)
 	if err != nil {
 		return err
