@@ -99,6 +99,10 @@ func classifyAnswers(answers []manifestAnswer, directoryCount int) (published ma
 		}
 		return 2*count > directoryCount, 2*(count+directoryCount-len(answers)) > directoryCount
 	}
+	// A merge continues the first of equally long forks, and a directory of release eb34efd accepts only a continuation of its own.
+	if index := slices.IndexFunc(answers, func(answer manifestAnswer) bool { return answer.report.Published == nil }); index > 0 {
+		answers[0], answers[index] = answers[index], answers[0]
+	}
 	var newest []manifestAnswer
 	var reports []identity.VersionReport
 	for _, answer := range answers {
