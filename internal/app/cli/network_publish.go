@@ -111,6 +111,7 @@ func (n *networkCommands) pullManifest(ctx context.Context, network *operator.Ne
 	if err != nil {
 		return "", err
 	}
+	previous := network.GetManifest()
 	hasDiverged, err := network.Import(state.Published, state.Forks...)
 	if err != nil {
 		return "", err
@@ -124,6 +125,13 @@ func (n *networkCommands) pullManifest(ctx context.Context, network *operator.Ne
 			"and the nodes and settings of the newest. Check it with 'lirra network show', and publish.\n")
 	} else if len(state.Forks) > 0 {
 		report.WriteString("A directory holds a conflicting manifest. With the policy key, its revocations were added: publish to end the conflict.\n")
+	}
+	revokedNames, err := network.ListRevokedInAdvance(previous)
+	if err != nil {
+		fmt.Fprintf(&report, "The invitations were not compared with the new revocations: %v.\n", err)
+	}
+	for _, name := range revokedNames {
+		fmt.Fprintf(&report, "A revocation that is dated two days ahead ends the invitation of %q. If that user should have access, invite them again.\n", name)
 	}
 	for _, name := range network.ListOutdatedKeyFiles() {
 		fmt.Fprintf(&report, "The manifest does not name the key in %s: restore the current one, or replace that key.\n", name)

@@ -46,3 +46,23 @@ func widenRevocation(own identity.Revocation, local, base *identity.Policy, now 
 	}
 	return own
 }
+
+// ListRevokedInAdvance returns the names whose last invitation is valid under previous, and
+// is now covered by a postdated revocation that was signed before the invitation's issue time.
+func (n *Network) ListRevokedInAdvance(previous *identity.Manifest) (names []string, _ error) {
+	now, policy := time.Now(), &n.manifest.Policy
+	if !slices.ContainsFunc(policy.Revocations.Subtract(previous.ListRevocations()), func(r identity.Revocation) bool { return wasPostdated(r, policy, now) }) {
+		return nil, nil // Reading 150,000 users takes a second.
+	}
+	users, err := n.ListUsers()
+	for _, group := range groupByName(users) {
+		user := group[len(group)-1]
+		revocation := policy.Revocations.Find(user.ID)
+		lead := revocation.IssuedBefore.Time().Sub(user.IssueTime)
+		if lead > 0 && lead <= maxClockSkew && wasPostdated(revocation, policy, now) && user.Check(previous, now) == nil {
+			names = append(names, user.Name)
+		}
+	}
+	slices.Sort(names)
+	return names, err
+}
