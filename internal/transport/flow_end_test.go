@@ -56,15 +56,18 @@ func TestFlowDoesNotFinishWhileItsDeliveryIsUnknown(t *testing.T) {
 }
 
 func TestSuspendedUploadEndsDuringAnOutage(t *testing.T) {
-	const dropBothDirections = 3
-	for blockedDuration, timeout := range map[time.Duration]time.Duration{0: 10 * time.Second, 2 * stoppedReaderAge: linkDownTimeout + 2*maxKeepaliveInterval} {
+	const dropBothDirections, timeout = 3, linkDownTimeout + 2*maxKeepaliveInterval
+	for _, blockedDuration := range []time.Duration{0, 20 * time.Second} {
 		s := newScriptedSession(t, nil)
 		s.gateway.session.Resources.memoryLimit = 256 << 10
 		sender := s.openInspectedFlow(&inspectedSocket{}, 2*initialWindow).ends[0]
 		if s.runFor(blockedDuration, 0); !sender.send.isSuspended() || sender.HasEnded() {
 			t.Fatalf("expected a suspended upload: %+v", sender)
 		}
-		if s.runFor(timeout, dropBothDirections); !sender.isClosed {
+		if s.runFor(time.Minute, dropBothDirections); sender.HasEnded() {
+			t.Errorf("an upload that was blocked for %v has ended within a minute of an outage", blockedDuration)
+		}
+		if s.runFor(timeout-time.Minute, dropBothDirections); !sender.isClosed {
 			t.Errorf("an upload that was blocked for %v is open after an outage of %v", blockedDuration, timeout)
 		}
 	}
