@@ -1,4 +1,4 @@
-# history-3, record-6: a link that returned for 0.3 s during an outage reset idle flows
+# history-3: a link that returned for 0.3 s during an outage reset idle flows
 
 **Found by** the history tester: 7 and 10 of 24 idle flows were reset, 4.3 s after the gap.
 
@@ -9,6 +9,6 @@ A session also no longer ends as `gateway unreachable` while the gateway's packe
 
 **Test.** `TestIdleFlowSurvivesBriefReturnsOfTheLink` passes 200 seeds with one return, and 200 with three. With outages from 1 s instead of 4 s, 38 and 93 failed before, and 0 and 17 with the first half of the fix.
 
-**Open.** Returns that are under 2.5 s apart look like heavy loss. And an outage of only the uplink during a download still resets idle flows in 119 of 200 seeds, against 200:
-the gateway's packets prevent the silence, while its unconfirmed data holds the watermark back. `TestKnownBugs` has that case.
-The record tester showed it on real processes beside a push of 100 bytes/s. The watermark does not say which flows wait, so the sender cannot spare the idle ones without a change of the protocol.
+**Open.** Returns that are under 2.5 s apart look like heavy loss.
+
+An outage of only the uplink has [its own fix](bug-record-6.md).

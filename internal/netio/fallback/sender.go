@@ -75,6 +75,9 @@ func NewSenderWrapper(host machine.Host, dialer Dialer, logger *slog.Logger) *Se
 	return w
 }
 
+// IsUDPBlocked implements machine.FallbackHost.
+func (w *SenderWrapper) IsUDPBlocked() bool { return w.isReported }
+
 // recordInput counts a relay's datagram over either protocol.
 func (w *SenderWrapper) recordInput(relay netip.AddrPort, datagram []byte) {
 	w.trial.byteCount += int64(len(datagram))

@@ -18,6 +18,7 @@ func (w *Window) SetSession(now machine.Time, session *transport.SenderSession) 
 		member.path = nil
 	}
 	if session != nil {
+		session.RecordLookup(w.cache.batchRequestedAt)
 		w.startRestoringPaths(now)
 	} else {
 		w.hasLostSession = true

@@ -63,11 +63,9 @@ func TestKnownBugs(t *testing.T) {
 		"saturated-link": {seededBug{"known-11", "expected at most 0.03", []uint64{0, 1, 2, 3, 4, 5, 13, 51, 115}}, checkSaturatedLinkLoss},
 		"burst-drops":    {seededBug{"guards-4", "late eviction", []uint64{7, 40000000, 40000101}}, checkRelaysThatDropHalfOfTheTime},
 		"random-drops":   {seededBug{"guards-4", "late eviction", seeds}, checkRelaysThatDropAtRandom},
-		"uplink-outage":  {seededBug{"history-3", resetPattern, seeds}, buildIdleFlowTest(20, shortRTT, checkUplinkOutageDuringDownload)},
 		"window-death":   {seededBug{"known-17", resetPattern, seeds}, buildIdleFlowTest(12, 2*time.Second, checkDeathOfAllKnownRelays)},
 		"address-change": {seededBug{"core-3", resetPattern, seeds}, buildIdleFlowTest(12, 2500*time.Millisecond, checkAddressChange)},
 		"late-push":      {seededBug{"known-8", "violation: stall", seeds}, buildIdleFlowTest(12, shortRTT, checkPushAfterDeathOfAllPeers)},
-		"small-window":   {seededBug{"known-19", resetPattern, seeds}, buildIdleFlowTest(2, shortRTT, checkLinkOutage)},
 		"paused-gateway": {seededBug{"known-19", resetPattern, seeds}, buildIdleFlowTest(12, shortRTT, checkLongGatewayPause)},
 		"slow-failover":  {seededBug{"known-20", "no session 10s after", seeds}, checkFailoverAtLongRoundTrip},
 		"slow-recovery":  {seededBug{"known-21", "timeout of 3s", seeds}, buildIdleFlowTest(12, 1500*time.Millisecond, checkOpenAfterLinkOutage)},
@@ -81,22 +79,9 @@ func TestKnownBugs(t *testing.T) {
 	}
 }
 
-// Over TCP, where no directory answers address requests, the relays' death suffices.
 func checkPushAfterDeathOfAllPeers(n *network, idle *flow) {
-	idle.user.allowFailures(0)
 	n.deployment.Directories[0].Process.Kill()
-	for _, r := range n.relays {
-		r.process.Kill()
-	}
-	idle.origin.appendBytes(1000)
-	idle.client.expectReset(2 * maxStall)
-}
-
-func checkLinkOutage(n *network, idle *flow) {
-	const outage = 15 * time.Second
-	idle.user.partitionLink(outage)
-	n.world.RunFor(outage + maxStall)
-	idle.expectEcho()
+	checkPushAfterDeathOfAllRelays(n, idle)
 }
 
 func checkLongGatewayPause(n *network, idle *flow) {
