@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
+	"sync"
+	"time"
 
 	"lirra.example/lirra/internal/identity"
 )
@@ -78,16 +80,39 @@ func FetchReport(ctx context.Context, manifest *identity.Manifest, keys []ed2551
 	}
 	report, err := Report{}, errors.New("the state directory has neither the policy key nor the root key")
 	for _, key := range keys {
-		report, err = hedgeRequest(ctx, rand.Perm(len(manifest.Directories)), func(ctx context.Context, index int) (report Report, err error) {
-			entry := manifest.Directories[index]
-			replica := NewReplica(entry, BuildOperatorAuthorization(key, entry.SigningKey), nil)
-			defer replica.Close()
-			err = exchangeJSON(ctx, replica.Call, ReportPath, query, &report)
-			return report, err
-		}, func(error) bool { return false })
+		report, err = fetchLargestReport(ctx, manifest, key, query)
 		if refusal, isRefusal := errors.AsType[*StatusError](err); !isRefusal || refusal.Code != http.StatusForbidden {
 			break
 		}
+	}
+	return report, err
+}
+
+// fetchLargestReport asks further directories for up to minorityDelay if a report lacks gateways, which may reach only those.
+func fetchLargestReport(ctx context.Context, manifest *identity.Manifest, key ed25519.PrivateKey, query ReportQuery) (Report, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var mutex sync.Mutex
+	var largest *Report
+	report, err := hedgeRequest(ctx, rand.Perm(len(manifest.Directories)), func(ctx context.Context, index int) (report Report, err error) {
+		entry := manifest.Directories[index]
+		replica := NewReplica(entry, BuildOperatorAuthorization(key, entry.SigningKey), nil)
+		defer replica.Close()
+		if err = exchangeJSON(ctx, replica.Call, ReportPath, query, &report); err != nil || len(report.Gateways) >= len(manifest.Gateways) {
+			return report, err
+		}
+		time.AfterFunc(minorityDelay, cancel)
+		mutex.Lock()
+		defer mutex.Unlock()
+		if largest == nil || len(report.Gateways) > len(largest.Gateways) {
+			largest = new(report)
+		}
+		return report, errors.New("the report lacks gateways")
+	}, func(error) bool { return false })
+	mutex.Lock()
+	defer mutex.Unlock()
+	if err != nil && largest != nil {
+		return *largest, nil
 	}
 	return report, err
 }
