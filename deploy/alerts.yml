@@ -56,7 +56,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses over 5% of its requests."
       - alert: LirraManifestOutdated
-        expr: lirra_gateway_manifest_serial < scalar(max(lirra_directory_manifest_serial))
+        # `publish --force` can lower the serial.
+        expr: abs(lirra_gateway_manifest_serial - scalar(max(lirra_directory_manifest_serial))) > 0
         for: 2m
         labels: {severity: critical}
         annotations:
