@@ -21,6 +21,8 @@ type Policy struct {
 	ManifestDigest []byte `json:"manifest_digest"`
 	// RemovedGateways holds the signing keys of former gateways, which get their IDs back if they are added again.
 	RemovedGateways map[wire.GatewayID]ed25519.PublicKey `json:"removed_gateways,omitempty"`
+	// RemovedIssuers holds the former issuing keys, which may have leaked.
+	RemovedIssuers []ed25519.PublicKey `json:"removed_issuers,omitempty"`
 	// PortChanges has an element for each directory whose port has changed, by name.
 	PortChanges map[string]PortChange `json:"port_changes,omitempty"`
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/operator"
 )
 
@@ -24,11 +25,17 @@ func (n *networkCommands) newKeyCommands() []*cobra.Command {
 		},
 	}
 	var publicKey string
+	var restoresKey bool
 	addIssuer := n.newEditCommand("add-issuer NAME --key STRING", "Let an issuing key sign invitations", cobra.ExactArgs(1),
 		func(_ *cobra.Command, network *operator.Network, arguments []string) error {
+			if restoresKey {
+				return network.RestoreIssuer(arguments[0], publicKey)
+			}
 			return network.AddIssuer(arguments[0], publicKey)
 		})
 	addIssuer.Flags().StringVar(&publicKey, "key", "", "the `STRING` that 'lirra network issuer-key' prints on the issuer's host")
+	config.AddBoolean(addIssuer.Flags(), &restoresKey, "restore", false, "accept a key that was removed, and make all of its invitations valid again")
+	config.RequireExplicit(addIssuer.Flags(), "restore")
 	requireFlags(addIssuer, "key")
 	return []*cobra.Command{
 		issuerKey, addIssuer, n.newRotateRootCommand(),

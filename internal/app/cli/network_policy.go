@@ -55,7 +55,7 @@ func setFlowLog(_ *cobra.Command, network *operator.Network, arguments []string)
 	var retention time.Duration
 	if !strings.EqualFold(arguments[0], "off") {
 		if retention, err = parseLongDuration(arguments[0]); err != nil || retention < minFlowLogRetention {
-			return fmt.Errorf("invalid retention %q: expected off, or at least %v, such as 12h or 7d", arguments[0], minFlowLogRetention)
+			return fmt.Errorf("invalid retention %q: expected off, or at least %v in minutes, hours or days, such as 90min, 12h or 7d", arguments[0], minFlowLogRetention)
 		}
 	}
 	return network.UpdateManifest(func(manifest *identity.Manifest) error {

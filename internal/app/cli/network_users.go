@@ -21,11 +21,16 @@ var checkUserArguments = cobra.MatchAll(checkEntryArguments, cobra.MaximumNArgs(
 
 var dayCountPattern = regexp.MustCompile(`(?i)^\s*(\d{1,5})\s*(d|days?)\s*$`)
 
+var monthCountPattern = regexp.MustCompile(`^[^\pL]*M[^\pL]*$`)
+
 // parseLongDuration is config.ParseDuration with days.
 func parseLongDuration(text string) (time.Duration, error) {
 	if match := dayCountPattern.FindStringSubmatch(text); match != nil {
 		dayCount, err := strconv.Atoi(match[1])
 		return time.Duration(dayCount) * 24 * time.Hour, err
+	}
+	if monthCountPattern.MatchString(text) {
+		return 0, errors.New("the unit M could mean months or minutes: expected days such as 30d, or minutes such as 30min")
 	}
 	return config.ParseDuration(text)
 }
@@ -62,9 +67,14 @@ func (n *networkCommands) newInviteCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			var invitations []string
+			var invitations, unknownNames []string
 			network, err := n.editNetwork(command, func(network *operator.Network) (err error) {
-				invitations, err = network.InviteUsers(names, options)
+				if options.Reissues {
+					unknownNames, err = network.ListUnknownNames(names)
+				}
+				if err == nil {
+					invitations, err = network.InviteUsers(names, options)
+				}
 				return err
 			})
 			if err != nil {
@@ -79,6 +89,9 @@ func (n *networkCommands) newInviteCommand() *cobra.Command {
 			}
 			if err := csv.NewWriter(command.OutOrStdout()).WriteAll(rows); err != nil {
 				return fmt.Errorf("the users are recorded, but their invitations are lost; repeat the command with --reissue: %w", err)
+			}
+			for _, name := range unknownNames {
+				command.PrintErrf("%q had no invitation on record. One with another spelling, or from another key, stays valid.\n", name)
 			}
 			if options.Reissues {
 				return writeChangeNotice(command.ErrOrStderr(), network)

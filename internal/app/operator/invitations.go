@@ -81,7 +81,7 @@ func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, 
 	}
 	invitations, err := signInvitations(n.manifest.GetNetwork(), key, certificates)
 	if err == nil {
-		err = n.recordInvitations(users, revocations)
+		err = n.recordInvitations(users, len(names), revocations)
 	}
 	if err != nil {
 		return nil, err
@@ -90,16 +90,28 @@ func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, 
 }
 
 // recordInvitations revokes last, so that a crash leaves no user without a valid invitation.
-func (n *Network) recordInvitations(users []User, revocations []identity.Revocation) error {
+// If the revocation fails, it removes the records of the last addedCount of users again.
+func (n *Network) recordInvitations(users []User, addedCount int, revocations []identity.Revocation) error {
 	if len(revocations) == 0 {
 		return n.storeUsers(users)
 	}
 	if _, err := n.loadKey(policyRole, n.manifest); err != nil && n.manifest.PolicyKey != nil {
 		return fmt.Errorf("revoke the earlier invitations: %w", err)
 	}
+	if err := n.storeUsers(users); err != nil {
+		return err
+	}
+	err := n.addRevocations(revocations)
+	if err != nil {
+		err = errors.Join(err, n.storeUsers(users[:len(users)-addedCount]))
+	}
+	return err
+}
+
+func (n *Network) addRevocations(revocations []identity.Revocation) error {
 	return n.updatePolicy(func(policy *identity.Policy) error {
 		policy.Revocations.Add(revocations...)
-		return n.storeUsers(users)
+		return nil
 	})
 }
 
@@ -160,20 +172,17 @@ func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 	var revocations []identity.Revocation
 	for _, users := range groups {
 		latest := users[len(users)-1]
-		if valid := n.selectValid(users, now); len(valid) > 0 && latest.Name != "" {
-			revocations = append(revocations, buildRevocations(valid, now)...)
-			continue
-		}
-		// The operator means an invitation whose record is lost, so its expiry is unknown.
-		invalidCount++
 		var derivedIDs []wire.UserID
 		if keyError == nil && latest.Name != "" {
 			derivedIDs = append(derivedIDs, prepareCertificate(key, latest.Name).User)
 		}
+		if valid := n.selectValid(users, now); len(valid) > 0 && latest.Name != "" {
+			revocations = append(revocations, buildRevocations(append(n.listUnrecorded(users, valid, derivedIDs...), valid...), now)...)
+			continue
+		}
+		// The operator means an invitation whose record is lost, so its expiry is unknown.
+		invalidCount++
 		revocations = append(revocations, buildRevocations(n.listUnrecorded(users, nil, derivedIDs...), now.Add(maxClockSkew))...)
 	}
-	return invalidCount, n.updatePolicy(func(policy *identity.Policy) error {
-		policy.Revocations.Add(revocations...)
-		return nil
-	})
+	return invalidCount, n.addRevocations(revocations)
 }

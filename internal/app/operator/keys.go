@@ -237,8 +237,15 @@ func LoadOrCreateIssuerKey(directory string) (string, error) {
 
 const retiredRootPrefix = "root-"
 
-// AddIssuer lets the key with the string publicKey sign invitations.
-func (n *Network) AddIssuer(name, publicKey string) error {
+// AddIssuer lets the key with the string publicKey sign invitations. It refuses a key that was removed.
+func (n *Network) AddIssuer(name, publicKey string) error { return n.addIssuer(name, publicKey, false) }
+
+// RestoreIssuer is AddIssuer, but also accepts a removed key, whose invitations become valid again.
+func (n *Network) RestoreIssuer(name, publicKey string) error {
+	return n.addIssuer(name, publicKey, true)
+}
+
+func (n *Network) addIssuer(name, publicKey string, acceptsRemovedKey bool) error {
 	_, key, err := identity.ParseNodePublicKeys(publicKey)
 	if err = errors.Join(err, ValidateName(name)); err != nil {
 		return err
@@ -252,6 +259,11 @@ func (n *Network) AddIssuer(name, publicKey string) error {
 				return fmt.Errorf("issuer %q already has this name or key", issuer.Name)
 			}
 		}
+		isKey := func(removed ed25519.PublicKey) bool { return key.Equal(removed) }
+		if !acceptsRemovedKey && slices.ContainsFunc(manifest.Policy.RemovedIssuers, isKey) {
+			return fmt.Errorf("this key was removed: for a new one, move %s away and repeat `lirra network issuer-key`; to make all of its invitations valid again, add --restore", issuerKeyFileName)
+		}
+		manifest.Policy.RemovedIssuers = slices.DeleteFunc(manifest.Policy.RemovedIssuers, isKey)
 		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: name, Key: key})
 		return nil
 	})
@@ -260,6 +272,11 @@ func (n *Network) AddIssuer(name, publicKey string) error {
 // RemoveIssuer invalidates every invitation of the issuer called name.
 func (n *Network) RemoveIssuer(name string) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
+		for _, issuer := range manifest.Issuers {
+			if issuer.Name == name {
+				manifest.Policy.RemovedIssuers = append(manifest.Policy.RemovedIssuers, issuer.Key)
+			}
+		}
 		return removeEntry(&manifest.Issuers, "issuer", name, func(issuer identity.Issuer) bool { return issuer.Name == name })
 	})
 }

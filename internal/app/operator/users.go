@@ -110,3 +110,10 @@ func (n *Network) FindUsers(namesOrIDs []string) ([][]User, error) {
 	}
 	return found, nil
 }
+
+// ListUnknownNames returns those of names for which the state directory has no invitation on record.
+func (n *Network) ListUnknownNames(names []string) ([]string, error) {
+	users, err := n.ListUsers()
+	groups := groupByName(users)
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return groups[normalizeName(name)] != nil }), err
+}

@@ -1,0 +1,55 @@
+package operator
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/identity/identitytest"
+)
+
+func (n *Network) addOwnIssuer(name string) error {
+	return n.AddIssuer(name, identitytest.RequireValue(LoadOrCreateIssuerKey(n.directory)))
+}
+
+func TestRemovedIssuerReturnsOnlyIfRestored(t *testing.T) {
+	network := createNetwork(t)
+	requireSuccess(t, network.addOwnIssuer("sign-up"))
+	invitation := network.inviteUser("alice", InviteOptions{})
+	requireSuccess(t, network.RemoveIssuer("sign-up"))
+	for _, name := range []string{"sign-up", "other"} {
+		expectError(t, network.addOwnIssuer(name), "this key was removed")
+	}
+	network.expectResults(t, time.Now(), identity.ErrInvalidCertificate, invitation)
+	requireSuccess(t, network.RestoreIssuer("sign-up", identitytest.RequireValue(LoadOrCreateIssuerKey(network.directory))))
+	network.expectResults(t, time.Now(), nil, invitation)
+}
+
+func TestRevocationByNameCoversAnUnrecordedInvitationOfANewKey(t *testing.T) {
+	for _, changeKey := range []func(*Network) error{
+		func(n *Network) error { return n.addOwnIssuer("sign-up") },
+		func(n *Network) error { _, err := n.RotateRoot(n.getPath(SuccessorKeyFileName)); return err },
+	} {
+		network := createNetwork(t)
+		recorded := network.inviteUser("alice", InviteOptions{})
+		requireSuccess(t, changeKey(network))
+		restored := openCopy(t, network.directory)
+		unrecorded := network.inviteUser("alice", InviteOptions{Reissues: true})
+		time.Sleep(2 * time.Millisecond) // A reissue is dated one millisecond ahead.
+		requireSuccess(t, restored.revokeNames("alice"))
+		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, recorded, unrecorded)
+		restored.expectResults(t, time.Now(), nil, restored.inviteUser("alice", InviteOptions{}))
+	}
+}
+
+func TestFailedReissueRecordsNoInvitation(t *testing.T) {
+	network := createNetwork(t)
+	network.inviteUser("alice", InviteOptions{})
+	before := readTestFile(network.getPath(usersFileName))
+	requireSuccess(t, os.WriteFile(network.getPath(changeLogFileName), nil, 0o600))
+	_, err := network.InviteUsers([]string{"alice", "bob"}, InviteOptions{Reissues: true})
+	if expectError(t, err, changeLogFileName); readTestFile(network.getPath(usersFileName)) != before {
+		t.Errorf("the failed command changed %s", usersFileName)
+	}
+}
