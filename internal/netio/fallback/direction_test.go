@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -97,32 +96,46 @@ func TestLostUploadsLeaveARecheckForBothDirections(t *testing.T) {
 	}
 }
 
-// runPolicedUpload offers 40 datagrams per second, of which UDP passes 6.
-func runPolicedUpload(t *testing.T, policesSignals bool) {
+// confirmingRelay answers each forwarded datagram with a small one, as a gateway behind it would.
+type confirmingRelay struct{ countingRelay }
+
+func (r *confirmingRelay) HandleDatagram(now machine.Time, source netip.AddrPort, datagram []byte) {
+	if r.countingRelay.HandleDatagram(now, source, datagram); wire.Type(datagram[0]).IsForwarded() {
+		r.sentBytes++
+		r.host.Send(source, []byte{byte(wire.TypeData)})
+	}
+}
+
+// runPolicedUpload offers 40 datagrams per second, of which UDP passes 6, and burstCount more once the loss is known.
+func runPolicedUpload(t *testing.T, policesSignals bool, burstCount int) {
 	f := newFixture(t)
 	for index, address := range relayAddresses {
-		f.relayWrappers[address].SetMachine(&countingRelay{streamingRelay{host: f.relayWrappers[address], sendTime: machine.Never}})
+		f.relayWrappers[address].SetMachine(&confirmingRelay{countingRelay{streamingRelay{host: f.relayWrappers[address], sendTime: machine.Never}}})
 		f.sendAttaches(index, sendInterval)
 	}
+	// No receipt covers the burst, as after an eviction.
+	unattachedRelay := netip.MustParseAddrPort("192.0.2.200:7400")
 	var policer machine.TokenBucket
 	f.Filter = func(_, _ netip.AddrPort, datagram []byte) bool {
 		return !policesSignals && wire.Type(datagram[0]) != wire.TypeData ||
 			policer.Take(f.Now(), machine.RateLimit{PerSecond: 6, Burst: 6}, float64(len(datagram))/wire.MaxDatagramSize)
 	}
 	for index := range 800 {
+		for ; burstCount > 0 && f.senderWrapper.trial.lossTime != 0; burstCount-- {
+			f.senderWrapper.Post(func(machine.Time) { f.senderWrapper.Send(unattachedRelay, fullSizeData) })
+		}
 		f.senderWrapper.Post(func(machine.Time) { f.senderWrapper.Send(relayAddresses[index%2], fullSizeData) })
-		f.RunFor(25 * time.Millisecond)
-	}
-	if f.senderWrapper.trial.state != stateTCP {
-		t.Fatal("the sender prefers UDP, which delivers a seventh of its upload")
+		if f.RunFor(25 * time.Millisecond); index >= 400 && f.senderWrapper.trial.state != stateTCP {
+			t.Fatal("the sender prefers UDP, which delivers a seventh of its upload")
+		}
 	}
 }
 
-func TestPolicedUploadStaysOnTCP(t *testing.T) { runPolicedUpload(t, false) }
+func TestPolicedUploadStaysOnTCP(t *testing.T) { runPolicedUpload(t, false, 0) }
 
-func TestPolicedUploadStaysOnTCPDespiteLostReceipts(t *testing.T) {
-	knownbug.ExpectFailure(t, "core-4", "the sender prefers UDP", func(t *testing.T) { runPolicedUpload(t, true) })
-}
+func TestPolicedUploadStaysOnTCPDespiteALostBurst(t *testing.T) { runPolicedUpload(t, false, 80) }
+
+func TestPolicedUploadStaysOnTCPDespiteLostReceipts(t *testing.T) { runPolicedUpload(t, true, 0) }
 
 func TestTrialOfTCPStillAttachesARelayWithoutTCP(t *testing.T) {
 	f := newFixture(t)

@@ -30,6 +30,8 @@ type meteredAttachment struct {
 	pendingRequests []uint64
 	// The last sample ended at these counts of the sender and of the relay.
 	sampledBytes, reportedBytes uint64
+	// bytesAtReceipt is the sender's own count when the last sample's receipt arrived.
+	bytesAtReceipt uint64
 	// discardsSample is set if the current sample began before restartSamples.
 	discardsSample bool
 }
@@ -40,10 +42,13 @@ type lossMeter struct {
 	attachments []*meteredAttachment
 	// lossySamples has one bit per sample, newest lowest.
 	lossySamples uint8
-	// countedBytes is the sender's own count in the samples since restartSamples, and missingBytes the part that the relays lack.
-	countedBytes, missingBytes uint64
+	// countedBytes and arrivedBytes are the sender's and the relays' counts between the receipts since restartSamples.
+	// They ignore the requests, because after a lost one the closest hides most of the loss.
+	countedBytes, arrivedBytes uint64
 	// hasNewLoss is set by a sample that lacks several full-size datagrams, and hasNewUploadLoss if the relay lacks them.
 	hasNewLoss, hasNewUploadLoss bool
+	// newSentBytes counts the bytes to all relays since the trial last read it.
+	newSentBytes int64
 }
 
 func (m *lossMeter) findAttachment(relay netip.AddrPort) *meteredAttachment {
@@ -60,6 +65,7 @@ func (m *lossMeter) removeAttachment(relay netip.AddrPort) {
 }
 
 func (m *lossMeter) recordSent(relay netip.AddrPort, datagram []byte) {
+	m.newSentBytes += int64(len(datagram))
 	switch a, datagramType := m.findAttachment(relay), wire.Type(datagram[0]); {
 	case a == nil:
 	case datagramType.IsForwarded():
@@ -109,14 +115,15 @@ func (m *lossMeter) addSample(a *meteredAttachment, reportedBytes uint64) {
 	if larger < minSampleBytes && !a.discardsSample {
 		return
 	}
-	a.sampledBytes, a.reportedBytes = a.sampledBytes+own, reportedBytes
+	counted := a.sentBytes + a.receivedBytes - a.bytesAtReceipt
+	a.sampledBytes, a.reportedBytes, a.bytesAtReceipt = a.sampledBytes+own, reportedBytes, a.bytesAtReceipt+counted
 	m.hasNewLoss = m.hasNewLoss || larger-min(own, reported) >= minSampleBytes
 	m.hasNewUploadLoss = m.hasNewUploadLoss || own >= reported+minSampleBytes
 	if a.discardsSample {
 		a.discardsSample = false
 		return
 	}
-	m.countedBytes, m.missingBytes = m.countedBytes+own, m.missingBytes+own-min(own, reported)
+	m.countedBytes, m.arrivedBytes = m.countedBytes+counted, m.arrivedBytes+min(counted, reported)
 	if m.lossySamples <<= 1; larger-min(own, reported) >= max(larger/lossDivisor, wire.MaxDatagramSize/2) {
 		m.lossySamples++
 	}
@@ -137,12 +144,12 @@ func (m *lossMeter) isLossy() bool { return bits.OnesCount8(m.lossySamples) >= m
 
 // getArrivedFraction excludes the lost uploads from the sender's own count.
 func (m *lossMeter) getArrivedFraction() float64 {
-	return 1 - float64(m.missingBytes)/float64(max(m.countedBytes, 1))
+	return 1 - float64(m.countedBytes-m.arrivedBytes)/float64(max(m.countedBytes, 1))
 }
 
 // restartSamples forgets all loss up to the next receipt of each attachment.
 func (m *lossMeter) restartSamples() {
-	m.lossySamples, m.countedBytes, m.missingBytes = 0, 0, 0
+	m.lossySamples, m.countedBytes, m.arrivedBytes = 0, 0, 0
 	for _, a := range m.attachments {
 		a.discardsSample = true
 	}

@@ -35,3 +35,20 @@ func TestOverlappingReceiptRequestsShowOnlyRealLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestLostReceiptRequestHidesNoLostBytes(t *testing.T) {
+	const token = 7
+	var meter lossMeter
+	relay := relayAddresses[0]
+	meter.recordReceived(0, relay, wire.Signal{Type: wire.TypeAttached, Token: token, ObservedAddress: senderAddress}.Append(nil))
+	for _, datagramCount := range []int{4, 12} {
+		for range datagramCount {
+			meter.recordSent(relay, fullSizeData)
+		}
+		meter.recordSent(relay, buildReceiptRequest(token))
+	}
+	meter.recordReceived(0, relay, wire.Signal{Type: wire.TypeReceipt, Token: token, ReceivedBytes: 4 * wire.MaxDatagramSize}.Append(nil))
+	if fraction := meter.getArrivedFraction(); fraction != 0.25 {
+		t.Errorf("arrived fraction is %v, expected 0.25", fraction)
+	}
+}

@@ -23,6 +23,8 @@ const (
 	// TCP wins a trial by reaching minTrialGain times the rate of UDP within trialDuration.
 	trialDuration = 8 * time.Second
 	minTrialGain  = 2.5
+	// sentRateIntervalCount is the time constant of the moving average of sent bytes.
+	sentRateIntervalCount = 4
 	// A result holds for minResultDuration. That doubles whenever the next trial confirms it.
 	minResultDuration = time.Minute
 	maxResultDuration = time.Hour
@@ -44,14 +46,28 @@ type protocolTrial struct {
 	endTime        machine.Time
 	lastResult     protocolState
 	resultDuration time.Duration
-	// lossTime is when loss was first seen, and udpRate the highest rate since.
+	// lossTime is when loss was first seen, and udpRate the rate from then until the trial.
 	lossTime machine.Time
 	udpRate  wire.Rate
+	// measurement covers the protocol in use.
+	measurement rateMeasurement
 
 	// byteCount covers both directions and protocols since intervalStart.
 	byteCount     int64
 	intervalStart machine.Time
 }
+
+// rateMeasurement estimates what a protocol carries. Received bytes have crossed the link, so their peak counts.
+// A burst of sent bytes may be lost or queued, so only their moving average counts.
+type rateMeasurement struct{ peakReceivedRate, sentRate wire.Rate }
+
+func (m *rateMeasurement) addInterval(receivedRate, sentRate wire.Rate) {
+	if receivedRate+sentRate >= minActiveRate {
+		*m = rateMeasurement{max(m.peakReceivedRate, receivedRate), m.sentRate + (sentRate-m.sentRate)/sentRateIntervalCount}
+	}
+}
+
+func (m *rateMeasurement) getRate() wire.Rate { return m.peakReceivedRate + m.sentRate }
 
 func (t *protocolTrial) setResult(now machine.Time, result protocolState) {
 	if result != t.lastResult {
@@ -69,19 +85,20 @@ func (w *SenderWrapper) advanceTrial(now machine.Time) {
 	w.size.isSuspect, w.loss.hasNewLoss = w.size.isSuspect || w.loss.hasNewLoss, false
 	w.size.isUplinkSuspect, w.loss.hasNewUploadLoss = w.size.isUplinkSuspect || w.loss.hasNewUploadLoss, false
 	if t.state == stateUDP && w.loss.isLossy() && now.Sub(t.lossTime) > confirmationTimeout {
-		t.lossTime, t.udpRate = now, 0
+		t.lossTime, t.measurement.peakReceivedRate = now, 0
 		w.loss.restartSamples()
 		w.requestAllReceipts()
 	}
 	if now.Sub(t.intervalStart) < rateInterval {
 		return
 	}
-	rate := wire.ComputeRate(t.byteCount, now.Sub(t.intervalStart))
-	t.byteCount, t.intervalStart = 0, now
+	rate, sentRate := wire.ComputeRate(t.byteCount, now.Sub(t.intervalStart)), wire.ComputeRate(w.loss.newSentBytes, now.Sub(t.intervalStart))
+	t.byteCount, w.loss.newSentBytes, t.intervalStart = 0, 0, now
+	t.measurement.addInterval(rate-sentRate, sentRate)
 	switch {
 	case t.state == stateUDP:
 		w.measureUDP(now, rate)
-	case t.state == stateTrial && rate >= t.udpRate.Scale(minTrialGain) && now.Sub(w.lastInputTime) < rateInterval:
+	case t.state == stateTrial && t.measurement.getRate() >= t.udpRate.Scale(minTrialGain) && now.Sub(w.lastInputTime) < rateInterval:
 		w.logger.Warn("the network limits UDP; using TCP")
 		t.setResult(now, stateTCP)
 	case t.state == stateTrial && now >= t.endTime:
@@ -103,7 +120,8 @@ func (w *SenderWrapper) requestAllReceipts() {
 func (w *SenderWrapper) measureUDP(now machine.Time, rate wire.Rate) {
 	t := &w.trial
 	if now.Sub(w.lastInputTime) <= 2*rateInterval {
-		return // The rate is not that of UDP.
+		t.measurement = rateMeasurement{} // The rate is not that of UDP.
+		return
 	}
 	if rate >= minActiveRate && now.Sub(w.size.arrivalTime) > rateInterval {
 		// The receipts show whether large datagrams are being lost.
@@ -111,12 +129,12 @@ func (w *SenderWrapper) measureUDP(now machine.Time, rate wire.Rate) {
 			w.Send(a.relay, buildReceiptRequest(a.token))
 		}
 	}
-	if t.udpRate = max(t.udpRate, rate); rate < minPolicedRate || rate > maxPolicedRate || now < t.endTime {
+	if t.udpRate = t.measurement.getRate(); rate < minPolicedRate || rate > maxPolicedRate || now < t.endTime {
 		return
 	}
 	if w.loss.isLossy() && t.udpRate <= maxPolicedRate {
 		t.state, t.endTime = stateTrial, now.Add(trialDuration)
-		t.udpRate = t.udpRate.Scale(w.loss.getArrivedFraction())
+		t.udpRate, t.measurement = t.udpRate.Scale(w.loss.getArrivedFraction()), rateMeasurement{}
 		w.requestAllReceipts()
 		return
 	}
