@@ -149,9 +149,41 @@ func TestLostCreditCountsTowardTheStall(t *testing.T) {
 	})
 }
 
+// gatewayFaults selects the faults of runGatewayFaults.
+type gatewayFaults struct {
+	drawDegradation func() degradation
+	// pauseChances has the alternatives for the probability of a pause in each step.
+	pauseChances []float64
+	// mayBreakFlows is set if the round trip can exceed 3 s, or consecutive pauses 5 s.
+	mayBreakFlows bool
+}
+
+// buildGatewayLossTest changes the loss of each direction among lossFractions, and allows no failure.
+func buildGatewayLossTest(lossFractions ...float64) func(*testing.T, uint64) {
+	return func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.runGatewayFaults(gatewayFaults{
+			drawDegradation: func() degradation { return degradation{lossFraction: drawOne(n, lossFractions...)} }, pauseChances: []float64{0},
+		})
+	}
+}
+
+func TestLossAtTheGatewayBreaksNoFlow(t *testing.T) {
+	runSeeds(t, 40, buildGatewayLossTest(0, 0.1, 0.3))
+}
+
+func TestHeavyLossAtTheGatewayBreaksNoFlow(t *testing.T) {
+	t.Parallel()
+	seededBug{"known-35", resetPattern, []uint64{0, 4, 9, 11, 22, 28, 30, 33}}.runTest(t, buildGatewayLossTest(0, 0.1, 0.3, 0.6))
+}
+
 // runDegradedGateway sends messages through random loss, delay and pauses at the gateway.
 // The network's checks fail if any flow stalls, or any eviction takes, for longer than promised.
 func (n *network) runDegradedGateway() (deliveredBytes int) {
+	return n.runGatewayFaults(gatewayFaults{drawDegradation: n.drawDegradation, pauseChances: []float64{0, 0.03, 0.1}, mayBreakFlows: true})
+}
+
+func (n *network) runGatewayFaults(faults gatewayFaults) (deliveredBytes int) {
 	const stepDuration, stepCount = 250 * time.Millisecond, 280
 	n.addRandomRelays()
 	user := n.addUser(n.drawLink(4*wire.Mbit, 20*wire.Mbit))
@@ -159,11 +191,13 @@ func (n *network) runDegradedGateway() (deliveredBytes int) {
 	for index := range flows {
 		flows[index] = user.openIdleFlow()
 	}
-	user.allowFailures(stepCount*stepDuration + maxStall)
-	pauseChance := drawOne(n, 0, 0.03, 0.1)
+	if faults.mayBreakFlows {
+		user.allowFailures(stepCount*stepDuration + maxStall)
+	}
+	pauseChance := drawOne(n, faults.pauseChances...)
 	for step := range stepCount {
 		if step == 0 || n.drawChance(0.02) {
-			n.degradeGatewayLink(n.drawDegradation(), n.drawDegradation())
+			n.degradeGatewayLink(faults.drawDegradation(), faults.drawDegradation())
 		}
 		if n.drawChance(pauseChance) {
 			duration := drawBetween(n, 0, 5*time.Second)

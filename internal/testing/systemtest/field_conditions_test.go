@@ -91,17 +91,12 @@ func TestFieldConditionsBreakNoFlow(t *testing.T) {
 	})
 }
 
-// Beyond maxFailoverRTT, the six round trips of a failover may not fit into maxStall, so a flow may break.
 func TestFieldConditionsWithFailingRelays(t *testing.T) {
-	const maxFailoverRTT = 1500 * time.Millisecond
 	runSeeds(t, 20, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, networkConfig{seed: seed})
 		n.addRandomRelays()
 		conditions, injector := n.drawFieldConditions(), faultInjector{network: n}
 		user := n.addFieldUser(conditions)
-		if conditions.maxRTT > maxFailoverRTT {
-			user.allowFailures(fieldLoadDuration)
-		}
 		for range drawBetween(n, 1, 4) {
 			n.world.Schedule(drawBetween(n, 0, fieldLoadDuration), func(machine.Time) { injector.replaceRelay(drawOne(n, n.relays...), false) })
 		}
