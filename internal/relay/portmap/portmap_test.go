@@ -22,6 +22,7 @@ import (
 const testPort = 40123
 
 // serveUDP answers each datagram at a loopback address with respond's result.
+// A retransmission, which a slow host causes, gets the same response without a call.
 func serveUDP(t *testing.T, address netip.AddrPort, respond func(request []byte) []byte) netip.AddrPort {
 	t.Helper()
 	conn, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(address))
@@ -30,12 +31,17 @@ func serveUDP(t *testing.T, address netip.AddrPort, respond func(request []byte)
 	}
 	t.Cleanup(func() { conn.Close() })
 	go func() {
+		responses := map[string][]byte{}
 		for buffer := make([]byte, 1500); ; {
 			size, source, err := conn.ReadFromUDPAddrPort(buffer)
 			if err != nil {
 				return
 			}
-			_, _ = conn.WriteToUDPAddrPort(respond(buffer[:size]), source)
+			key := fmt.Sprint(source, buffer[:size])
+			if responses[key] == nil {
+				responses[key] = respond(buffer[:size])
+			}
+			_, _ = conn.WriteToUDPAddrPort(responses[key], source)
 		}
 	}()
 	return netip.MustParseAddrPort(conn.LocalAddr().String())
