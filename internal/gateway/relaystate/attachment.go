@@ -128,18 +128,12 @@ func (a *Attachment) ReportOutcomes(now machine.Time) {
 }
 
 // WasSilent reports whether a heartbeat is missing or delayed now, or the relay recently resumed.
-// A relay that is silent too often gets false, so that it cannot void all evidence by withholding heartbeats.
-func (r *Relay) WasSilent(now machine.Time) bool {
-	return r.isDelayed.Load() || !r.isSilenceBudgetSpent.Load() && r.hasRecentSilence(now) || now < machine.Time(r.cell.settledAt.Load())
-}
+func (r *Relay) WasSilent(now machine.Time) bool { return r.isDelayed.Load() || r.wasPaused(now) }
 
-// recordDelay receives the delay of both directions of the relay's link above their minimum. Beyond silenceTimeout
-// it can make probes time out. It needs no budget, because the relay has almost no weight until pauseGracePeriod after it.
-func (r *Relay) recordDelay(now machine.Time, delay time.Duration) {
-	if r.isDelayed.Store(delay > silenceTimeout); delay > silenceTimeout {
-		r.delayedAt = now
-		r.resumedAt.Store(int64(now))
-	}
+// wasPaused reports whether a pause of the relay or of the gateway explains a failure. It is false
+// for a relay that is silent too often, so that it cannot void all evidence by withholding heartbeats.
+func (r *Relay) wasPaused(now machine.Time) bool {
+	return !r.isDelayed.Load() && !r.isSilenceBudgetSpent.Load() && r.hasRecentSilence(now) || now < machine.Time(r.cell.settledAt.Load())
 }
 
 func (r *Relay) chargeSilence(now machine.Time) {

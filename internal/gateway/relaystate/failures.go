@@ -45,14 +45,17 @@ type failureHistory struct {
 	exclusionCount  int
 }
 
-// ReportFailure records that the relay failed user while other relays delivered, unless a pause explains it.
+// ReportFailure records that the relay failed user while other relays delivered, unless a pause or a delay explains it.
 // The cell's congestion explains it only for a relay through which packets reach the gateway.
 func (r *Relay) ReportFailure(now machine.Time, user *User) {
-	if r.WasSilent(now) || r.cell.isCongested(now) && r.attachmentCount.Load() > 0 || !user.takeFailureReport(now) {
+	if r.wasPaused(now) || r.cell.isCongested(now) && r.attachmentCount.Load() > 0 {
 		return
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.excuseFailure(now) || !user.takeFailureReport(now) {
+		return
+	}
 	r.failures.reports.removeExpired(now, failureReportLifetime)
 	r.failures.reports.add(now, user.ID, struct{}{}, maxReporterCount)
 	requiredCount := min(max(int(r.attachmentCount.Load())/attachmentsPerReporter, minReporterCount), maxReporterCount)
