@@ -122,7 +122,8 @@ func newConnectCommand(p *cmdline.Program) *cobra.Command {
 				settings.UDPAddress = netip.AddrPortFrom(settings.UDPAddress.Addr(), 0) // The configured port is the sender's.
 			}
 			node.Logger = p.NewLogger(command)
-			err = settings.ConnectStreams(command.Context(), node, target, os.Stdin, newConnectOutput(os.Stdout, os.Stderr))
+			output := newConnectOutput(os.Stdout, os.Stderr)
+			err = settings.ConnectStreams(command.Context(), node, target, connectInput{os.Stdin, output}, output)
 			if err != nil && command.Context().Err() != nil || errors.Is(err, syscall.EPIPE) {
 				return cmdline.ErrSilent // ssh ends every session by closing the pipes and sending SIGHUP.
 			}

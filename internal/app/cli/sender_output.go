@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
+	"io"
 	"os"
 	"runtime"
+	"sync"
 	"time"
 
 	"lirra.example/lirra/internal/netio"
@@ -12,34 +16,79 @@ import (
 // the reader EOF also if standard input or errorOutput refers to the same object.
 type connectOutput struct {
 	*os.File
-	errorOutput *os.File
+	errorOutput  *os.File
+	wasConnected bool
+	// writeMutex is held from a write until writeError has its first error.
+	writeMutex sync.Mutex
+	writeError error
 }
 
 // newConnectOutput makes every end of a TCP socket other than Close a reset.
-func newConnectOutput(output, errorOutput *os.File) connectOutput {
-	o := connectOutput{output, errorOutput}
+func newConnectOutput(output, errorOutput *os.File) *connectOutput {
+	o := &connectOutput{File: output, errorOutput: errorOutput}
+	o.wasConnected = o.isConnected()
 	o.controlDescriptor(func(fd uintptr) { netio.SetResetOnClose(fd, true) })
 	return o
 }
 
-func (o connectOutput) controlDescriptor(control func(fd uintptr)) {
+func (o *connectOutput) controlDescriptor(control func(fd uintptr)) {
 	if rawConn, err := o.SyscallConn(); err == nil {
 		_ = rawConn.Control(control)
 	}
 }
 
+func (o *connectOutput) isConnected() (isConnected bool) {
+	o.controlDescriptor(func(fd uintptr) { isConnected = hasIPPeer(fd) })
+	return isConnected
+}
+
+func (o *connectOutput) Write(data []byte) (int, error) {
+	o.writeMutex.Lock()
+	defer o.writeMutex.Unlock()
+	count, err := o.File.Write(data)
+	o.writeError = cmp.Or(o.writeError, err)
+	return count, err
+}
+
+// getConsumedError returns the error with which a write has reported the end of a TCP connection that had no FIN.
+func (o *connectOutput) getConsumedError() error {
+	if !o.wasConnected || o.isConnected() {
+		return nil // A write may be blocked.
+	}
+	o.writeMutex.Lock()
+	defer o.writeMutex.Unlock()
+	if netio.IsResetAfterFIN(o.writeError) {
+		return nil
+	}
+	return o.writeError
+}
+
+// connectInput is the standard input of `lirra connect`. If it shares a socket with output,
+// the kernel reports a reset to only one of them, and a later read returns a false EOF.
+type connectInput struct {
+	file   *os.File
+	output *connectOutput
+}
+
+func (i connectInput) Read(buffer []byte) (int, error) {
+	count, err := i.file.Read(buffer)
+	if errors.Is(err, io.EOF) {
+		err = cmp.Or(i.output.getConsumedError(), err)
+	}
+	return count, err
+}
+
 // WaitUntilAcknowledged precedes Close. It keeps a TCP socket open for a slow reader, because the kernel resets a closed one after some minutes.
-func (o connectOutput) WaitUntilAcknowledged() {
+func (o *connectOutput) WaitUntilAcknowledged() {
 	for startTime := time.Now(); ; {
-		var isConnected bool
-		if o.controlDescriptor(func(fd uintptr) { isConnected = hasIPPeer(fd) }); !isConnected || !netio.HasUnacknowledgedBytes(o.File) {
+		if !o.isConnected() || !netio.HasUnacknowledgedBytes(o.File) {
 			return
 		}
 		time.Sleep(netio.GetSendQueuePollDelay(time.Since(startTime)))
 	}
 }
 
-func (o connectOutput) Close() error {
+func (o *connectOutput) Close() error {
 	o.controlDescriptor(func(fd uintptr) {
 		netio.SetResetOnClose(fd, false)
 		shutDownWriting(fd)
