@@ -18,6 +18,9 @@ const connectReply = "HTTP/1.1 200 Connection established\r\n\r\n"
 // absoluteURLPattern captures the "s" of a secure scheme, the host, the port, and the rest of the URL.
 var absoluteURLPattern = regexp.MustCompile(`(?i)^(?:http|ws)(s?)://(?:[^/?#]*@)?(\[[^\]/]+\]|[^:/?#]+)(?::([^/?#]*))?([/?#].*)?$`)
 
+// requestStartPattern matches the start of every request that the proxy would forward.
+var requestStartPattern = regexp.MustCompile(`(?i)^\s*(?:CONNECT\s|\S+\s+(?:http|ws)s?://)`)
+
 // bareIPv6Pattern matches an IPv6 address and port without brackets, as the http.client of Python 3.11.7 sends them.
 var bareIPv6Pattern = regexp.MustCompile(`^([[:xdigit:]]*:[[:xdigit:]]*:[[:xdigit:]:.]*)(:\d+)$`)
 

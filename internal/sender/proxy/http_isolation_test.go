@@ -107,7 +107,7 @@ func TestBodyAfterAnEarlyStatusIsNeverARequest(t *testing.T) {
 		"status 100 and success": {"", continued + success, "", true},
 		"status 100 and failure": {"", continued + failure, "", true},
 		"body has started":       {"start", failure, "", true},
-		"only success":           {"", success, "Connection: close\r\n", true},
+		"only success":           {"", success, "", false},
 		"only failure":           {"", failure, "Connection: close\r\n", false},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -150,12 +150,13 @@ func (h *httpSession) forwardRequest(request proxyRequest, unsentHead []byte) er
 	return nil
 }
 
-// isBodyDeclined reports whether an application that expected status 100 has got a final status other than a success instead.
+// isBodyDeclined reports whether an application that expected status 100 has got a final status instead,
+// and may have omitted its body. After a success, bytes that cannot be a request are the body.
 func (h *httpSession) isBodyDeclined(exchange *exchange) bool {
 	if exchange.bodyState.CompareAndSwap(bodyAwaitsStatus, bodyRequired); exchange.bodyState.Load() == bodyRequired {
 		return false
 	}
-	return h.upstream.waitForStatus(exchange)/100 != 2
+	return h.upstream.waitForStatus(exchange)/100 != 2 || requestStartPattern.Match(getBufferedBytes(h.conn.reader))
 }
 
 // forwardUpgradedBytes returns nil if the origin declines the upgrade.

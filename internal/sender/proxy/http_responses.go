@@ -120,9 +120,9 @@ func (u *upstream) copyResponse(reader *bufio.Reader, exchange *exchange) error 
 		if response.Status == http.StatusContinue {
 			exchange.bodyState.CompareAndSwap(bodyAwaitsStatus, bodyRequired)
 		} else if !response.IsInterim() {
-			// Only a close tells whether the application omits an optional body.
-			isBodyOptional := exchange.bodyState.CompareAndSwap(bodyAwaitsStatus, bodyOptional)
-			if (response.IsAmbiguous || isBodyOptional) && response.Status != 0 && response.Status != http.StatusSwitchingProtocols {
+			// A close makes the application omit its optional body, which after a success it may have to send.
+			isBodyRefused := exchange.bodyState.CompareAndSwap(bodyAwaitsStatus, bodyOptional) && response.Status/100 != 2
+			if (response.IsAmbiguous || isBodyRefused) && response.Status != 0 && response.Status != http.StatusSwitchingProtocols {
 				response.SetLast()
 			}
 			u.hasLastResponse = u.hasLastResponse || response.IsLast

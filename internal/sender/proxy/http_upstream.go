@@ -72,7 +72,9 @@ type upstream struct {
 	discardedBytes  int
 	// sendEOF ends the requests once, and returns the offset of their end.
 	sendEOF func() int64
-	// requestEnd is that offset, or zero before the call. It excludes the closing alert of TLS.
+	// awaitsResponse means that the application ended its requests before the last response, and without an upgrade.
+	awaitsResponse atomic.Bool
+	// requestEnd is the result of sendEOF, or zero before its call. It excludes the closing alert of TLS.
 	requestEnd atomic.Int64
 	// stopWatching must be called when the application has finished with this origin.
 	stopWatching func()
@@ -120,7 +122,11 @@ func (s *Server) connectUpstream(application *applicationConn, request *proxyReq
 	u.sendEOF = sync.OnceValue(func() int64 {
 		u.endRequests()
 		u.requestEnd.Store(flow.GetWrittenOffset())
-		_, _ = u.stream.CloseWrite(), flow.CloseWrite()
+		// An origin that leaves the closing alert of TLS unread would reset the connection, and discard the end of its response.
+		if !u.awaitsResponse.Load() {
+			_ = u.stream.CloseWrite()
+		}
+		_ = flow.CloseWrite()
 		return u.requestEnd.Load()
 	})
 	var finished <-chan struct{}
@@ -320,6 +326,7 @@ func (u *upstream) finish(isIdle bool, earlier []*upstream) {
 	if isIdle {
 		_ = u.flow.SetReadDeadline(time.Now())
 	}
+	u.awaitsResponse.Store(!u.isIdle() && (!isClosed(u.latest.answered) || u.latest.status != http.StatusSwitchingProtocols))
 	u.sendEOF()
 	if u.waitForEvent(u.stopped) && (isIdle || u.waitForDelivery(append(earlier, u))) {
 		_ = u.flow.Close()
