@@ -235,11 +235,10 @@ func TestDialerSupportsFamiliesAndUDP(t *testing.T) {
 	}
 	origin := clienttest.RequireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(clienttest.LoopbackAddress)))
 	defer origin.Close()
-	_ = origin.SetDeadline(time.Now().Add(clienttest.Timeout))
-	clienttest.RequireValue(clienttest.RequireValue(dialer.Dial("udp", origin.LocalAddr().String())).Write([]byte("data")))
-	if size, err := origin.Read(make([]byte, 10)); size != len("data") {
-		t.Errorf("the origin received %d bytes, error %v", size, err)
-	}
+	clienttest.WaitUntil(t, func() bool {
+		clienttest.RequireValue(clienttest.RequireValue(dialer.Dial("udp", origin.LocalAddr().String())).Write([]byte("data")))
+		return clienttest.ReceiveDatagram(t, origin, "data").IsValid()
+	})
 }
 
 func TestErrorsAndAddressesHaveTheTypesOfPackageNet(t *testing.T) {

@@ -51,7 +51,7 @@ func runMobileApplication(t *testing.T, gatewayIP string) {
 	sender, err := mobile.StartSender(&mobile.SenderConfig{Invitation: os.Getenv("LIRRA_INVITATION"), Routes: "routed.test=eu"}, int32(fd), interfaceProtector{})
 	requireSuccess(t, err)
 	requireText(t, phone.runScript(addressScript+" -4; "+addressScript+" -6"), gatewayIP, "2001:db8:3::2")
-	phone.checkUDPEcho(net.JoinHostPort(phone.runScript("dig +short @%s origin.test", mobile.GetDNSServer()), "5300"), nil)
+	phone.checkUDPEcho(net.JoinHostPort(phone.runScript("dig +short @%s origin.test", mobile.GetDNSServer()), "5300"))
 	requireText(t, sender.GetStatusJSON(), `"connected":true`)
 
 	response, err := http.Get("http://origin.test:8000/stall")

@@ -113,7 +113,7 @@ func TestTUNCarriesUnconfiguredPrograms(t *testing.T) {
 	requireSuccess(t, err)
 	requireSuccess(t, verifyPayload(response))
 	for _, ip := range []string{d.origin.ip.String(), originIPv6} {
-		d.user.checkUDPEcho(net.JoinHostPort(ip, "5300"), nil)
+		d.user.checkUDPEcho(net.JoinHostPort(ip, "5300"))
 		for port, expected := range map[string][]error{"81": {syscall.ECONNREFUSED}, "25": {syscall.EHOSTUNREACH, syscall.EACCES}} {
 			if _, err := d.user.dialAddress(t.Context(), "tcp", net.JoinHostPort(ip, port)); !slices.ContainsFunc(expected, func(other error) bool { return errors.Is(err, other) }) {
 				t.Errorf("connecting returned %v, expected %v", err, expected)

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"slices"
 	"syscall"
 	"testing"
@@ -51,29 +52,41 @@ func TestUDPAssociate(t *testing.T) {
 	d.origin.startUDPEcho(echoAddress)
 	d.startSender(user, "")
 
-	_, reply := user.sendSOCKSRequest(socksUDPAssociate, netip.MustParseAddrPort("0.0.0.0:0"))
-	if reply[1] != socksSucceeded {
-		t.Fatalf("reply code %d, expected success", reply[1])
-	}
-	user.checkUDPEcho(netip.AddrPortFrom(netip.AddrFrom4([4]byte(reply[4:])), binary.BigEndian.Uint16(reply[8:])).String(), appendSOCKSAddress([]byte{0, 0, 0}, echoAddress))
+	waitUntil(t, func() error {
+		_, reply := user.sendSOCKSRequest(socksUDPAssociate, netip.MustParseAddrPort("0.0.0.0:0"))
+		if reply[1] != socksSucceeded {
+			t.Fatalf("reply code %d, expected success", reply[1])
+		}
+		return user.tryUDPEcho(netip.AddrPortFrom(netip.AddrFrom4([4]byte(reply[4:])), binary.BigEndian.Uint16(reply[8:])).String(), appendSOCKSAddress([]byte{0, 0, 0}, echoAddress))
+	})
 }
 
-// checkUDPEcho sends datagrams that start with header to address, and expects each back.
-func (h *host) checkUDPEcho(address string, header []byte) {
+// checkUDPEcho sends datagrams to address, and expects each back.
+// A pause of the host makes datagrams expire, so it repeats with a new socket until none is lost.
+func (h *host) checkUDPEcho(address string) {
+	waitUntil(h.t, func() error { return h.tryUDPEcho(address, nil) })
+}
+
+// tryUDPEcho sends datagrams that start with header once each, and returns an error if one is lost.
+func (h *host) tryUDPEcho(address string, header []byte) error {
 	t := h.t
 	socket, err := h.dialAddress(t.Context(), "udp", address)
 	requireSuccess(t, err)
 	defer socket.Close()
-	requireSuccess(t, socket.SetDeadline(time.Now().Add(stepTimeout)))
 	for _, size := range []int{1, 512, 1400, 8000} {
+		requireSuccess(t, socket.SetReadDeadline(time.Now().Add(5*time.Second)))
 		datagram, received := slices.Concat(header, bytes.Repeat([]byte{'x'}, size)), make([]byte, 1<<16)
 		_, writeError := socket.Write(datagram)
 		receivedSize, readError := socket.Read(received)
+		if errors.Is(readError, os.ErrDeadlineExceeded) {
+			return readError
+		}
 		requireSuccess(t, errors.Join(writeError, readError))
 		if !bytes.Equal(received[:receivedSize], datagram) {
 			t.Errorf("received %x, expected %x", received[:receivedSize], datagram)
 		}
 	}
+	return nil
 }
 
 func TestRouteSelectsAnotherRegion(t *testing.T) {

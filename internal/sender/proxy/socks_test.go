@@ -7,7 +7,6 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
-	"time"
 
 	"lirra.example/lirra/internal/sender/client/clienttest"
 	"lirra.example/lirra/internal/wire"
@@ -84,13 +83,21 @@ func TestSOCKSPassword(t *testing.T) {
 	}
 }
 
+// A pause of the host makes datagrams expire, so the test repeats with a new sender until none is lost.
 func TestUDPAssociate(t *testing.T) {
-	server, user := startProxy(t, Config{})
+	t.Parallel()
+	clienttest.WaitUntil(t, func() bool { return checkUDPAssociation(t) })
+}
+
+// checkUDPAssociation sends each datagram once, and returns false if one is lost.
+func checkUDPAssociation(t *testing.T) bool {
+	user := clienttest.StartClient(t)
+	server := clienttest.RequireValue(Listen(clienttest.LoopbackAddress, user.Opener, Config{}))
+	defer server.Close()
 	var application, otherSender, origin *net.UDPConn
 	for _, conn := range []**net.UDPConn{&application, &otherSender, &origin} {
 		*conn = clienttest.RequireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(clienttest.LoopbackAddress)))
 		defer (*conn).Close()
-		_ = (*conn).SetDeadline(time.Now().Add(clienttest.Timeout))
 	}
 	control := sendRequest(t, server, socksGreeting+encodeRequest(commandAssociate, unspecifiedAddress))
 	reader := socksReader{stream: control}
@@ -98,17 +105,17 @@ func TestUDPAssociate(t *testing.T) {
 		t.Fatalf("reply is %q, error %v", reply, reader.err)
 	}
 	relayAddress := netip.MustParseAddrPort(reader.readTarget().String())
-	header, buffer := string(appendSOCKSAddress([]byte{0, 0, 0}, convertAddress(origin.LocalAddr()))), make([]byte, maxDatagramSize)
+	header := string(appendSOCKSAddress([]byte{0, 0, 0}, convertAddress(origin.LocalAddr())))
 	for _, size := range []int{0, 100, 8000} {
 		payload := string(clienttest.GenerateBytes(size))
 		clienttest.RequireValue(application.WriteToUDPAddrPort([]byte(header+payload), relayAddress))
-		count, gatewayAddress, err := origin.ReadFromUDPAddrPort(buffer)
-		if err != nil || string(buffer[:count]) != payload {
-			t.Fatalf("origin received %d of %d bytes, error %v", count, size, err)
+		gatewayAddress := clienttest.ReceiveDatagram(t, origin, payload)
+		if !gatewayAddress.IsValid() {
+			return false
 		}
-		clienttest.RequireValue(origin.WriteToUDPAddrPort(buffer[:count], gatewayAddress))
-		if count, err := application.Read(buffer); string(buffer[:count]) != header+payload {
-			t.Fatalf("application received %d bytes for a payload of %d, error %v", count, size, err)
+		clienttest.RequireValue(origin.WriteToUDPAddrPort([]byte(payload), gatewayAddress))
+		if !clienttest.ReceiveDatagram(t, application, header+payload).IsValid() {
+			return false
 		}
 		clienttest.RequireValue(otherSender.WriteToUDPAddrPort([]byte(header+"other port"), relayAddress))
 		clienttest.RequireValue(application.WriteToUDPAddrPort([]byte("\x00\x00\x01"+header[3:]+"fragment"), relayAddress))
@@ -116,6 +123,7 @@ func TestUDPAssociate(t *testing.T) {
 	clienttest.WaitUntil(t, func() bool { return server.GetCounters().DroppedDatagrams == 6 })
 	_ = control.Close()
 	clienttest.WaitUntil(t, func() bool { return user.GetStatus().Counters.Transport.FinishedFlows == 1 })
+	return true
 }
 
 func FuzzNegotiateSOCKS(f *testing.F) {
