@@ -1,6 +1,7 @@
 package volunteer
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -114,20 +115,35 @@ func waitForState(t *testing.T, r *Relay, expected State) Status {
 }
 
 // attachSender returns a function that reports whether 1,000 bytes are echoed through r within timeout.
+// After a failure that function attaches again, because a slow disk pauses the relay.
 func attachSender(t *testing.T, r *Relay) func(timeout time.Duration) bool {
 	conn := requireValue(net.Dial("udp", r.GetStatus().PublicAddress))
 	t.Cleanup(func() { conn.Close() })
-	exchangeDatagram := func(request []byte, timeout time.Duration) []byte {
-		requireValue(conn.Write(request))
+	request := wire.Signal{Type: wire.TypeAttach, Token: 1, Gateway: 1}
+	var datagram []byte
+	return func(timeout time.Duration) bool {
 		buffer := requireValue(make([]byte, wire.MaxDatagramSize), conn.SetReadDeadline(time.Now().Add(timeout)))
-		size, _ := conn.Read(buffer)
-		return buffer[:size]
+		// exchangeDatagram returns the next signal while attaching, and otherwise waits for the echo.
+		exchangeDatagram := func(sent []byte) (wire.Signal, bool) {
+			requireValue(conn.Write(sent))
+			for size, err := conn.Read(buffer); err == nil; size, err = conn.Read(buffer) {
+				if signal, err := wire.ParseSignal(buffer[:size]); datagram == nil && err == nil || bytes.Equal(buffer[:size], sent) {
+					return signal, true
+				}
+			}
+			return wire.Signal{}, false
+		}
+		if datagram == nil {
+			challenge, _ := exchangeDatagram(request.Append(nil))
+			retry := request
+			retry.Cookie = challenge.Cookie
+			answer, _ := exchangeDatagram(retry.Append(nil))
+			datagram = append(wire.Route{Type: wire.TypeData, Attachment: answer.Attachment}.Append(nil), make([]byte, 1000-wire.RouteSize)...)
+		}
+		_, isEchoed := exchangeDatagram(datagram)
+		if !isEchoed {
+			datagram = nil
+		}
+		return isEchoed
 	}
-	var answer wire.Signal
-	for range 2 {
-		request := wire.Signal{Type: wire.TypeAttach, Token: 1, Gateway: 1, Cookie: answer.Cookie}
-		answer = requireValue(wire.ParseSignal(exchangeDatagram(request.Append(nil), testTimeout)))
-	}
-	datagram := append(wire.Route{Type: wire.TypeData, Attachment: answer.Attachment}.Append(nil), make([]byte, 1000-wire.RouteSize)...)
-	return func(timeout time.Duration) bool { return len(exchangeDatagram(datagram, timeout)) == len(datagram) }
 }

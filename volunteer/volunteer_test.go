@@ -109,6 +109,8 @@ func TestStartNamesTheCauseOfAnError(t *testing.T) {
 	first := startRelay(t, valid)
 	waitForState(t, first, StateNoDemand)
 	closeRelay(t, first) // Close waits for the background write of the manifest.
+	copiedDirectory := t.TempDir()
+	requireValue(0, os.CopyFS(copiedDirectory, os.DirFS(valid.StateDirectory)))
 	status := waitForState(t, startRelay(t, valid), StateNoDemand)
 	for expected, modify := range map[string]func(*Config){
 		"state directory is not set":  func(c *Config) { c.StateDirectory = "" },
@@ -120,9 +122,7 @@ func TestStartNamesTheCauseOfAnError(t *testing.T) {
 		"period 7":                    func(c *Config) { c.DataCapPeriod = 7 },
 		"sender count 5000":           func(c *Config) { c.MaxSenderCount = 5000 },
 		status.ListenAddress:          func(c *Config) { c.ListenAddress = netip.MustParseAddrPort(status.ListenAddress) },
-		"another network": func(c *Config) {
-			c.Network = requireValue(startNetwork(t).config.Network, os.CopyFS(c.StateDirectory, os.DirFS(valid.StateDirectory)))
-		},
+		"another network":             func(c *Config) { c.Network, c.StateDirectory = startNetwork(t).config.Network, copiedDirectory },
 	} {
 		config := valid
 		config.StateDirectory = t.TempDir()
