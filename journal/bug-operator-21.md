@@ -7,7 +7,7 @@
   revocation behind a partition. In the first case its flows must continue and new ones must open; in the second, that user's must
   end within 5 s. No rule satisfies both.
 - **Rejected without a trial.** Refusing only new sessions would leave the revoked user's session open, and would turn an outage of two
-  directories into one for every user who reconnects or fails over.
+  directories into one for every user who reconnects or fails over. It would also break the promise that a sender's first start needs one directory.
 - **Restored disks.** If a gateway and a majority of the directories have all lost a change and reach no node that has it, nothing
-  tells them that it existed.
-- **Test.** `TestGatewayInAMinorityPartitionRefusesARevokedUser`, marked as expected to fail.
+  tells them that it existed. Waiting for every directory would prevent a gateway's start whenever one is down.
+- **Test.** `TestGatewayInAMinorityPartitionRefusesARevokedUser` and `TestRestoredMajorityConfirmsNoGatewayThatLacksARevocation`, marked as expected to fail.
