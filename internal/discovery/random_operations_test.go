@@ -270,6 +270,12 @@ func (r *randomRun) recoverNetwork(*operatorMachine) {
 		if attempt > 0 && r.gateway.store.GetForkError() != nil {
 			r.pullFile(r.gateway)
 		}
+		for _, node := range r.directories {
+			// After two root rotations, a directory that refused them accepts no key of the root machine.
+			if attempt == 1 && r.hasLostMajority && !r.root.GetManifest().DescendsFrom(node.store.Get().GetVersion()) {
+				r.pullFile(node)
+			}
+		}
 		if strings.Contains(fmt.Sprint(r.root.pullManifest()), "accepts no key") {
 			r.mayNeedForce = true
 			for _, node := range slices.Backward(r.directories) { // An added directory may have an unpublished manifest.
