@@ -75,7 +75,7 @@ func (c *carrier) deliverDatagram(now machine.Time, source *connection, datagram
 			source.isAttached, source.token = true, signal.Token
 		}
 	}
-	source.request, c.lastInputTime = nil, now
+	source.request, source.inputTime, c.lastInputTime = nil, now, now
 	source.stopDial()
 	if source.isAttached {
 		source.expiryTime = now.Add(idleTimeout)

@@ -27,6 +27,8 @@ type connection struct {
 	// vector is the argument of the socket's calls. As a field it needs no allocation.
 	vector     [1][]byte
 	expiryTime machine.Time
+	// inputTime is that of the last datagram, and peerProbeTime that of a relay's last probe.
+	inputTime, peerProbeTime machine.Time
 	// token identifies a sender's newest attachment on the connection.
 	token wire.AttachToken
 	// probeTime is when a sender next tests whether the relay answers over UDP.
@@ -56,11 +58,19 @@ func (c *connection) HandleSocketEvents(_ machine.Time, events machine.SocketEve
 }
 
 func (c *connection) enqueueDatagram(datagram []byte) {
-	if c.socket != nil && c.admitFrame(lengthSize+len(datagram)) {
-		c.output = appendFrame(c.output, datagram)
+	if c.enqueueFrame(datagram) {
 		c.overhead.counted.SentBytes += getCountedSize(datagram)
-		c.carrier.markReady(c)
 	}
+}
+
+// enqueueFrame returns false if it drops datagram.
+func (c *connection) enqueueFrame(datagram []byte) bool {
+	if c.socket == nil || !c.admitFrame(lengthSize+len(datagram)) {
+		return false
+	}
+	c.output = appendFrame(c.output, datagram)
+	c.carrier.markReady(c)
+	return true
 }
 
 // readDatagrams reads once, so that a fast peer cannot monopolize the event loop.
