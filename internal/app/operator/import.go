@@ -124,8 +124,9 @@ func (n *Network) addOwnChanges(m *merge, log changeLog) {
 	local, base := n.manifest, m.base.manifest
 	localEpoch, baseEpoch := local.GetVersion().Epoch, base.GetVersion().Epoch
 	own, published := local.ListRevocations(), base.ListRevocations()
-	if baseEpoch > localEpoch {
-		own = append(log.removePulled(own), log.Superseded...) // `publish --force` has discarded the pulled ones.
+	// `publish --force` may have discarded the pulled revocations, and an issuer cannot sign them. The nodes keep the published ones.
+	if baseEpoch > localEpoch || !identity.HasAnyFile(n.directory, PolicyKeyFileName, RootKeyFileName) {
+		own = append(log.removePulled(own), log.Superseded...)
 	}
 	// Two rotations from one backup have equal epochs, as have two conversions of format 1.
 	m.repeatsRotation = localEpoch > baseEpoch || localEpoch == baseEpoch && !bytes.Equal(local.PolicyKey, base.PolicyKey) && n.hasKeys(rootRole, policyRole)

@@ -53,3 +53,12 @@ func TestFailedReissueRecordsNoInvitation(t *testing.T) {
 		t.Errorf("the failed command changed %s", usersFileName)
 	}
 }
+
+func TestIssuerWithoutThePolicyKeyCanPullAfterItPulledTheLoserOfARace(t *testing.T) {
+	winner := createNetwork(t)
+	loser, issuer := openCopy(t, winner.directory), openCopy(t, winner.directory, RootKeyFileName, SuccessorKeyFileName, PolicyKeyFileName)
+	identitytest.RequireValue(loser.RevokeUsers([][]User{{{ID: 8}}}))
+	identitytest.RequireValue(winner.RevokeUsers([][]User{{{ID: 7}}}))
+	identitytest.RequireValue(issuer.Import(loser.signed))
+	issuer.importDiverged(t, winner)
+}
