@@ -139,21 +139,20 @@ func (s *tcpSocket) getWriteError() error {
 	return s.writeError
 }
 
-// watchForReset detects a reset after the peer's FIN, which read does not report,
-// with empty writes. It ends with the write direction.
+// watchForReset detects a reset after the peer's FIN, which read does not report. It ends when conn fails or is closed.
 func (s *tcpSocket) watchForReset() {
-	for ticks := time.Tick(resetPollInterval); ; {
-		select {
-		case <-s.writerDone:
-			return
-		case <-ticks:
-		}
+	var err error
+	for ticks := time.Tick(resetPollInterval); err == nil; {
+		<-ticks
 		s.writeMutex.Lock()
-		if _, err := s.conn.Write(nil); err != nil && !s.writeClosed.Load() {
-			s.fail(err)
+		if !s.writeClosed.Load() {
+			_, err = s.conn.Write(nil)
+		} else if s.rawConn.Control(func(fd uintptr) { err = takeSocketError(fd) }) != nil {
+			err = net.ErrClosed
 		}
 		s.writeMutex.Unlock()
 	}
+	s.fail(err)
 }
 
 func (s *tcpSocket) copyToConn() {
