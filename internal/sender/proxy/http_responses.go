@@ -24,6 +24,7 @@ const (
 var (
 	errDiscardLimit     = errors.New("the origin sent more than maxDiscardedResponseSize to an application that has gone")
 	errUnsolicited      = errors.New("the origin sent bytes that belong to no response")
+	errIdleReset        = errors.New("the origin reset the connection after complete exchanges")
 	errIrregularFraming = errors.New("the application may have found another end of the response")
 )
 
@@ -35,7 +36,7 @@ func (u *upstream) runCopier() {
 		// An application that has half-closed would take EOF as proof of delivery, so finish sends it.
 		// It may still half-close or lose bytes while it reads, so no EOF waits behind unacknowledged bytes.
 		u.application.waitUntilAcknowledged(u.server.lifetime)
-		if u.flow.IsBroken() && u.flow.GetDeliveredOffset() < cmp.Or(u.requestEnd.Load(), u.flow.GetWrittenOffset()) {
+		if u.hasLostRequestBytes() {
 			u.abort()
 		} else if hasFIN, _ := u.application.checkPeer(); !hasFIN {
 			_ = u.application.CloseWrite()
@@ -47,12 +48,24 @@ func (u *upstream) runCopier() {
 	case errors.Is(u.copyError, errUnsolicited):
 		u.hasUnsolicitedBytes.Store(true)
 		u.resetAfterResponses()
+	case errors.Is(u.copyError, errIdleReset):
+		u.resetAfterResponses()
 	case isConnectFailure(u.copyError):
 		_, _ = u.application.Write(encodeHTTPFailure(u.copyError))
 		_ = u.application.CloseWrite()
 	default:
 		u.propagateFailure()
 	}
+}
+
+func (u *upstream) hasLostRequestBytes() bool {
+	return u.flow.IsBroken() && u.flow.GetDeliveredOffset() < cmp.Or(u.requestEnd.Load(), u.flow.GetWrittenOffset())
+}
+
+// isTLSAlert reports whether err is a fatal alert of the peer, for which crypto/tls exports no type.
+func isTLSAlert(err error) bool {
+	operation, found := errors.AsType[*net.OpError](err)
+	return found && operation.Op == "remote error"
 }
 
 // copyResponses never returns nil. It forwards no byte outside a response, whatever the two sides have said about closing:
@@ -85,10 +98,17 @@ func (u *upstream) copyResponses(reader *bufio.Reader) error {
 func (u *upstream) deferIdleClose(latest *exchange, cause error) error {
 	flowError, isFlowError := errors.AsType[*client.FlowError](cause)
 	isClosedByOrigin := errors.Is(cause, io.EOF) || isFlowError && flowError.Reason == wire.ReasonConnectionReset
-	if isClosedByOrigin && u.origin.usesTLS && latest != nil && latest.isLast && latest.completeMessageCount.Load() == 2 {
-		return io.EOF // An origin that has closed answers the closing alert of TLS with a reset.
+	switch {
+	case latest == nil || latest.completeMessageCount.Load() < 2 || len(u.pending) > 0:
+		return cause
+	case isTLSAlert(cause) && u.requestEnd.Load() > 0:
+		return io.EOF // OpenSSL answers a FIN that has no closing alert in this way.
+	case !isClosedByOrigin:
+		return cause
+	case isFlowError && !u.hasLostRequestBytes():
+		cause = errIdleReset
 	}
-	if !isClosedByOrigin || latest == nil || latest.completeMessageCount.Load() < 2 || u.hasLastResponse || len(u.pending) > 0 {
+	if u.hasLastResponse {
 		return cause
 	}
 	u.hasClosedWhileIdle.Store(true)
@@ -126,6 +146,7 @@ func (u *upstream) copyResponse(reader *bufio.Reader, exchange *exchange) error 
 				response.SetLast()
 			}
 			u.hasLastResponse = u.hasLastResponse || response.IsLast
+			u.isUpgraded.Store(response.Status == http.StatusSwitchingProtocols)
 			exchange.status = response.Status
 			close(exchange.answered)
 		}

@@ -72,9 +72,7 @@ type upstream struct {
 	discardedBytes  int
 	// sendEOF ends the requests once, and returns the offset of their end.
 	sendEOF func() int64
-	// awaitsResponse means that the application ended its requests before the last response, and without an upgrade.
-	awaitsResponse atomic.Bool
-	// requestEnd is the result of sendEOF, or zero before its call. It excludes the closing alert of TLS.
+	// requestEnd is that offset, or zero before the call. It excludes the closing alert of TLS.
 	requestEnd atomic.Int64
 	// stopWatching must be called when the application has finished with this origin.
 	stopWatching func()
@@ -82,8 +80,8 @@ type upstream struct {
 	abandoned, irregular         <-chan struct{}
 	markAbandoned, markIrregular func()
 	// isDetaching means that the application waits for a response from elsewhere.
-	isDetaching                             atomic.Bool
-	hasUnsolicitedBytes, hasClosedWhileIdle atomic.Bool
+	isDetaching                                         atomic.Bool
+	hasUnsolicitedBytes, hasClosedWhileIdle, isUpgraded atomic.Bool
 	// requestsEnded is closed once no further request will use this connection.
 	requestsEnded <-chan struct{}
 	endRequests   func()
@@ -122,8 +120,8 @@ func (s *Server) connectUpstream(application *applicationConn, request *proxyReq
 	u.sendEOF = sync.OnceValue(func() int64 {
 		u.endRequests()
 		u.requestEnd.Store(flow.GetWrittenOffset())
-		// An origin that leaves the closing alert of TLS unread would reset the connection, and discard the end of its response.
-		if !u.awaitsResponse.Load() {
+		// Requests have their own framing. An origin that left the closing alert of TLS unread would reset the end of its response.
+		if u.isUpgraded.Load() {
 			_ = u.stream.CloseWrite()
 		}
 		_ = flow.CloseWrite()
@@ -326,7 +324,6 @@ func (u *upstream) finish(isIdle bool, earlier []*upstream) {
 	if isIdle {
 		_ = u.flow.SetReadDeadline(time.Now())
 	}
-	u.awaitsResponse.Store(!u.isIdle() && (!isClosed(u.latest.answered) || u.latest.status != http.StatusSwitchingProtocols))
 	u.sendEOF()
 	if u.waitForEvent(u.stopped) && (isIdle || u.waitForDelivery(append(earlier, u))) {
 		_ = u.flow.Close()

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -18,7 +17,6 @@ import (
 
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/sender/client/clienttest"
-	"lirra.example/lirra/internal/wire"
 )
 
 func TestInterruptedSharedFlowEndsAndReportsItsLoss(t *testing.T) {
@@ -264,15 +262,5 @@ func TestOriginThatAnnouncesItsCloseGetsEOF(t *testing.T) {
 	checkBytes(t, application, response)
 	if _, err := io.ReadAll(origin); err != nil {
 		t.Errorf("the origin's read returned %v, expected EOF", err)
-	}
-}
-
-func TestResetAfterTheLastExchangeIsEOFOnlyWithTLS(t *testing.T) {
-	for _, usesTLS := range []bool{true, false} {
-		u, last := &upstream{origin: httpOrigin{usesTLS: usesTLS}, hasLastResponse: true}, &exchange{isLast: true}
-		last.completeMessageCount.Store(2)
-		if err := u.deferIdleClose(last, &client.FlowError{Reason: wire.ReasonConnectionReset, Opened: true}); errors.Is(err, io.EOF) != usesTLS {
-			t.Errorf("with usesTLS = %t, the responses end with %v", usesTLS, err)
-		}
 	}
 }
