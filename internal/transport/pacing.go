@@ -111,7 +111,7 @@ func (s *Session) getAccessRoom(now machine.Time, flow *Flow, request demand) (i
 	if room == 0 {
 		return 0, readyAt
 	}
-	inFlightBytes, limit, isUrgent := s.countInFlightBytes(), s.rate.access.GetInFlightLimit(s.GetCongestedRTT(now)), request.maxQueueDelay >= shortQueueDelay
+	inFlightBytes, limit, isUrgent := s.countInFlightBytes(), s.rate.access.GetInFlightLimit(s.getLatestRTT(now)), request.maxQueueDelay >= shortQueueDelay
 	if isUrgent && flow.send.resend.IsEmpty() {
 		limit += max(limit/2, s.rate.access.GetRate().GetByteCount(request.maxQueueDelay))
 	}

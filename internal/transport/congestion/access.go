@@ -34,6 +34,8 @@ const (
 	minBurstSpeedup  = 1.4
 	burstRateGain    = 2.5
 	estimateLifetime = 20 * time.Second
+	// maxRecoveryQueue plus two round trips bounds the queue that this probe builds if the link is still slow.
+	maxRecoveryQueue = 2 * time.Second
 
 	minYieldGain = 0.5
 	// A queue that phaseYield does not halve in yieldRoundCount round trips and minYieldDuration is not the session's own.
@@ -78,8 +80,12 @@ type AccessLink struct {
 	Pacer
 	// bandwidth is the rate that the link gives the session, and capacity the rate that it gives all traffic.
 	bandwidth, capacity wire.Rate
+	// deliveredCapacity is the part of capacity that a sample has confirmed.
+	deliveredCapacity wire.Rate
 	// saturatedBandwidth is the bandwidth at the last sign of a full link, and peakBandwidth its maximum as of peakAt.
 	saturatedBandwidth, peakBandwidth wire.Rate
+	// deliveryRate is the Rate of the last AccessSample if that was busy, and otherwise zero.
+	deliveryRate wire.Rate
 	// baseRTT and delay are those of the last AccessSample.
 	baseRTT, delay time.Duration
 	// floor is the part of delay that the session does not count as a queue.
@@ -128,7 +134,12 @@ func (a *AccessLink) GetInFlightLimit(latestRTT time.Duration) int {
 	if latestRTT > 3*rtt {
 		rate /= 2
 	}
-	return rate.GetByteCount(rtt+probeQueueDelay) + minIntervalBytes
+	limit := min(rate.GetByteCount(rtt+probeQueueDelay), a.bandwidth.GetByteCount(3*rtt+maxRecoveryQueue))
+	if a.isCompeting() && a.deliveryRate > 0 {
+		// If the queue is the session's own, rtt grows with the limit, and each sample shows it one round trip late.
+		limit = min(limit, max(rate.GetByteCount(a.baseRTT), a.deliveryRate.GetByteCount(maxCompeteRTT)))
+	}
+	return limit + minIntervalBytes
 }
 
 // GetQueueLimit returns the longest burst that the link's queue is known to have room for, up to maxLimit.
@@ -155,7 +166,7 @@ func (a *AccessLink) GetPauseEnd() machine.Time { return a.measurement.getPauseE
 
 // RestartAfterIdle undoes the reductions of the last transfer.
 func (a *AccessLink) RestartAfterIdle(now machine.Time) {
-	if a.isShared {
+	if a.deliveryRate = 0; a.isShared {
 		// Messages are too short for measurements that would undo the reductions for overflows.
 		a.capacity = max(a.capacity, a.peakBandwidth.Scale(messageCapacityGain))
 		a.startCompeting(now)
@@ -188,6 +199,9 @@ func (a *AccessLink) Update(now machine.Time, sample AccessSample) {
 	}
 	if !sample.IsBusy || sample.MinDelay-a.floor <= a.getEmptyQueueLimit()+emptyQueueDelay {
 		a.drainedAt = now
+	}
+	if a.deliveryRate = 0; sample.IsBusy {
+		a.deliveryRate, a.deliveredCapacity = sample.Rate, min(max(a.deliveredCapacity, sample.Rate), a.capacity)
 	}
 	if sample.OverflowLoss > 0 {
 		a.handleOverflow(now, sample)
@@ -370,8 +384,9 @@ func (a *AccessLink) updateYield(now machine.Time, sample AccessSample) {
 		// The capacity may still be the initial guess, and the link may have slowed since the peak.
 		a.capacity = min(max(a.capacity, a.peakBandwidth), 4*min(a.capacity, a.peakBandwidth))
 		a.startCompeting(now)
-	case a.isShared || a.bandwidth < fairRate && sample.Rate > fairRate.Scale(0.7):
+	case a.isShared || a.bandwidth < fairRate && sample.Rate > fairRate.Scale(0.7) && fairRate < a.deliveredCapacity.Scale(1-2*rateError):
 		// A TCP flow that grows slowly displaces the session without a lasting queue. A link slows more abruptly.
+		// A fairRate that the link has never clearly exceeded is only a guess, and would fill its queue.
 		a.startCompeting(now)
 	case a.bandwidth > fairRate && a.bandwidth < a.capacity.Scale(1-2*rateError) && now.Sub(a.drainedAt) > sharedHoldTime/2:
 		// The predicted delay of bursts hides a small lasting delay in some samples.

@@ -38,7 +38,7 @@ type Delivery struct {
 	BaseRTT time.Duration
 	// PathLag is the delay by which the path is known to be slower than the fastest.
 	PathLag time.Duration
-	// BurstBytes is the backlog of the AccessLink that ended with the packet, and QueueDelay the packet's DelayParts.Total.
+	// BurstBytes is the size of the burst that ended with the packet, and QueueDelay the packet's DelayParts.Total.
 	BurstBytes int
 	QueueDelay time.Duration
 }
@@ -82,13 +82,13 @@ type accessInterval struct {
 	confirmedBytes, limitedBytes int64
 	untrackedBytes               int64
 	bursts                       burstMeter
-	minDelay                     time.Duration
+	minDelay, startBaseRTT       time.Duration
 	startSendTime                machine.Time
 	start                        wire.Ticks
 	isStarted, hasIdleTime       bool
 }
 
-// burstMeter compares the pacer's backlog ahead of packets with their queueing delay.
+// burstMeter compares the sizes of bursts with the queueing delay of their last packets.
 type burstMeter struct {
 	byteCount int64
 	delay     time.Duration
@@ -128,7 +128,8 @@ func (s *AccessSampler) AddDelivery(delivery Delivery) {
 	if delivery.BaseRTT > 0 {
 		averagedBytes := max(s.meanRate.GetByteCount(s.baseRTT)/2, 2*minIntervalBytes) + delivery.ConfirmedBytes
 		// The common delay lags behind a queue that grows fast, which must not raise the in-flight limit.
-		s.baseRTT += (min(delivery.BaseRTT, s.baseRTT*5/4+delivery.PathLag) - s.baseRTT) * time.Duration(delivery.ConfirmedBytes) / time.Duration(averagedBytes)
+		maxRTT := min(s.baseRTT, cmp.Or(s.interval.startBaseRTT, s.baseRTT))*5/4 + delivery.PathLag
+		s.baseRTT += (min(delivery.BaseRTT, maxRTT) - s.baseRTT) * time.Duration(delivery.ConfirmedBytes) / time.Duration(averagedBytes)
 	}
 }
 
@@ -144,7 +145,7 @@ func (s *AccessSampler) FinishAck(now machine.Time, ackTime wire.Ticks, delay De
 	if isValid && (duration < minAccessInterval || duration < maxAccessInterval && !isFull) {
 		return sample, false
 	}
-	s.interval = accessInterval{start: ackTime, startSendTime: s.sendTime, isStarted: true, minDelay: delay.Upper}
+	s.interval = accessInterval{start: ackTime, startSendTime: s.sendTime, isStarted: true, minDelay: delay.Upper, startBaseRTT: s.baseRTT}
 	if interval.isStarted && duration > maxAccessInterval+2*minAccessInterval+delay.Lower+max(s.meanRate, minAccessRate).GetDuration(2*minIntervalBytes) {
 		// A full queue still delivers, so the loss around this gap results from an outage.
 		s.IgnoreLoss(now)

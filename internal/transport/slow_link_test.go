@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestBurstOmitsThePacersOlderBacklog(t *testing.T) {
+	control, now := newRateControl(64*wire.Kbit), machine.Time(time.Hour)
+	for _, size := range []int32{congestion.PacketSize, smallPacketSize} {
+		now = now.Add(10 * time.Millisecond)
+		control.access.Charge(now, int(size))
+		if burstBytes := control.extendBurst(now, size); burstBytes > size {
+			t.Errorf("burst = %d bytes, expected at most %d", burstBytes, size)
+		}
+	}
+}
+
+func TestProbeBehindAFullFlightIsSmall(t *testing.T) {
+	pair := newIdlePair(t)
+	sender, path := pair.getSenderPath()
+	pair.dropLargePacket()
+	path.state, path.lastDataAt = pathSuspect, pair.now
+	if size := sender.getProbeSize(pair.now, path); size != congestion.PacketSize {
+		t.Errorf("probe size = %d behind one packet, expected %d", size, congestion.PacketSize)
+	}
+	path.lastDataAt, sender.monitor.confirmedSendTime, path.inFlightBytes = pair.now, pair.now-1, sender.rate.access.GetInFlightLimit(0)
+	if size := sender.getProbeSize(pair.now, path); size != smallPacketSize {
+		t.Errorf("probe size = %d behind a full flight, expected %d", size, smallPacketSize)
+	}
+}
+
+// addDelaySample confirms a packet after rtt. delay is its one-way delay by the two clocks.
+func addDelaySample(s *Session, path *Path, sendTime machine.Time, delay, rtt time.Duration) {
+	s.sampleDelay(sendTime.Add(rtt), path, transmission{sendTime: sendTime}, 0, 0, &wire.AckBlock{}, convertToTicks(sendTime.Add(delay)))
+}
+
+// newUnmeasuredSession returns a sender's session with two paths that have no delay sample.
+func newUnmeasuredSession(t *testing.T) (*Session, machine.Time) {
+	pair := newIdlePair(t)
+	s := pair.sender.session
+	s.pathTable, s.rate = pathTable{}, newRateControl(congestion.InitialUplinkRate)
+	for id := range wire.PathID(2) {
+		s.insertPath(&Path{ID: id + 1})
+		s.paths[id].setSharedRelay(nil)
+	}
+	return s, pair.now
+}
+
+func TestDrainedQueueIsNoClockStep(t *testing.T) {
+	s, now := newUnmeasuredSession(t)
+	addDelaySample(s, s.paths[0], now, 50*time.Millisecond, 50*time.Millisecond)
+	addDelaySample(s, s.paths[1], now.Add(time.Second), 4*time.Second, 4*time.Second)
+	addDelaySample(s, s.paths[1], now.Add(4*time.Second), 2*time.Second, 2*time.Second)
+	if s.rate.clockStepAt != 0 {
+		t.Error("a shorter queue counted as a step of the clock")
+	}
+}
+
+func TestPartlySeenClockStepLeavesPathsComparable(t *testing.T) {
+	const rtt, step = 50 * time.Millisecond, 3 * time.Second
+	s, now := newUnmeasuredSession(t)
+	for _, path := range s.paths {
+		addDelaySample(s, path, now, rtt, rtt)
+	}
+	addDelaySample(s, s.paths[0], now.Add(step/3), rtt-step/3, rtt+step*2/3)
+	addDelaySample(s, s.paths[0], now.Add(step+time.Second), rtt-step, rtt)
+	if lag := s.paths[1].forwardDelay - s.paths[0].forwardDelay; lag.Abs() > maxBulkLag {
+		t.Errorf("equal paths differ by %v, expected at most %v", lag, maxBulkLag)
+	}
+}
