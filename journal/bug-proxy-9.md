@@ -9,3 +9,4 @@ Found by the proxy tester. Without a running sender, 8 of 64 parallel commands f
 **Tests.** `TestStartWaitsForASlowLinkOrTheRateLimit`.
 
 **Still open.** Another new sender whose first flow comes at once is refused after 18 s at a round trip of 2.9 s (`TestFirstOpenOfANewSenderSucceedsAtALongRoundTrip`). A longer wait would break the promise of a refusal within 19 s.
+For the same reason the command's wait at the rate limit can exceed 19 s: the last of 64 commands gets its lookup after 34 s, and a bound would refuse it again (`TestStartAtTheRateLimitEndsWithinTheTimeoutOfAnOpen`).

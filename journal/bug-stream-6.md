@@ -12,4 +12,4 @@ ID: stream-6. The stream tester found it.
 
 **Tests.** `TestSilentPeerFailsASocketWithUnacknowledgedOutput`, `TestThreeWindowProbesFitThePeerTimeout`.
 
-**Cost and limits.** One `getsockopt` per 5 s and writing socket. Before Linux 6.15 the probe interval cannot be set, so three probes can take 6 minutes. The portable loop relies on its kernel's retransmission timeout.
+**Cost and limits.** One `getsockopt` per 5 s and writing socket. Before Linux 6.15 the probe interval cannot be set, so three probes can take 6 minutes. That stays open (`TestDeadPeerIsNoticedBetweenTwoWindowProbes`): between two probes, a live peer is as silent as a dead one. The portable loop relies on its kernel's retransmission timeout.

@@ -7,3 +7,6 @@ Found by the upgrade tester and by the proxy tester. After `update-gateway --reg
 **Fix.** An exit compares it at every step for its active and next gateway, and for each standby or assignment. Open flows continue.
 
 **Tests.** `TestGatewayThatLeavesARequiredRegionGetsNoNewFlows`.
+
+**The script of proxy-20** expects the first flow of a route to make a lookup, which announces the manifest. [proxy-15's fix](bug-proxy-15.md) removed that lookup, and 6 of 10 runs
+now end before their check. With a wait that covers the manifest's poll interval of 10 minutes, 10 of 10 pass.
