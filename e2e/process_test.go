@@ -99,7 +99,7 @@ func (h *host) buildCommand(ctx context.Context, script string) *exec.Cmd {
 		arguments = []string{"ip", "netns", "exec", h.namespace, "sh", "-ec", h.namespaceSetup + script}
 	}
 	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
-	command.Dir, command.WaitDelay, command.SysProcAttr = h.homeDirectory, time.Second, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	command.Dir, command.WaitDelay, command.SysProcAttr = h.homeDirectory, stepTimeout, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	command.Env = append([]string{"HOME=" + h.homeDirectory, "PATH=" + programDirectory + ":" + os.Getenv("PATH")}, h.environment...)
 	return command
 }
