@@ -28,11 +28,16 @@ type recorder struct {
 	*Endpoint
 	datagrams [][]byte
 	sources   []netip.AddrPort
+	// peers, unless nil, are the only sources that count. Other tests still send to the ports of nodes that they have stopped.
+	peers []*recorder
 }
 
 func listenRecorder(loop *Loop, address netip.AddrPort) *recorder {
 	r := &recorder{Endpoint: requireValue(loop.ListenUDP(address, ListenConfig{}))}
 	r.Start(testMachine{handle: func(source netip.AddrPort, datagram []byte) {
+		if r.peers != nil && !slices.ContainsFunc(r.peers, func(peer *recorder) bool { return peer.GetLocalAddress() == source }) {
+			return
+		}
 		r.datagrams, r.sources = append(r.datagrams, bytes.Clone(datagram)), append(r.sources, source)
 		clear(datagram[:cap(datagram)])
 	}})
@@ -44,6 +49,7 @@ func TestDatagramsKeepContentAndOrder(t *testing.T) {
 	var nodes [12]*recorder
 	for index := range nodes {
 		nodes[index] = listenRecorder(loop, loopbackAddress)
+		nodes[index].peers = nodes[:]
 	}
 	runLoop(t, loop)
 	random, pattern := rand.New(rand.NewPCG(1, 2)), generateBytes(1<<16)

@@ -207,9 +207,14 @@ func TestFurtherAddresses(t *testing.T) {
 func TestTimeout(t *testing.T) {
 	f := newFixture(t, Config{Timeout: 20 * time.Millisecond})
 	f.outcomes = map[string]error{"192.0.2.2": errNoResponse}
-	f.checkDial("192.0.2.2", 80, wire.ReasonConnectTimeout, "192.0.2.2")
-	if len(f.canceled) != 1 {
-		t.Errorf("canceled attempts are %v, expected one", f.canceled)
+	var reason wire.Reason
+	// On a starved host the timeout can precede the attempt.
+	waitUntil(t, "an attempt", func() bool {
+		reason = f.dialTarget(wire.Target{Network: wire.NetworkTCP, Host: "192.0.2.2", Port: 80}).reason
+		return len(f.attempts) > 0
+	})
+	if expected := []string{"192.0.2.2"}; reason != wire.ReasonConnectTimeout || !slices.Equal(f.attempts, expected) || !slices.Equal(f.canceled, expected) {
+		t.Errorf("reason %q after the attempts %v and the cancellations %v, expected a connect timeout after one of each", reason, f.attempts, f.canceled)
 	}
 	f.checkDial("slow", 80, wire.ReasonResolverFailed)
 }
