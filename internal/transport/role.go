@@ -103,6 +103,8 @@ func (*SenderSession) acceptPath(machine.Time, wire.PathID, netip.AddrPort, wire
 type gatewaySession struct {
 	Session
 	watermark watermarkCache
+	// watermarkRepeatAt is the time of the acknowledgment that replaces a watermark which a pause held back, or zero.
+	watermarkRepeatAt machine.Time
 }
 
 // NewGatewaySession returns a session without paths. config must have an Acceptor.
@@ -112,7 +114,6 @@ func NewGatewaySession(now machine.Time, config Config) *Session {
 	return &s.Session
 }
 
-func (*gatewaySession) advanceRole(machine.Time) machine.Time           { return machine.Never }
 func (*gatewaySession) applyWatermark(machine.Time)                     {}
 func (*gatewaySession) getWaitStart(now machine.Time) machine.Time      { return now }
 func (*gatewaySession) releasePath(machine.Time, *Path)                 {}
