@@ -78,10 +78,10 @@ func (g *Gateway) Dial(_ wire.UserID, target wire.Target, done func(machine.Time
 
 func (g *Gateway) pushTable(now machine.Time) {
 	g.endpoint.Schedule(pushInterval, g.pushTable)
+	current := g.Machine.BuildTable(now)
 	if g.IsPartitioned {
 		return
 	}
-	current := g.Machine.BuildTable(now)
 	for index, replica := range g.deployment.Directories {
 		view, source := &g.views[index], g.Machine
 		encoded, err := view.EncodePush(current)
