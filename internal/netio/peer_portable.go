@@ -5,6 +5,7 @@ package netio
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"runtime"
 	"syscall"
 )
@@ -17,6 +18,9 @@ func CheckPeer(conn *net.TCPConn, isWritable bool) (hasFIN bool, err error) {
 	}
 	return false, err
 }
+
+// IsFINUnacknowledged is false, because there is no portable query of a closed socket.
+func IsFINUnacknowledged(_, _ netip.AddrPort) bool { return false }
 
 // IsResetAfterFIN reports whether err, the first error of a connection, shows that the peer had closed normally. Only Linux tells.
 func IsResetAfterFIN(err error) bool { return runtime.GOOS == "linux" && errors.Is(err, syscall.EPIPE) }

@@ -4,6 +4,7 @@ package netio
 
 import (
 	"encoding/binary"
+	"net/netip"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,29 +24,39 @@ type socketQuery struct {
 
 // IsPeerClosing implements machine.PeerInspector for a peer in the same network namespace.
 func (s *tcpSocket) IsPeerClosing() bool {
-	const anyCookie = 1<<64 - 1
-	query := socketQuery{Protocol: unix.IPPROTO_TCP, Cookie: anyCookie}
-	query.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(query)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	var addresses [2]netip.AddrPort
 	for index, getAddress := range []func(int) (unix.Sockaddr, error){unix.Getpeername, unix.Getsockname} {
-		address, _ := getAddress(s.fd)
-		var port int
-		switch address := address.(type) {
+		switch address, _ := getAddress(s.fd); address := address.(type) {
 		case *unix.SockaddrInet4:
-			query.Family, port = unix.AF_INET, address.Port
-			copy(query.Addresses[index][:], address.Addr[:])
+			addresses[index] = netip.AddrPortFrom(netip.AddrFrom4(address.Addr), uint16(address.Port))
 		case *unix.SockaddrInet6:
-			query.Family, port, query.Addresses[index] = unix.AF_INET6, address.Port, address.Addr
+			addresses[index] = netip.AddrPortFrom(netip.AddrFrom16(address.Addr), uint16(address.Port))
 		default:
 			return false
 		}
-		binary.BigEndian.PutUint16(query.Ports[index][:], uint16(port))
 	}
-	state, err := querySocketState(query)
+	state, err := querySocketState(addresses[0], addresses[1])
 	return err == nil && state == unix.BPF_TCP_FIN_WAIT1
 }
 
+// IsFINUnacknowledged reports whether the kernel still sends the FIN of the socket from local to remote, which may be closed.
+func IsFINUnacknowledged(local, remote netip.AddrPort) bool {
+	state, err := querySocketState(local, remote)
+	return err == nil && (state == unix.BPF_TCP_FIN_WAIT1 || state == unix.BPF_TCP_CLOSING || state == unix.BPF_TCP_LAST_ACK)
+}
+
 // querySocketState looks one socket up by its hash. netlink.SocketGet would scan the kernel's whole table on the event loop.
-func querySocketState(query socketQuery) (uint8, error) {
+func querySocketState(local, remote netip.AddrPort) (uint8, error) {
+	const anyCookie = 1<<64 - 1
+	query := socketQuery{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, Cookie: anyCookie}
+	query.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(query)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
+	if local.Addr().Is4() {
+		query.Family = unix.AF_INET
+	}
+	for index, address := range []netip.AddrPort{local, remote} {
+		copy(query.Addresses[index][:], address.Addr().AsSlice())
+		binary.BigEndian.PutUint16(query.Ports[index][:], address.Port())
+	}
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
 		return 0, err

@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/sender/proxy"
 	"lirra.example/lirra/internal/sender/tun/packet"
@@ -167,17 +168,27 @@ func (t *tcpTable) handleAccepted(accepted net.Conn) {
 
 func (t *tcpTable) handleClosed(c *connection, err error) {
 	t.config.Server.ReleaseDescriptor()
-	removeConnection := func() {
+	if flowError, found := errors.AsType[*client.FlowError](err); found && !flowError.Opened {
+		t.mutex.Lock()
+		t.endConnection(c)
+		t.mutex.Unlock()
+		t.config.Device.WritePacket(buildRefusal(c.syn, err))
+	} else {
+		t.scheduleEnd(c)
+	}
+}
+
+// scheduleEnd also waits for a FIN that a full receive window delays. The kernel limits that time.
+func (t *tcpTable) scheduleEnd(c *connection) {
+	time.AfterFunc(mappingRetention, func() {
+		if netio.IsFINUnacknowledged(c.mapping.Translated.Destination, c.mapping.Translated.Source) {
+			t.scheduleEnd(c)
+			return
+		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.endConnection(c)
-	}
-	if flowError, found := errors.AsType[*client.FlowError](err); found && !flowError.Opened {
-		removeConnection()
-		t.config.Device.WritePacket(buildRefusal(c.syn, err))
-	} else {
-		time.AfterFunc(mappingRetention, removeConnection)
-	}
+	})
 }
 
 // endConnection is removeConnection that also resets the application's socket, if it has missed the flow's end.
