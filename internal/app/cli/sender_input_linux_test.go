@@ -34,3 +34,16 @@ func TestConnectInputReportsAResetThatAWriteConsumed(t *testing.T) {
 		_, _ = file.Close(), conn.Close()
 	}
 }
+
+func TestConnectInputSeesACloseBehindUnreadBytes(t *testing.T) {
+	reader, writer, err := os.Pipe()
+	clienttest.RequireValue(0, err)
+	defer reader.Close()
+	clienttest.RequireValue(writer.WriteString("unread"))
+	for _, expected := range []bool{false, true} {
+		if hasClosed := (connectInput{file: reader}).HasProducerClosed(); hasClosed != expected {
+			t.Errorf("HasProducerClosed returned %t, expected %t", hasClosed, expected)
+		}
+		_ = writer.Close()
+	}
+}

@@ -78,6 +78,14 @@ func (i connectInput) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
+// HasProducerClosed reports whether the other end of a pipe or socket has gone.
+func (i connectInput) HasProducerClosed() (hasClosed bool) {
+	if rawConn, err := i.file.SyscallConn(); err == nil {
+		_ = rawConn.Control(func(fd uintptr) { hasClosed = hasHangup(fd) })
+	}
+	return hasClosed
+}
+
 // WaitUntilAcknowledged precedes Close. It keeps a TCP socket open for a slow reader, because the kernel resets a closed one after some minutes.
 func (o *connectOutput) WaitUntilAcknowledged() {
 	for startTime := time.Now(); ; {

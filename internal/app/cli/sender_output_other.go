@@ -6,3 +6,5 @@ package cli
 func shutDownWriting(uintptr) {}
 
 func hasIPPeer(uintptr) bool { return false }
+
+func hasHangup(uintptr) bool { return false }

@@ -2,7 +2,11 @@
 
 package cli
 
-import "syscall"
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 // shutDownWriting has no effect unless fd is a socket.
 func shutDownWriting(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_WR) }
@@ -15,4 +19,10 @@ func hasIPPeer(fd uintptr) bool {
 	default:
 		return false
 	}
+}
+
+func hasHangup(fd uintptr) bool {
+	descriptors := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}
+	_, _ = unix.Poll(descriptors, 0)
+	return descriptors[0].Revents&unix.POLLHUP != 0
 }

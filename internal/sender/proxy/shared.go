@@ -113,7 +113,7 @@ func (s *Server) ShareSession(listener net.Listener, settings string) {
 			})
 			context.AfterFunc(ctx, func() { _ = conn.SetWriteDeadline(time.Now().Add(failureFlushTimeout)) })
 			flow := s.opener.StartConn(request.Target, nil)
-			if err := copyStreams(ctx, localFlow{flow, s.lifetime}, stream, stream, cancel); err != nil {
+			if err := copyStreams(ctx, localFlow{flow, s.lifetime}, sharedInput{stream, conn}, stream, cancel); err != nil {
 				result.Failure = err.Error()
 			}
 			_ = stream.encoder.Encode(result) // The peer treats a missing result as a failure.
@@ -124,7 +124,21 @@ func (s *Server) ShareSession(listener net.Listener, settings string) {
 	})
 }
 
-// waitForDisconnect returns when ctx ends or the peer of a Unix socket has closed, which an empty write shows without a read.
+// sharedInput stops reading from conn at the EOF of stream, which tells the peer that the sender has all of its input.
+type sharedInput struct {
+	stream *messageStream
+	conn   net.Conn
+}
+
+func (i sharedInput) Read(buffer []byte) (int, error) {
+	count, err := i.stream.Read(buffer)
+	if conn, isUnix := i.conn.(*net.UnixConn); isUnix && errors.Is(err, io.EOF) {
+		_ = conn.CloseRead()
+	}
+	return count, err
+}
+
+// waitForDisconnect returns when ctx ends or the peer of a Unix socket has stopped reading, which an empty write shows without a read.
 func waitForDisconnect(ctx context.Context, conn net.Conn) {
 	for ticks := time.Tick(peerCheckInterval); ; {
 		select {
@@ -167,5 +181,11 @@ func (f sharedFlow) CloseWrite() error { return f.Close() }
 func (sharedFlow) HasOriginEOF() bool { return false }
 
 func (f sharedFlow) Abort() { _ = f.conn.Close() }
+
+// WaitForDelivery waits only until the running sender has the input, which it then delivers or reports as lost.
+func (f sharedFlow) WaitForDelivery(ctx context.Context) error {
+	waitForDisconnect(ctx, f.conn)
+	return ctx.Err()
+}
 
 func (f sharedFlow) WaitForEnd(context.Context) error { return f.receiveMessage() }

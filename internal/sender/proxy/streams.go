@@ -74,6 +74,36 @@ type streamFlow interface {
 	Abort()
 	HasOriginEOF() bool
 	WaitForEnd(ctx context.Context) error
+	// WaitForDelivery follows CloseWrite. After its success, Abort loses no written byte.
+	WaitForDelivery(ctx context.Context) error
+}
+
+// hasProducerClosed reports whether input knows that only buffered bytes precede its end.
+func hasProducerClosed(input io.Reader) bool {
+	inspector, canInspect := input.(interface{ HasProducerClosed() bool })
+	return canInspect && inspector.HasProducerClosed()
+}
+
+// outputWriter lets an application that has closed normally lose no input. While that is on its way, output is discarded, as for a closed socket.
+type outputWriter struct {
+	output io.Writer
+	// handleFailure gets the first error, and reports whether further bytes are discarded.
+	handleFailure  func(error) bool
+	err            error
+	discardedBytes int
+}
+
+func (w *outputWriter) Write(data []byte) (int, error) {
+	if w.err == nil {
+		var count int
+		if count, w.err = w.output.Write(data); w.err == nil || !w.handleFailure(w.err) {
+			return count, w.err
+		}
+	}
+	if w.discardedBytes += len(data); w.discardedBytes > maxDiscardedResponseSize {
+		return 0, w.err
+	}
+	return len(data), nil
 }
 
 // discardInput keeps an application from blocking in a write to a flow that has ended, so that it can
@@ -96,13 +126,14 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 	abort := sync.OnceFunc(conn.Abort)
 	defer abort()
 	context.AfterFunc(ctx, abort)
-	inputEnded, inputErrors := make(chan struct{}), make(chan error, 1)
+	inputEnded, inputErrors, eofSent := make(chan struct{}), make(chan error, 1), make(chan struct{})
 	go func() {
 		_, err := io.CopyBuffer(conn, inputReader{input, fail}, make([]byte, streamBufferSize))
 		// The signal that ends ctx may also have ended the input's producer, whose EOF then means nothing.
 		if err = cmp.Or(err, ctx.Err()); err == nil {
 			close(inputEnded)
 			_ = conn.CloseWrite()
+			close(eofSent)
 		}
 		switch inputErrors <- err; {
 		case err == nil:
@@ -116,10 +147,26 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 			})
 		}
 	}()
+	writer := &outputWriter{output: output, handleFailure: func(err error) bool {
+		if !isClosed(inputEnded) && !hasProducerClosed(input) {
+			return false
+		}
+		go func() {
+			select {
+			case <-eofSent:
+				fail(cmp.Or(conn.WaitForDelivery(ctx), err))
+			case <-ctx.Done():
+			}
+		}()
+		return true
+	}}
 	copied := make(chan error, 1)
 	go func() {
-		// The ReadFrom method of a file would use a smaller buffer.
-		_, err := io.CopyBuffer(struct{ io.Writer }{output}, conn, make([]byte, streamBufferSize))
+		_, err := io.CopyBuffer(writer, conn, make([]byte, streamBufferSize))
+		if err == nil && writer.err != nil {
+			<-ctx.Done()
+			err = ctx.Err()
+		}
 		// An EOF that waited behind unread bytes would reach the reader even if its input is lost meanwhile.
 		if socket, canWait := output.(interface{ WaitUntilAcknowledged() }); canWait && err == nil {
 			socket.WaitUntilAcknowledged()
