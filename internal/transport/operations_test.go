@@ -233,9 +233,17 @@ func (s *scriptedSession) injectForgedFrame() {
 	}
 }
 
+func (s *scriptedSession) countReadBytes() (total int) {
+	for _, flow := range s.flows {
+		total += flow.sockets[0].readBytes + flow.sockets[1].readBytes
+	}
+	return total
+}
+
 // finishFlows lets every socket end, and requires that every flow does, and that no stream was changed or truncated.
 func (s *scriptedSession) finishFlows() {
-	for range 40 {
+	for remainingSeconds := 40; remainingSeconds > 0; remainingSeconds-- {
+		readBytes := s.countReadBytes()
 		for _, flow := range s.flows {
 			flow.acceptOpen(s.now)
 			for index := range flow.sockets {
@@ -243,7 +251,10 @@ func (s *scriptedSession) finishFlows() {
 				flow.sockets[index].sendEvents(s.now)
 			}
 		}
-		s.runFor(time.Second, 0)
+		// A source can have more bytes than the session carries in that time.
+		if s.runFor(time.Second, 0); s.countReadBytes() > readBytes {
+			remainingSeconds = max(remainingSeconds, 10)
+		}
 	}
 	// Nothing replaces failed paths here. Only a flow that has nothing to receive or send may then wait for the end of its session.
 	for port, flow := range s.flows {
