@@ -17,4 +17,8 @@ In the trace that we read, most of the late large packets were the probes that r
 
 The third change also evicted an honest relay in `TestSparseLossOnSlowLinkEvictsNoRelay`. None was kept.
 
+A fifth attempt supplied the missing packets: after a loss, eight small probes per second ran a sequential test against a loss of one fifth.
+It lowered the counts from 34 and 138 to 8 and 78, and evicted honest relays in 22 of 200 seeds of that test. A verdict with less regard for shared loss gave 5 and 79, and 32 of 200. Neither was kept.
+Telling 30% of loss from 10% with one error in 1,000 takes about 140 packets, and no number suffices near the limit of a fifth.
+
 **Test.** `TestKnownBugs` has both cases.

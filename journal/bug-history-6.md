@@ -9,5 +9,14 @@ After an address change, the first probe waited for the relay's confirmation of 
 
 **Tests.** `TestFlowSurvivesDeathOfAllKnownRelays` failed 133 of 200 seeds before, and none after. `TestFlowOnSlowLinkSurvivesAddressChange` failed all 200 at 1.7 s, and now one. At 1.65 s it passes 1,000.
 
-**Open.** A flow has 8.5 s, of which detecting the outage takes 0.6 s and 1.25 round trips. An address change then needs three more: challenge, probe and data. That ends at a round trip of 1.85 s.
-A cached relay needs four (1.5 s), and one from a lookup seven (0.95 s). Going further would send data to relays that have confirmed nothing. `TestKnownBugs` has both cases.
+[Earlier detection of an outage](bug-known-19.md) later extended that to 2 s: `TestFlowSurvivesAddressChangeAtARoundTripOfTwoSeconds` failed 48 of 50 seeds before, and none of 150 after. At 2.2 s, 10 of 50 fail.
+
+**Open.** A flow has 8.5 s from its write. Detecting the outage takes 0.6 s and 1.25 round trips from the first lost packet, which may be an earlier keepalive.
+
+| Fault | Further round trips | Measured limit |
+|---|---|---|
+| A new address | Three: challenge, probe and data | 2 s |
+| The death of the window | Four, because an attach takes two | 1.4 s |
+| The death of all known relays | Over eight: a round without an answer, and three for the lookup | Between 0.5 and 0.7 s |
+
+At 3 s, even three round trips without any time for the detection exceed the 8.5 s. Going further would send data to relays that have confirmed nothing. `TestKnownBugs` has the first and the last case.

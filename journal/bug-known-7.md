@@ -9,3 +9,5 @@
 **Cost.** 13 small datagrams per second into a dead link, for at most 63 s.
 
 **Test.** `TestLossBurstDoesNotHideTheReturnOfTheLink` failed 158 of 200 seeds before, and none after. The four degraded gateway tests pass 1,000 new seeds each.
+
+**Open.** While a burst drops every answer, the sender receives the same as during the outage, in which it must keep the flow. More requests would only shorten a burst that is measured in packets. `TestKnownBugs` has a burst of 40.

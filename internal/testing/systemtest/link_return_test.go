@@ -73,22 +73,27 @@ func checkUplinkOutageDuringDownload(n *network, idle *flow) {
 }
 
 func TestLossBurstDoesNotHideTheReturnOfTheLink(t *testing.T) {
-	runIdleFlowTest(t, 20, 20*time.Millisecond, func(n *network, idle *flow) {
-		outage, burstLength := drawBetween(n, 12*time.Second, 20*time.Second), 8
-		idle.user.allowFailures(0)
-		idle.user.partitionLink(outage)
-		idle.origin.appendBytes(1000)
-		n.world.RunFor(outage)
-		n.world.Filter = func(_, destination netip.AddrPort, datagram []byte) bool {
-			isForwarded := wire.Type(datagram[0]).IsForwarded()
-			if !isForwarded && getRole(destination) == roleUser {
-				burstLength--
-				return burstLength < 0
-			}
-			return !isForwarded
+	runIdleFlowTest(t, 20, 20*time.Millisecond, func(n *network, idle *flow) { checkPushAfterLossBurst(n, idle, 8) })
+}
+
+func checkPushAfterLongLossBurst(n *network, idle *flow) { checkPushAfterLossBurst(n, idle, 40) }
+
+// checkPushAfterLossBurst drops the first burstLength signals after an outage, and all of the gateway's packets.
+func checkPushAfterLossBurst(n *network, idle *flow, burstLength int) {
+	outage := drawBetween(n, 12*time.Second, 20*time.Second)
+	idle.user.allowFailures(0)
+	idle.user.partitionLink(outage)
+	idle.origin.appendBytes(1000)
+	n.world.RunFor(outage)
+	n.world.Filter = func(_, destination netip.AddrPort, datagram []byte) bool {
+		isForwarded := wire.Type(datagram[0]).IsForwarded()
+		if !isForwarded && getRole(destination) == roleUser {
+			burstLength--
+			return burstLength < 0
 		}
-		idle.client.expectReset(5200 * time.Millisecond)
-	})
+		return !isForwarded
+	}
+	idle.client.expectReset(5200 * time.Millisecond)
 }
 
 func TestFlowSurvivesDeathOfAllKnownRelays(t *testing.T) {
