@@ -32,8 +32,8 @@ func ParsePeriod(text string) (Period, error) { return usage.ParsePeriod(text) }
 
 // Config configures a Relay.
 type Config struct {
-	// Network is the operator's network string. It may be empty once
-	// StateDirectory holds that network's manifest.
+	// Network is the operator's network string. It may be empty after
+	// a successful Start with the same StateDirectory.
 	Network string
 	// StateDirectory holds the relay's key, the manifest and the usage count. It
 	// is created if necessary, and only one Relay at a time can use it.

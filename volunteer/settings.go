@@ -1,6 +1,7 @@
 package volunteer
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,6 +36,8 @@ type storedSettings struct {
 	DataCapPeriod      Period `json:"data_cap_period"`
 	MaxSenderCount     int    `json:"max_users"`
 	EnablePortMapping  bool   `json:"port_mapping"`
+	// Network is the last Config.Network, which a start needs until a directory has delivered the manifest.
+	Network string `json:"network,omitempty"`
 	// MappedPort is the local port of a port mapping that has not been deleted. A start that reuses it
 	// replaces the mapping of a killed process, instead of adding another.
 	MappedPort uint16 `json:"mapped_port,omitempty"`
@@ -71,7 +74,7 @@ func (f *settingsFile) load(config *Config) (hasChanged bool, err error) {
 		return false, fmt.Errorf("settings file %s has format version %d, expected %d", f.path, s.Version, settingsFormatVersion)
 	}
 	previous := *s
-	s.Version = settingsFormatVersion
+	s.Version, s.Network = settingsFormatVersion, cmp.Or(config.Network, s.Network)
 	mergeSetting(inherited&SettingRate != 0, &config.RateBytesPerSecond, &s.RateBytesPerSecond)
 	mergeSetting(inherited&SettingDataCap != 0, &config.DataCapBytes, &s.DataCapBytes)
 	mergeSetting(inherited&SettingDataCapPeriod != 0, &config.DataCapPeriod, &s.DataCapPeriod)

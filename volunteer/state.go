@@ -3,6 +3,7 @@ package volunteer
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -59,15 +60,26 @@ func openStateDirectory(config *Config) (*stateDirectory, error) {
 	return s, nil
 }
 
+// openManifestStore uses the stored network string if there is neither a configured one nor a manifest.
+func (s *stateDirectory) openManifestStore(config *Config) (err error) {
+	path := filepath.Join(config.StateDirectory, identity.ManifestFileName)
+	if _, err := os.Stat(path); config.Network == "" && errors.Is(err, fs.ErrNotExist) {
+		if s.settings.stored.Network == "" {
+			return fmt.Errorf("a network string is required: state directory %s has no manifest", config.StateDirectory)
+		} else if s.network, err = identity.ParseNetwork(s.settings.stored.Network); err != nil {
+			return fmt.Errorf("settings file %s: %w", s.settings.path, err)
+		}
+	}
+	s.manifests, err = s.network.OpenStore(path)
+	return err
+}
+
 func (s *stateDirectory) loadFiles(config *Config) (err error) {
-	if s.manifests, err = s.network.OpenStore(filepath.Join(config.StateDirectory, identity.ManifestFileName)); err != nil {
-		return err
-	}
-	if config.Network == "" && s.manifests.Get() == nil {
-		return fmt.Errorf("a network string is required: state directory %s has no manifest", config.StateDirectory)
-	}
 	s.settings.path = filepath.Join(config.StateDirectory, settingsFileName)
 	if s.hasNewSettings, err = s.settings.load(config); err != nil {
+		return err
+	}
+	if err = s.openManifestStore(config); err != nil {
 		return err
 	}
 	key, err := identity.LoadOrCreateNodeKey(filepath.Join(config.StateDirectory, keyFileName))

@@ -1,0 +1,22 @@
+package volunteer
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"lirra.example/lirra/internal/identity"
+)
+
+func TestStartWithoutAManifestUsesTheStoredNetworkString(t *testing.T) {
+	config := startNetwork(t).config
+	closeRelay(t, startRelay(t, config))
+	// A first start that reaches no directory stores no manifest.
+	if err := os.Remove(filepath.Join(config.StateDirectory, identity.ManifestFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		t.Fatal(err)
+	}
+	config.Network = ""
+	waitForState(t, startRelay(t, config), StateNoDemand)
+}
