@@ -6,9 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"net/netip"
-	"reflect"
-	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
@@ -71,15 +68,16 @@ func uploadManifest(ctx context.Context, directory identity.DirectoryEntry, path
 	}
 }
 
-// checkDirectories fails unless more than half of directories answer and, without isForced, hold predecessors of manifest.
-func checkDirectories(ctx context.Context, manifest *identity.Manifest, directories []identity.DirectoryEntry, isForced bool) ([]error, error) {
-	return askMajority(ctx, len(directories), "can accept it", func(ctx context.Context, index int) error {
+// PublishToMajority uploads signed, which encodes manifest, and returns the result of each of its directories.
+// It uploads nothing unless more than half of them hold predecessors, so a change that was once published stays.
+// isForced omits that check; each directory still refuses a conflict that no key rotation outranks.
+func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed []byte, isForced bool, keys ...ed25519.PrivateKey) ([]error, error) {
+	directories := manifest.Directories
+	checks, err := askMajority(ctx, len(directories), "can accept it", func(ctx context.Context, index int) error {
 		replica := NewReplica(directories[index], "", nil)
 		defer replica.Close()
 		report, err := parseVersionReport(replica.Call(ctx, http.MethodGet, VersionPath, nil))
-		switch version, listed := report.Version, manifest.Directories[index]; {
-		case !slices.Equal(directories[index].Addresses, listed.Addresses) && version.Serial >= manifest.Policy.PortChanges[listed.Name].Serial:
-			return errors.New("the directory knows of its new port, and answers only on a previous one")
+		switch version := report.Version; {
 		case err != nil || isForced:
 			return err
 		case version == identity.Version{}:
@@ -92,38 +90,6 @@ func checkDirectories(ctx context.Context, manifest *identity.Manifest, director
 			return fmt.Errorf("%w, which has serial %d", identity.ErrConflict, version.Serial)
 		}
 	})
-}
-
-// selectPreviousPorts returns the directories of manifest. Those whose element of checks is an error have their previous ports, if any.
-func selectPreviousPorts(manifest *identity.Manifest, checks []error) []identity.DirectoryEntry {
-	directories := slices.Clone(manifest.Directories)
-	for index, directory := range directories {
-		var addresses []netip.AddrPort
-		for _, port := range manifest.Policy.PortChanges[directory.Name].PreviousPorts {
-			// The IP addresses stay the listed ones, so that a mistyped one is never published.
-			for _, address := range directory.Addresses {
-				addresses = append(addresses, netip.AddrPortFrom(address.Addr(), port))
-			}
-		}
-		if checks[index] != nil && addresses != nil {
-			directories[index].Addresses = addresses
-		}
-	}
-	return directories
-}
-
-// PublishToMajority uploads signed, which encodes manifest, and returns the result of each of its directories.
-// It uploads nothing unless more than half of them hold predecessors, so a change that was once published stays.
-// isForced omits that check; each directory still refuses a conflict that no key rotation outranks.
-func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed []byte, isForced bool, keys ...ed25519.PrivateKey) ([]error, error) {
-	directories := manifest.Directories
-	checks, err := checkDirectories(ctx, manifest, directories, isForced)
-	// A directory binds a new port only once it has the manifest. Among three or more, it gets that from the others.
-	if previous := selectPreviousPorts(manifest, checks); err != nil && len(directories) < 3 && !reflect.DeepEqual(previous, directories) {
-		if repeated, repeatedError := checkDirectories(ctx, manifest, previous, isForced); repeatedError == nil {
-			directories, checks, err = previous, repeated, nil
-		}
-	}
 	if err != nil {
 		return checks, fmt.Errorf("manifest %d was not sent: %w", manifest.GetLatestSerial(), err)
 	}

@@ -43,21 +43,3 @@ func TestPublishUploadsToADirectoryThatAnswersLate(t *testing.T) {
 	requireSuccess(t, d.root.UpdateDirectory(operator.Node{Name: late.Name, Addresses: []netip.AddrPort{startLateProxy(t, late.Addresses[0])}}))
 	requireSuccess(t, d.root.publishManifest(false))
 }
-
-func TestPublishUsesAPreviousPortButNoPreviousIPAddress(t *testing.T) {
-	for directoryCount := 1; directoryCount <= 2; directoryCount++ {
-		d := startDeployment(t, directoryCount)
-		node := d.directories[0]
-		mistyped := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), d.createNode("").Addresses[0].Port())
-		requireSuccess(t, d.root.UpdateDirectory(operator.Node{Name: node.Name, Addresses: []netip.AddrPort{mistyped}}))
-		if d.root.publishManifest(false) == nil {
-			t.Fatalf("the address %s was published although the directory does not have it", mistyped)
-		}
-		requireSuccess(t, d.root.UpdateDirectory(operator.Node{Name: node.Name, Addresses: d.createNode("").Addresses}))
-		d.root.publishRevocation(7)
-		expectRevoked(t, node.store.Get(), 7)
-		if d.root.publishManifest(false) == nil {
-			t.Error("a later publication succeeded although the directory has not bound its new port")
-		}
-	}
-}

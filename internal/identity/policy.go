@@ -23,21 +23,11 @@ type Policy struct {
 	RemovedGateways map[wire.GatewayID]ed25519.PublicKey `json:"removed_gateways,omitempty"`
 	// RemovedIssuers holds the former issuing keys, which may have leaked.
 	RemovedIssuers []ed25519.PublicKey `json:"removed_issuers,omitempty"`
-	// PortChanges has an element for each directory whose port has changed, by name.
-	PortChanges map[string]PortChange `json:"port_changes,omitempty"`
 
 	Revocations RevocationList `json:"revocations,omitempty"`
 	// PostdatedTimes holds the last values of IssuedBefore that were ahead of the signer's clock, in ascending order.
 	PostdatedTimes []Timestamp `json:"postdated_times,omitempty"`
 	Restrictions
-}
-
-// PortChange lets `publish` reach a directory that does not yet know of its new port.
-type PortChange struct {
-	// Serial is that of the last change of the port.
-	Serial uint64 `json:"serial"`
-	// PreviousPorts starts with the newest.
-	PreviousPorts []uint16 `json:"previous_ports"`
 }
 
 // Restrictions names the relays that may not register and the destinations that users may not reach.

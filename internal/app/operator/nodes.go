@@ -17,8 +17,6 @@ import (
 const (
 	maxNameLength   = 128
 	maxAddressCount = 8
-	// maxPreviousPortCount bounds PortChange.PreviousPorts, and so the changes of a port between two publications.
-	maxPreviousPortCount = 8
 )
 
 // Node describes a gateway or directory that is to be added. In an update, empty fields keep their values.
@@ -145,14 +143,7 @@ func (n *Network) AddDirectory(node Node) error {
 // UpdateDirectory changes the directory with the node's name.
 func (n *Network) UpdateDirectory(node Node) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
-		err := node.updateEntry(manifest, "directory", listDirectoryFields(manifest))
-		for index, previous := range n.manifest.Directories {
-			if port := previous.Addresses[0].Port(); port != manifest.Directories[index].Addresses[0].Port() {
-				ports := append([]uint16{port}, manifest.Policy.PortChanges[previous.Name].PreviousPorts...)
-				manifest.Policy.PortChanges[previous.Name] = identity.PortChange{Serial: manifest.Serial, PreviousPorts: ports[:min(len(ports), maxPreviousPortCount)]}
-			}
-		}
-		return err
+		return node.updateEntry(manifest, "directory", listDirectoryFields(manifest))
 	})
 }
 
@@ -171,7 +162,6 @@ func (n *Network) RemoveGateway(name string) error {
 // RemoveDirectory removes the directory called name.
 func (n *Network) RemoveDirectory(name string) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
-		delete(manifest.Policy.PortChanges, name)
 		return removeEntry(&manifest.Directories, "directory", name, func(entry identity.DirectoryEntry) bool { return entry.Name == name })
 	})
 }
