@@ -2,6 +2,8 @@ package discovery_test
 
 import (
 	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"lirra.example/lirra/internal/identity"
@@ -59,4 +61,19 @@ func TestForcedRotationReachesAGatewayThroughLegacyDirectories(t *testing.T) {
 		d.pollDirectories(d.gateway)
 		d.expectNoLeakedRevocation(d.gateway)
 	}
+}
+
+func TestUpgradeKeepsARotationThatWasForcedWhileADirectoryWasDown(t *testing.T) {
+	d := startDeployment(t, 3)
+	d.createDailyMachine().publishRevocation(leakedKeyUser)
+	d.replicateManifests()
+	d.setReachable(d.directories[2], false)
+	requireSuccess(t, errors.Join(d.root.RotatePolicyKey(), d.root.publishManifest(true)))
+	for _, node := range d.listNodes() {
+		requireSuccess(t, errors.Join(node.store.Flush(), os.Remove(filepath.Join(node.stateDirectory, "published.json"))))
+		d.startNode(node, nil)
+	}
+	d.root.pullAndPublish()
+	d.expectConvergence()
+	d.expectNoLeakedRevocation(d.listNodes()...)
 }

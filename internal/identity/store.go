@@ -120,13 +120,18 @@ func (s *ManifestStore) SetNodeKey(key ed25519.PublicKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.node = newNodePolicy(key, *s.current.Load())
-	if s.publishedFile.loadVersion(s.path) && s.Get() != nil && s.publishedFile.version != s.Get().GetVersion() {
+	hasPublishedFile := s.publishedFile.loadVersion(s.path)
+	forcedEpoch := s.publishedFile.forcedEpoch
+	switch {
+	case s.Get() == nil:
+		return
+	case !hasPublishedFile:
+		forcedEpoch = s.Get().getEpoch() // Release eb34efd wrote no such file, and took each rotation for a forced one.
+	case s.publishedFile.version != s.Get().GetVersion():
 		s.node.earlierPublished = new(s.publishedFile.version)
 	}
-	if s.Get() != nil {
-		s.node.recordAgreement(Agreement{ForcedEpoch: s.publishedFile.forcedEpoch})
-		s.report.Store(s.node.buildReport())
-	}
+	s.node.recordAgreement(Agreement{ForcedEpoch: forcedEpoch})
+	s.report.Store(s.node.buildReport())
 }
 
 // Flush waits until the latest content is durable, or its write has failed.
