@@ -10,3 +10,5 @@
   With a slightly earlier poll it would never have seen it.
 - **Limit.** A gateway that restarts with the loser in its file still waits for a directory that it has not reached since, or for its next restart.
 - **Failed attempt.** The first version forgot the reported versions whenever all directories held the node's version or predecessors. Outdated answers satisfy that, and the second test lost its revocation.
+- **A second mistake with outdated answers.** The random rotations then failed 3 of 1,000 seeds: a gateway ended a fork by an answer from before that directory had received it.
+  A fork now ends only after every directory has been polled since the last changed answer, which takes one more poll. Test: `TestOutdatedAnswerEndsNoFork`.

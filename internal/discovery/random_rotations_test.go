@@ -68,7 +68,9 @@ func (r *randomRun) stopLoserOfARace() {
 		r.pollEntry(r.gateway, pickElement(r.random, loser.GetManifest().Directories))
 	}
 	r.setReachable(r.directories[index], false)
-	r.pollDirectories(r.gateway)
+	for range 2 {
+		r.pollDirectories(r.gateway)
+	}
 	requireSuccess(r.t, r.gateway.store.GetForkError())
 	r.runStep(r.recoverNetwork, r.root)
 }

@@ -38,6 +38,8 @@ type Replicator struct {
 	versions map[string]identity.VersionReport
 	// publishedForks holds the versions that a directory has reported as published, until a published one descends from them or no directory holds them.
 	publishedForks map[identity.Version]bool
+	// isRefreshed holds the signing keys of the directories that were polled since the last change of versions.
+	isRefreshed map[string]bool
 }
 
 // NewReplicator returns the replicator of the node with key. The store must hold a manifest. The logger may be nil.
@@ -45,7 +47,8 @@ func NewReplicator(key ed25519.PrivateKey, store *identity.ManifestStore, logger
 	confirmed := make(chan struct{})
 	return &Replicator{
 		key: key, store: store, logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), downloadSlot: make(chan struct{}, 1),
-		confirmed: confirmed, confirm: sync.OnceFunc(func() { close(confirmed) }), versions: map[string]identity.VersionReport{}, publishedForks: map[identity.Version]bool{},
+		confirmed: confirmed, confirm: sync.OnceFunc(func() { close(confirmed) }), versions: map[string]identity.VersionReport{},
+		publishedForks: map[identity.Version]bool{}, isRefreshed: map[string]bool{},
 	}
 }
 
@@ -131,7 +134,12 @@ func (r *Replicator) pollDirectory(ctx context.Context, entry identity.Directory
 func (r *Replicator) recordVersion(entry identity.DirectoryEntry, report identity.VersionReport) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if _, hasAnswered := r.versions[string(entry.SigningKey)]; hasAnswered || report.Version != (identity.Version{}) {
+	previous, hasAnswered := r.versions[string(entry.SigningKey)]
+	if report.Version != previous.Version {
+		clear(r.isRefreshed)
+	}
+	r.isRefreshed[string(entry.SigningKey)] = true
+	if hasAnswered || report.Version != (identity.Version{}) {
 		r.versions[string(entry.SigningKey)] = report
 	}
 	if published := report.GetPublished(); published != (identity.Version{}) {
@@ -144,18 +152,19 @@ func (r *Replicator) recordVersion(entry identity.DirectoryEntry, report identit
 func (r *Replicator) resolveForks(manifest *identity.Manifest, agreement identity.Agreement) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	others := slices.DeleteFunc(slices.Clone(manifest.Directories), func(entry identity.DirectoryEntry) bool { return entry.SigningKey.Equal(identity.GetPublicKey(r.key)) })
+	if slices.ContainsFunc(others, func(entry identity.DirectoryEntry) bool { return !r.isRefreshed[string(entry.SigningKey)] }) {
+		return false // That directory may have received the fork since its answer.
+	}
 	maps.DeleteFunc(r.publishedForks, func(version identity.Version, _ bool) bool {
 		if manifest.DescendsFrom(version) {
 			return agreement.IsPublished
 		}
 		return agreement.IsUnanimous
 	})
-	return agreement.IsUnanimous || agreement.IsPublished && len(r.publishedForks) == 0 && !slices.ContainsFunc(manifest.Directories, func(entry identity.DirectoryEntry) bool {
+	return agreement.IsUnanimous || agreement.IsPublished && len(r.publishedForks) == 0 && !slices.ContainsFunc(others, func(entry identity.DirectoryEntry) bool {
 		report, hasAnswered := r.versions[string(entry.SigningKey)]
-		if !hasAnswered {
-			return !entry.SigningKey.Equal(identity.GetPublicKey(r.key))
-		}
-		return report.Version != (identity.Version{}) && !manifest.DescendsFrom(report.Version)
+		return !hasAnswered || report.Version != (identity.Version{}) && !manifest.DescendsFrom(report.Version)
 	})
 }
 

@@ -113,3 +113,16 @@ func TestReplacedKeyRevokesNobodyThroughAnUploadOrAnUnauthenticatedServer(t *tes
 	}
 	d.expectNoLeakedRevocation(d.listNodes()...)
 }
+
+func TestOutdatedAnswerEndsNoFork(t *testing.T) {
+	d := startDeployment(t, 2)
+	d.replicateManifests()
+	entry := d.root.GetManifest().Directories[0]
+	d.createDailyMachine().publishRevocation(7)
+	d.pollEntry(d.gateway, entry)
+	requireSuccess(t, d.root.rotateRoot())
+	d.directories[0].stateDirectory = t.TempDir()
+	d.startNode(d.directories[0], d.root.readSigned())
+	d.pollEntry(d.gateway, entry)
+	expectRevoked(t, d.gateway.store.Get(), 7)
+}
