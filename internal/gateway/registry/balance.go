@@ -153,7 +153,7 @@ func (r *Registry) drainRelays(now machine.Time) {
 	perSecond := max(minMovesPerSecond, moveShare*initialCount)
 	limit := machine.RateLimit{PerSecond: perSecond, Burst: max(perSecond, drainBurstShare*initialCount)}
 	movable, retainedCount := r.listMoveCandidates(now), r.computeRetainedCount(now)
-	for _, candidate := range movable.candidates {
+	for _, candidate := range postponeLastRelays(movable.candidates) {
 		// Bulk flows use any capacity, so the load cannot hold back the first burst.
 		isPastBurst := float64(movable.usableCount) <= (1-drainBurstShare)*initialCount
 		isNeeded := isPastBurst && movable.capacity-candidate.snapshot.Capacity < movable.load.Scale(drainHeadroom)
