@@ -152,12 +152,16 @@ func (p *Program) applySettings(command *cobra.Command) error {
 	return errors.Join(config.ApplyFile(command.Flags(), p.configPath, table, schema), config.ExpandPaths(command.Flags()))
 }
 
-// collectFileKeys returns the flags of command that the configuration file may set.
+// collectFileKeys returns the flags of command and its subcommands that the configuration file may set.
 func collectFileKeys(command *cobra.Command) *pflag.FlagSet {
 	keys := pflag.NewFlagSet(command.Name(), pflag.ContinueOnError)
-	for _, flags := range []*pflag.FlagSet{command.LocalFlags(), command.InheritedFlags()} {
+	flagSets := []*pflag.FlagSet{command.LocalFlags(), command.InheritedFlags()}
+	for _, child := range command.Commands() {
+		flagSets = append(flagSets, child.LocalFlags())
+	}
+	for _, flags := range flagSets {
 		flags.VisitAll(func(flag *pflag.Flag) {
-			if flag.Name != "help" && flag.Name != "config" {
+			if flag.Name != "help" && flag.Name != "config" && keys.Lookup(flag.Name) == nil {
 				keys.AddFlag(flag)
 			}
 		})
