@@ -88,7 +88,8 @@ func FetchReport(ctx context.Context, manifest *identity.Manifest, keys []ed2551
 	return report, err
 }
 
-// fetchLargestReport asks further directories for up to minorityDelay if a report lacks gateways, which may reach only those.
+// fetchLargestReport asks further directories if a report lacks gateways, which may reach only those.
+// Once a report has any gateway, it waits at most minorityDelay.
 func fetchLargestReport(ctx context.Context, manifest *identity.Manifest, key ed25519.PrivateKey, query ReportQuery) (Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -101,7 +102,9 @@ func fetchLargestReport(ctx context.Context, manifest *identity.Manifest, key ed
 		if err = exchangeJSON(ctx, replica.Call, ReportPath, query, &report); err != nil || len(report.Gateways) >= len(manifest.Gateways) {
 			return report, err
 		}
-		time.AfterFunc(minorityDelay, cancel)
+		if len(report.Gateways) > 0 {
+			time.AfterFunc(minorityDelay, cancel)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		if largest == nil || len(report.Gateways) > len(largest.Gateways) {
