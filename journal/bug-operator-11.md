@@ -16,7 +16,9 @@
 - **Test.** `TestRotationFromAnOutdatedMachineAtAReplacedDirectoryErasesNoRevocation`, `TestDirectoryWithOlderKeysKeepsTheLastCopyOfARevocation`, `TestRandomRotationsDiscardRevocationsOnlyIfForced`.
 - **Cost.** Two optional fields in the version response, one in `published.json`, and one more request per directory in `pull`.
   What a leaked key has published at a directory that missed the rotation stays in force until `publish --force`.
-  While most directories run `eb34efd`, the old rule applies, because `--force` would otherwise have no effect on gateways.
+  While all directories run `eb34efd`, the old rule applies, because `--force` would otherwise have no effect on gateways.
+- **epoch-3.** That exception first applied to a majority of `eb34efd`, with which the epoch tester erased a revocation on upgraded nodes. Test: `TestRotationAtALegacyMajorityErasesNoRevocation`.
+  During an upgrade, `--force` now reaches upgraded gateways only once an upgraded directory has accepted it, or all directories answer.
 - **Wrong guess.** We first rejected this design, because an ordinary rotation must win against a leaked key's revocations at a minority.
   It still does unless that directory takes them for published, and then `--force` is the documented command.
 - **Rejected.** Signing the override into the policy: `publish --force` would need a key, and the root machine may be offline.

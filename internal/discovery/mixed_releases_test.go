@@ -56,7 +56,6 @@ func TestForcedRotationReachesAGatewayThroughLegacyDirectories(t *testing.T) {
 		}
 		d.createDailyMachine().publishRevocation(leakedKeyUser)
 		d.pollDirectories(d.gateway)
-		d.setReachable(d.directories[2], false)
 		requireSuccess(t, errors.Join(d.root.RotatePolicyKey(), d.root.publishManifest(true)))
 		d.pollDirectories(d.gateway)
 		d.expectNoLeakedRevocation(d.gateway)
@@ -76,4 +75,20 @@ func TestUpgradeKeepsARotationThatWasForcedWhileADirectoryWasDown(t *testing.T) 
 	d.root.pullAndPublish()
 	d.expectConvergence()
 	d.expectNoLeakedRevocation(d.listNodes()...)
+}
+
+func TestRotationAtALegacyMajorityErasesNoRevocation(t *testing.T) {
+	d := startDeployment(t, 3)
+	d.createDailyMachine().publishRevocation(7)
+	d.replicateManifests()
+	requireSuccess(t, d.root.RotatePolicyKey())
+	for _, node := range d.directories[:2] {
+		node.stateDirectory = t.TempDir()
+		d.startNode(node, d.root.readSigned())
+		d.downgradeDirectory(node)
+	}
+	for _, node := range d.listNodes()[2:] {
+		d.pollDirectories(node)
+		expectRevoked(t, node.store.Get(), 7)
+	}
 }

@@ -15,7 +15,7 @@ func parseVersionReport(content []byte, err error) (report identity.VersionRepor
 }
 
 // findForcedEpoch returns the highest ForcedEpoch in the reports of some of directoryCount directories.
-// Release eb34efd does not record `publish --force`. If more than half run it, any rotation may have been forced.
+// Release eb34efd does not record `publish --force`. If all run it, any rotation may have been forced.
 func findForcedEpoch(reports []identity.VersionReport, directoryCount int) (epoch uint32) {
 	legacyCount := 0
 	for _, report := range reports {
@@ -23,7 +23,7 @@ func findForcedEpoch(reports []identity.VersionReport, directoryCount int) (epoc
 			legacyCount++
 		}
 	}
-	if 2*legacyCount > directoryCount {
+	if legacyCount == directoryCount {
 		return math.MaxUint32
 	}
 	return epoch

@@ -47,6 +47,8 @@ type Manifest struct {
 	Issuers        []Issuer `json:"issuers,omitempty"`
 	SenderRelease  Release  `json:"sender_release,omitzero"`
 	RelayRelease   Release  `json:"relay_release,omitzero"`
+	// RemovedIssuers holds the former issuing keys, which may have leaked.
+	RemovedIssuers []ed25519.PublicKey `json:"removed_issuers,omitempty"`
 	// FlowLogRetention is how long gateways keep their flow logs. With zero they keep none.
 	FlowLogRetention time.Duration `json:"flow_log_retention_ns,omitempty"`
 	// RevokedUsers is sorted. Only format 1, which has no policy, uses it.

@@ -21,8 +21,6 @@ type Policy struct {
 	ManifestDigest []byte `json:"manifest_digest"`
 	// RemovedGateways holds the signing keys of former gateways, which get their IDs back if they are added again.
 	RemovedGateways map[wire.GatewayID]ed25519.PublicKey `json:"removed_gateways,omitempty"`
-	// RemovedIssuers holds the former issuing keys, which may have leaked.
-	RemovedIssuers []ed25519.PublicKey `json:"removed_issuers,omitempty"`
 
 	Revocations RevocationList `json:"revocations,omitempty"`
 	// PostdatedTimes holds the last values of IssuedBefore that were ahead of the signer's clock, in ascending order.

@@ -77,7 +77,7 @@ func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, 
 			c.IssueTime = max(c.IssueTime, replaced.Find(c.User).IssuedBefore)
 		}
 		isListed[normalized], certificates[index], revocations = true, c, append(revocations, replaced...)
-		users = append(users, User{name, c.User, c.IssueTime.Time(), c.ExpiryTime.Time(), c.Issuer})
+		users = append(users, User{Name: name, ID: c.User, IssueTime: c.IssueTime.Time(), ExpiryTime: c.ExpiryTime.Time(), Issuer: c.Issuer})
 	}
 	invitations, err := signInvitations(n.manifest.GetNetwork(), key, certificates)
 	if err == nil {
@@ -173,7 +173,7 @@ func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 	for _, users := range groups {
 		latest := users[len(users)-1]
 		var derivedIDs []wire.UserID
-		if keyError == nil && latest.Name != "" {
+		if keyError == nil && latest.Name != "" && !latest.isFoundByID {
 			derivedIDs = append(derivedIDs, prepareCertificate(key, latest.Name).User)
 		}
 		if valid := n.selectValid(users, now); len(valid) > 0 && latest.Name != "" {

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"fmt"
 	"os"
 	"testing"
 	"time"
@@ -18,6 +19,11 @@ func TestRemovedIssuerReturnsOnlyIfRestored(t *testing.T) {
 	requireSuccess(t, network.addOwnIssuer("sign-up"))
 	invitation := network.inviteUser("alice", InviteOptions{})
 	requireSuccess(t, network.RemoveIssuer("sign-up"))
+	// Release eb34efd omits the policy fields that it does not know.
+	requireSuccess(t, network.updatePolicy(func(policy *identity.Policy) error {
+		*policy = identity.Policy{Serial: policy.Serial, History: policy.History}
+		return nil
+	}))
 	for _, name := range []string{"sign-up", "other"} {
 		expectError(t, network.addOwnIssuer(name), "this key was removed")
 	}
@@ -61,4 +67,13 @@ func TestIssuerWithoutThePolicyKeyCanPullAfterItPulledTheLoserOfARace(t *testing
 	identitytest.RequireValue(winner.RevokeUsers([][]User{{{ID: 7}}}))
 	identitytest.RequireValue(issuer.Import(loser.signed))
 	issuer.importDiverged(t, winner)
+}
+
+func TestRevocationOfAnEarlierIDKeepsTheInvitationOfANewKey(t *testing.T) {
+	network := createNetwork(t)
+	network.inviteUser("alice", InviteOptions{})
+	requireSuccess(t, network.addOwnIssuer("sign-up"))
+	current := network.inviteUser("alice", InviteOptions{Reissues: true})
+	requireSuccess(t, network.revokeNames(fmt.Sprint(identitytest.RequireValue(network.ListUsers())[0].ID)))
+	network.expectResults(t, time.Now(), nil, current)
 }

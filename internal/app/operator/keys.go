@@ -260,10 +260,10 @@ func (n *Network) addIssuer(name, publicKey string, acceptsRemovedKey bool) erro
 			}
 		}
 		isKey := func(removed ed25519.PublicKey) bool { return key.Equal(removed) }
-		if !acceptsRemovedKey && slices.ContainsFunc(manifest.Policy.RemovedIssuers, isKey) {
+		if !acceptsRemovedKey && slices.ContainsFunc(manifest.RemovedIssuers, isKey) {
 			return fmt.Errorf("this key was removed: for a new one, move %s away and repeat `lirra network issuer-key`; to make all of its invitations valid again, add --restore", issuerKeyFileName)
 		}
-		manifest.Policy.RemovedIssuers = slices.DeleteFunc(manifest.Policy.RemovedIssuers, isKey)
+		manifest.RemovedIssuers = slices.DeleteFunc(manifest.RemovedIssuers, isKey)
 		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: name, Key: key})
 		return nil
 	})
@@ -274,7 +274,7 @@ func (n *Network) RemoveIssuer(name string) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
 		for _, issuer := range manifest.Issuers {
 			if issuer.Name == name {
-				manifest.Policy.RemovedIssuers = append(manifest.Policy.RemovedIssuers, issuer.Key)
+				manifest.RemovedIssuers = append(manifest.RemovedIssuers, issuer.Key)
 			}
 		}
 		return removeEntry(&manifest.Issuers, "issuer", name, func(issuer identity.Issuer) bool { return issuer.Name == name })

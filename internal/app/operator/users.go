@@ -29,6 +29,8 @@ type User struct {
 	IssueTime  time.Time         `json:"issue_time"`
 	ExpiryTime time.Time         `json:"expiry_time,omitzero"`
 	Issuer     identity.IssuerID `json:"issuer,string,omitzero"`
+	// isFoundByID means that the operator has named this ID, and not the user's others.
+	isFoundByID bool
 }
 
 // Check returns the reason for which manifest refuses the invitation at now, or nil.
@@ -103,6 +105,9 @@ func (n *Network) FindUsers(namesOrIDs []string) ([][]User, error) {
 		found[index] = groups[normalizeName(text)]
 		if id, err := strconv.ParseUint(text, 10, 64); err == nil && found[index] == nil {
 			found[index] = slices.DeleteFunc(slices.Clone(groups[normalizeName(names[wire.UserID(id)])]), func(user User) bool { return user.ID != wire.UserID(id) })
+			for position := range found[index] {
+				found[index][position].isFoundByID = true
+			}
 		}
 		if len(found[index]) == 0 {
 			return nil, fmt.Errorf("no user has the name or ID %q; `lirra network show` lists them, and --id accepts the ID of a user who was invited elsewhere", text)
