@@ -78,6 +78,12 @@ func (c *classification) needsEvidence() bool {
 	return !isDecided || claim.Address.IsValid() && c.unansweredCount > 0 || claim.Reachability == wire.ReachabilityPublic && c.missedProbeCount > 0
 }
 
+// isGatewayLate reports whether a whole train is unanswered although the registration shows that the
+// relay has this family. A queue is the likely cause, and the further trains of all relays would lengthen it.
+func (c *classification) isGatewayLate(link *gatewayLink) bool {
+	return c.isListed && c.gatewayAddress == link.address && c.unansweredCount > probeTrainLength
+}
+
 func (c *classification) isFiltered() bool {
 	return c.listed.Address.IsValid() && c.listed.Reachability != wire.ReachabilityPublic
 }
@@ -192,7 +198,7 @@ func (r *Relay) transmitClassification(now machine.Time, link *gatewayLink, c *c
 	case now >= c.checkTime:
 		c.roundCount, c.pendingRequestCount, c.checkTime = 0, 1, now.Add(r.getCheckInterval(now, link, c))
 		r.startRound(now, link, c)
-	case c.roundCount < maxRoundCount && (isReporting || c.needsEvidence()):
+	case c.roundCount < maxRoundCount && (isReporting || c.needsEvidence() && !c.isGatewayLate(link)):
 		c.pendingRequestCount = 0
 		r.startRound(now, link, c)
 	default:
