@@ -102,12 +102,14 @@ func TestGatewayWritesTheBytesThatItConfirms(t *testing.T) {
 
 func TestLagWithoutDataLeavesEachSessionAMinimumRate(t *testing.T) {
 	const sessionCount = 1000
-	var throttle loopThrottle
-	for range 100 {
-		throttle.update(250*time.Millisecond, time.Second, sessionCount)
-	}
-	if rate := throttle.pacer.GetRate(); rate != sessionCount*minSessionRate {
-		t.Errorf("rate = %d, expected %d", rate, sessionCount*minSessionRate)
+	for lag, sessionRate := range map[time.Duration]wire.Rate{overloadLag: minSessionRate, time.Second: overloadedSessionRate} {
+		var throttle loopThrottle
+		for range 100 {
+			throttle.update(250*time.Millisecond, lag, sessionCount)
+		}
+		if rate := throttle.pacer.GetRate(); rate != sessionCount*sessionRate {
+			t.Errorf("rate = %d at a lag of %v, expected %d", rate, lag, sessionCount*sessionRate)
+		}
 	}
 }
 

@@ -11,8 +11,11 @@ import (
 const (
 	// throttleLag is the input lag that a gateway does not let persist. It is below the senders' timeouts.
 	throttleLag = 150 * time.Millisecond
-	// Below minSessionRate per session, keepalives and heartbeats outnumber the data packets, and a lower rate would only break flows.
+	// Below minSessionRate per session, keepalives and heartbeats outnumber the data packets.
 	minSessionRate = 32 * wire.Kbit
+	// overloadedSessionRate replaces it above overloadLag. The probes that such a lag causes need the loop's
+	// whole capacity, and a queue that keeps growing breaks every flow. Progress rounds are not throttled.
+	overloadedSessionRate = minSessionRate / 8
 	// throttleStep is the least relative decrease with which the throttle starts, and the largest increase in one tick.
 	throttleStep        = 0.2
 	maxThrottleDecrease = 0.3
@@ -45,7 +48,11 @@ func (t *loopThrottle) update(elapsed, lag time.Duration, sessionCount int) {
 		t.lowLagDuration = 0
 	}
 	load, growth := float64(lag)/float64(throttleLag), float64(lag-t.previousLag)/float64(elapsed)
-	minRate := minSessionRate * wire.Rate(max(sessionCount, minLagSampleCount))
+	sessionRate := minSessionRate
+	if lag > overloadLag {
+		sessionRate = overloadedSessionRate
+	}
+	minRate := sessionRate * wire.Rate(max(sessionCount, minLagSampleCount))
 	switch rate := t.pacer.GetRate(); {
 	case rate == 0 && load > 1 && t.previousLag >= lagThreshold && growth > -1.0/8:
 		t.pacer.SetRate(max(t.sentRate.Scale(min(1-throttleStep, (1+throttleStep)/load)), minRate))
