@@ -47,17 +47,9 @@ type layout struct {
 
 func divideRoundingUp(dividend, divisor float64) int { return int(math.Ceil(dividend / divisor)) }
 
-func getPeakFlowCount(s *scenario.Scenario) float64 {
-	if slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Action == scenario.ActionScaleArrivalRate && e.Value > 1 }) {
-		// A surge must reach the relays' capacity before the descriptor limit.
-		return 1.6 * s.Population.ExpectedOpenFlowCount
-	}
-	return s.Population.ExpectedOpenFlowCount
-}
-
 // getGatewayCount returns enough gateways for the cell size, for the regions, and for the open flows after the largest partial failure.
 func getGatewayCount(s *scenario.Scenario) int {
-	flowCount := getPeakFlowCount(s)
+	flowCount := s.Population.ExpectedOpenFlowCount
 	neededForFlows := divideRoundingUp(flowCount, scenario.FlowsPerGateway)
 	count := len(s.PlaceNodes(max(1, neededForFlows, int(math.Round(float64(s.Population.RelayCount)/relaysPerGateway))), flowCount))
 	limit := max(minFaultGatewayCount, 3*count)
@@ -79,7 +71,7 @@ func getGatewayCount(s *scenario.Scenario) int {
 // placeOperatorNodes derives a count that is zero from the scenario. It raises a count that is too small for the regions.
 func placeOperatorNodes(s *scenario.Scenario, gatewayCount, directoryCount int) population.OperatorRegions {
 	return population.OperatorRegions{
-		Gateways:    s.PlaceNodes(cmp.Or(gatewayCount, getGatewayCount(s)), getPeakFlowCount(s)),
+		Gateways:    s.PlaceNodes(cmp.Or(gatewayCount, getGatewayCount(s)), s.Population.ExpectedOpenFlowCount),
 		Directories: s.PlaceNodes(cmp.Or(directoryCount, getDirectoryCount(s)), 0),
 	}
 }
