@@ -81,6 +81,10 @@ func Run(ctx context.Context, config Config) (*checker.Output, error) {
 	if err != nil {
 		return nil, err
 	}
+	return f.runAndCollect(ctx)
+}
+
+func (f *fleet) runAndCollect(ctx context.Context) (*checker.Output, error) {
 	runError := f.runActions(ctx)
 	if runError != nil {
 		f.workers[0].recorder.RecordInvalid(fmt.Sprintf("the run ended at second %.0f: %v", f.group.Worlds[0].Now().Sub(f.startTime).Seconds(), runError))

@@ -1,0 +1,82 @@
+package virtual
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/testing/link"
+)
+
+// bottleneck is one FIFO queue with a fixed cost per datagram. It exists from second 20 on.
+type bottleneck struct {
+	// At peak load, a cell exchanges about 93 datagrams per user and second, and its gateway about 42.
+	datagramsPerUserSecond int
+	queueLimit             time.Duration
+	isGatewayOnly          bool
+}
+
+func isGatewayAddress(address netip.AddrPort) bool {
+	octets := link.GetIPv4Address(address.Addr()).As4()
+	return octets[0] == operatorOctet && octets[1] == gatewayNetwork
+}
+
+// installFilters needs a ThreadCount of 1, because all worlds share the queue.
+func (b bottleneck) installFilters(f *fleet) {
+	var idleAt machine.Time
+	cost := time.Second / time.Duration(b.datagramsPerUserSecond*f.Scenario.Population.UserCount)
+	for _, world := range f.group.Worlds {
+		world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+			if b.isGatewayOnly && !isGatewayAddress(source) && !isGatewayAddress(destination) {
+				return true
+			}
+			if now := world.Now(); idleAt.Sub(now) <= b.queueLimit {
+				idleAt, datagram = max(idleAt, now).Add(cost), slices.Clone(datagram)
+				world.Schedule(idleAt.Sub(now), func(machine.Time) { world.Inject(source, destination, datagram) })
+			}
+			return false
+		}
+	}
+}
+
+func (b bottleneck) expectNoReset(t *testing.T) {
+	config := loadConfig(t, "peak")
+	s := config.Scenario
+	if err := s.ApplyScale(0.07); err != nil {
+		t.Fatal(err)
+	}
+	s.Seed, s.Run.DrainEndS = 8, 40
+	f, err := startFleet(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.addAction(20, func() { b.installFilters(f) })
+	output, err := f.runAndCollect(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	if count, found := output.Diagnostics["sender.transport.broken_flows"]; count > 0 || !found {
+		t.Errorf("%v accepted flows were reset, expected none", count)
+	}
+}
+
+func TestSuddenBottleneckAtTheGatewayResetsNoFlow(t *testing.T) {
+	t.Parallel()
+	bottleneck{datagramsPerUserSecond: 16, queueLimit: time.Minute, isGatewayOnly: true}.expectNoReset(t)
+}
+
+func TestSevereBottleneckResetsNoFlow(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each case simulates 330 hosts for 40 s")
+	}
+	t.Parallel()
+	for name, queueLimit := range map[string]time.Duration{"deep-queue": time.Minute, "shallow-queue": 30 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			knownbug.AllowFailure(t, "known-11", "accepted flows were reset", bottleneck{datagramsPerUserSecond: 28, queueLimit: queueLimit}.expectNoReset)
+		})
+	}
+}
