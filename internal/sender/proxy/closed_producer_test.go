@@ -2,11 +2,13 @@ package proxy
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net"
 	"path/filepath"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"lirra.example/lirra/internal/sender/client/clienttest"
@@ -47,4 +49,27 @@ func TestInputOfAClosedApplicationOutlivesItsOutput(t *testing.T) {
 		}
 		<-ended
 	}
+}
+
+// endedFlow has the origin's bytes and EOF, and accepts no input.
+type endedFlow struct {
+	streamFlow
+	response io.Reader
+}
+
+func (f endedFlow) Read(buffer []byte) (int, error)     { return f.response.Read(buffer) }
+func (endedFlow) Write([]byte) (int, error)             { return 0, net.ErrClosed }
+func (endedFlow) Abort()                                {}
+func (endedFlow) HasOriginEOF() bool                    { return true }
+func (endedFlow) WaitForDelivery(context.Context) error { return net.ErrClosed }
+
+func TestClosedApplicationDoesNotWaitForAnEndedFlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		_ = reader.Close()
+		flow, input := endedFlow{response: bytes.NewReader([]byte{1})}, closedInput{bytes.NewReader([]byte{1})}
+		if err := copyStreams(t.Context(), flow, input, output, func() {}); !errors.Is(err, net.ErrClosed) {
+			t.Errorf("the result is %v, expected the flow's error", err)
+		}
+	})
 }

@@ -18,8 +18,8 @@ const connectReply = "HTTP/1.1 200 Connection established\r\n\r\n"
 // absoluteURLPattern captures the "s" of a secure scheme, the host, the port, and the rest of the URL.
 var absoluteURLPattern = regexp.MustCompile(`(?i)^(?:http|ws)(s?)://(?:[^/?#]*@)?(\[[^\]/]+\]|[^:/?#]+)(?::([^/?#]*))?([/?#].*)?$`)
 
-// requestStartPattern matches the start of every request that the proxy would forward.
-var requestStartPattern = regexp.MustCompile(`(?i)^\s*(?:CONNECT\s|\S+\s+(?:http|ws)s?://)`)
+// requestStartPattern matches the line of every request that the proxy would forward, and the start of one with a usual method.
+var requestStartPattern = regexp.MustCompile(`^\s*(?:(?i:(?:CONNECT[ \t]|\S+[ \t]+(?:http|ws)s?://).*[ \t]HTTP/\d)|[A-Z]+ (?:http|ws)s?://\S*$)`)
 
 // bareIPv6Pattern matches an IPv6 address and port without brackets, as the http.client of Python 3.11.7 sends them.
 var bareIPv6Pattern = regexp.MustCompile(`^([[:xdigit:]]*:[[:xdigit:]]*:[[:xdigit:]:.]*)(:\d+)$`)

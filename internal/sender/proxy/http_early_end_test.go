@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -23,11 +24,13 @@ const emptyResponse = "HTTP/1.1 204 OK\r\n\r\n"
 // Go's net/http omits its body if that response announces a close.
 func TestEarlySuccessIsUnchangedAndItsBodyFollows(t *testing.T) {
 	server, _ := startProxy(t, Config{})
-	application, origin := startExchange(t, server, expectRequest)
-	writeText(origin, emptyResponse)
-	checkBytes(t, application, emptyResponse)
-	writeText(application, "a body")
-	checkBytes(t, origin, "a body")
+	for _, body := range []string{"a body", "# https://h/\n", "Connect the cable", "GET http://h/\n"} {
+		application, origin := startExchange(t, server, expectRequest)
+		writeText(origin, emptyResponse)
+		checkBytes(t, application, emptyResponse)
+		writeText(application, body)
+		checkBytes(t, origin, body)
+	}
 }
 
 // startHTTPSExchange returns once the origin has read a request with fields.
@@ -59,9 +62,14 @@ func checkOnlyFIN(t *testing.T, conn net.Conn) {
 func TestHalfCloseBeforeAnHTTPSResponseLeavesTheOriginNothingToRead(t *testing.T) {
 	application, origin, secured := startHTTPSExchange(t, "")
 	clienttest.RequireValue(0, application.CloseWrite())
-	checkOnlyFIN(t, origin)
+	clienttest.RequireValue(0, origin.SetReadDeadline(time.Now().Add(300*time.Millisecond)))
+	if _, err := origin.Read(make([]byte, 1)); !os.IsTimeout(err) {
+		t.Errorf("the read before the response returned %v, expected a timeout", err)
+	}
+	clienttest.RequireValue(0, origin.SetReadDeadline(time.Now().Add(clienttest.Timeout)))
 	writeText(secured, emptyResponse)
 	checkBytes(t, application, emptyResponse)
+	checkOnlyFIN(t, origin)
 }
 
 func TestLastHTTPSExchangeEndsAsAtTheOrigin(t *testing.T) {
@@ -106,4 +114,29 @@ func TestResetAfterACompleteResponseWaitsForItsSlowReader(t *testing.T) {
 		checkBytes(t, application, string(chunk))
 	}
 	checkResetWithoutBytes(t, application)
+}
+
+func TestUnforwardedRequestFailsAWriterThatDoesNotRead(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	application, origin := startExchange(t, server, closeRequest)
+	clienttest.RequireValue(0, application.SetReadBuffer(4096))
+	writeText(origin, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 100000\r\n\r\n"+strings.Repeat("x", 100_000))
+	checkOnlyFIN(t, origin)
+	clienttest.RequireValue(0, origin.Close())
+	writeText(application, "PUT http://"+clienttest.OriginName+"/ HTTP/1.1\r\nContent-Length: 1000000000\r\n\r\n")
+	failures := make(chan error, 1)
+	if writeUntilFailure(application, failures); os.IsTimeout(<-failures) {
+		t.Error("the write is blocked, expected a reset")
+	}
+}
+
+func TestSplitRequestAfterAnEarlySuccessReachesNoOrigin(t *testing.T) {
+	server, _ := startProxy(t, Config{})
+	application, origin := startExchange(t, server, expectRequest)
+	writeText(origin, emptyResponse)
+	checkBytes(t, application, emptyResponse)
+	writeText(application, "GET ")
+	checkBytes(t, origin, "GET ")
+	writeText(application, "http://other.test/"+requestEnding)
+	checkResetWithoutBytes(t, origin)
 }

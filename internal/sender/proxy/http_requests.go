@@ -140,9 +140,14 @@ func (h *httpSession) forwardRequest(request proxyRequest, unsentHead []byte) er
 			return errNotForwarded
 		}
 	}
-	if err := httpframe.CopyBody(h.upstream, h.conn.reader, request.BodyLength); err != nil {
+	body := io.Writer(h.upstream)
+	if exchange.bodyState.Load() == bodyOptional {
+		body = &optionalBodyWriter{output: body}
+	}
+	if err := httpframe.CopyBody(body, h.conn.reader, request.BodyLength); err != nil {
 		return err
 	}
+	exchange.isRequestComplete = true
 	h.upstream.completeMessage(exchange)
 	if exchange.offersUpgrade {
 		return h.forwardUpgradedBytes(exchange)
@@ -157,6 +162,22 @@ func (h *httpSession) isBodyDeclined(exchange *exchange) bool {
 		return false
 	}
 	return h.upstream.waitForStatus(exchange)/100 != 2 || requestStartPattern.Match(getBufferedBytes(h.conn.reader))
+}
+
+// optionalBodyWriter stops a request that arrives in several parts instead of the body, before its fields reach this origin.
+type optionalBodyWriter struct {
+	output io.Writer
+	start  []byte
+}
+
+func (w *optionalBodyWriter) Write(data []byte) (int, error) {
+	const maxStartSize = 1 << 10
+	if len(w.start) < maxStartSize {
+		if w.start = append(w.start, data...); requestStartPattern.Match(w.start) {
+			return 0, errNotForwarded
+		}
+	}
+	return w.output.Write(data)
 }
 
 // forwardUpgradedBytes returns nil if the origin declines the upgrade.
@@ -184,15 +205,16 @@ func (h *httpSession) finish(cause error) {
 		return
 	}
 	defer u.stopWatching()
+	discardRequests := func() {
+		if !discardInput(h.conn) {
+			u.propagateFailure()
+		}
+	}
 	switch {
 	case errors.Is(cause, io.EOF), errors.Is(cause, errIdle):
 		u.finish(errors.Is(cause, errIdle), h.undelivered)
 	case errors.Is(cause, errOriginWrite) && u.flow.HasOriginEOF():
-		h.server.handlers.Go(func() {
-			if !discardInput(h.conn) {
-				u.propagateFailure()
-			}
-		})
+		h.server.handlers.Go(discardRequests)
 		u.endRequests()
 		u.waitForEvent(u.stopped)
 		u.resetAfterResponses()
@@ -200,6 +222,8 @@ func (h *httpSession) finish(cause error) {
 		u.waitForResponse(failureFlushTimeout) // The application may be blocked in its write, and not read.
 		u.propagateFailure()
 	case errors.Is(cause, errNotForwarded):
+		_ = h.conn.SetReadDeadline(time.Time{})
+		h.server.handlers.Go(discardRequests)
 		u.resetAfterResponses()
 	default:
 		u.abort()

@@ -30,7 +30,8 @@ var (
 
 func (u *upstream) runCopier() {
 	defer close(u.stopped)
-	switch u.copyError = u.copyResponses(bufio.NewReaderSize(u.stream, httpBufferSize)); {
+	u.copyError = u.copyResponses(bufio.NewReaderSize(u.stream, httpBufferSize))
+	switch close(u.copied); {
 	case errors.Is(u.copyError, os.ErrDeadlineExceeded), errors.Is(u.copyError, net.ErrClosed):
 	case errors.Is(u.copyError, io.EOF):
 		// An application that has half-closed would take EOF as proof of delivery, so finish sends it.

@@ -43,6 +43,8 @@ type exchange struct {
 	method                string
 	isLast, offersUpgrade bool
 	bodyState             atomic.Int32
+	// isRequestComplete belongs to the goroutine that forwards the requests.
+	isRequestComplete bool
 	// completeMessageCount is 2 once both the request and the response have ended.
 	completeMessageCount atomic.Int32
 	// status is the final status, and is valid once answered is closed.
@@ -64,9 +66,10 @@ type upstream struct {
 	pending chan *exchange
 	// latest belongs to the goroutine that forwards the requests.
 	latest *exchange
-	// startCopying starts both goroutines once. copyError and hasLastResponse are valid once stopped is closed.
+	// startCopying starts both goroutines once. copyError and hasLastResponse are valid once copied is closed.
+	// stopped is closed once the end of the responses has been passed on, which can wait for the application to read.
 	startCopying    func()
-	stopped         chan struct{}
+	copied, stopped chan struct{}
 	copyError       error
 	hasLastResponse bool
 	discardedBytes  int
@@ -104,7 +107,7 @@ func (s *Server) connectUpstream(application *applicationConn, request *proxyReq
 		request.BodyLength -= bodySize
 	}
 	flow := s.opener.StartConn(request.origin.target, earlyData)
-	u = &upstream{origin: request.origin, server: s, application: application, flow: flow, stream: flow, pending: make(chan *exchange, maxPipelineDepth), stopped: make(chan struct{})}
+	u = &upstream{origin: request.origin, server: s, application: application, flow: flow, stream: flow, pending: make(chan *exchange, maxPipelineDepth), copied: make(chan struct{}), stopped: make(chan struct{})}
 	if request.origin.usesTLS {
 		err = u.startTLS(s.lifetime, s.config.RootCertificates)
 	} else {
@@ -314,7 +317,7 @@ func (u *upstream) stopCopying() bool {
 		return false
 	}
 	_ = u.flow.SetReadDeadline(time.Now())
-	<-u.stopped
+	<-u.copied
 	return errors.Is(u.copyError, os.ErrDeadlineExceeded) && !u.hasLastResponse
 }
 
@@ -323,6 +326,8 @@ func (u *upstream) stopCopying() bool {
 func (u *upstream) finish(isIdle bool, earlier []*upstream) {
 	if isIdle {
 		_ = u.flow.SetReadDeadline(time.Now())
+	} else if u.origin.usesTLS && u.latest.isRequestComplete && !u.latest.offersUpgrade {
+		u.waitForEvent(u.latest.completed) // OpenSSL writes nothing after a FIN without a closing alert.
 	}
 	u.sendEOF()
 	if u.waitForEvent(u.stopped) && (isIdle || u.waitForDelivery(append(earlier, u))) {

@@ -126,15 +126,15 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 	abort := sync.OnceFunc(conn.Abort)
 	defer abort()
 	context.AfterFunc(ctx, abort)
-	inputEnded, inputErrors, eofSent := make(chan struct{}), make(chan error, 1), make(chan struct{})
+	inputEnded, inputErrors, inputCopied := make(chan struct{}), make(chan error, 1), make(chan struct{})
 	go func() {
 		_, err := io.CopyBuffer(conn, inputReader{input, fail}, make([]byte, streamBufferSize))
 		// The signal that ends ctx may also have ended the input's producer, whose EOF then means nothing.
 		if err = cmp.Or(err, ctx.Err()); err == nil {
 			close(inputEnded)
 			_ = conn.CloseWrite()
-			close(eofSent)
 		}
+		close(inputCopied)
 		switch inputErrors <- err; {
 		case err == nil:
 		case conn.HasOriginEOF() && discardInput(input):
@@ -153,7 +153,7 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 		}
 		go func() {
 			select {
-			case <-eofSent:
+			case <-inputCopied:
 				fail(cmp.Or(conn.WaitForDelivery(ctx), err))
 			case <-ctx.Done():
 			}

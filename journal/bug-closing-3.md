@@ -1,0 +1,6 @@
+# closing-3: a client that wrote its next request before reading was never reset
+
+- **Found by** the tester of the fixes to the connectors. [connector-4's fix](bug-connector-4.md) had caused it after an origin's reset. After an origin's close it was older.
+- **Cause.** The proxy waited for the client to read the responses, and meanwhile read nothing.
+- **Fix.** A request that no origin can get is discarded, up to 64 KiB or 7 s, as input to a closed origin already was. Then the reset no longer waits.
+- **Test.** `TestUnforwardedRequestFailsAWriterThatDoesNotRead`.
