@@ -1,6 +1,7 @@
-# connector-1: `lirra connect` on a TCP socket turned a reset into EOF
+# connector-1, closing-6: `lirra connect` on a socket turned a reset into EOF
 
 - **Found by** the tester of the connectors. After the application reset an unfinished upload, the origin read EOF in 8 of 8 runs.
 - **Cause.** The kernel reports a reset once. A write to standard output took it, and standard input, the same socket, then read zero bytes.
-- **Fix.** The input's EOF becomes that write's error, unless the reset followed a FIN.
-- **Test.** `TestConnectInputReportsAResetThatAWriteConsumed`.
+- **Fix.** The input's EOF becomes that write's error, unless the reset followed a FIN. The first fix covered only TCP, and the tester of the fixes found the same on a Unix socket (closing-6).
+- **Test.** `TestConnectInputReportsAResetThatAWriteConsumed`, `TestConnectInputReportsTheConsumedResetOfAUnixSocket`.
+- **Open.** On a Unix socket, the kernel drops the error of a partial write, so 1 of 10 such closes still gave EOF, after all written bytes (`TestConnectInputReportsAUnixResetDuringAPartialWrite`).

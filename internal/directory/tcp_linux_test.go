@@ -50,8 +50,8 @@ func TestConnectionThatWaitedInTheBacklogIsRefused(t *testing.T) {
 		t.Errorf("the delayed handshake returned %v, expected a refusal", err)
 	}
 	startTime := time.Now()
-	if err := dial(); err != nil && time.Since(startTime) < maxQueueDelay {
-		t.Errorf("a handshake that waited less than %v failed: %v", maxQueueDelay, err)
+	if err := dial(); err != nil && (!discovery.IsHandshakeRefusal(err) || time.Since(startTime) < maxQueueDelay) {
+		t.Errorf("the handshake without a delay failed: %v", err)
 	}
 }
 

@@ -7,8 +7,10 @@ import (
 	"os"
 	"syscall"
 	"testing"
+	"time"
 
 	"lirra.example/lirra/internal/sender/client/clienttest"
+	"lirra.example/lirra/internal/testing/knownbug"
 )
 
 func TestConnectInputReportsAResetThatAWriteConsumed(t *testing.T) {
@@ -41,9 +43,41 @@ func TestConnectInputSeesACloseBehindUnreadBytes(t *testing.T) {
 	defer reader.Close()
 	clienttest.RequireValue(writer.WriteString("unread"))
 	for _, expected := range []bool{false, true} {
-		if hasClosed := (connectInput{file: reader}).HasProducerClosed(); hasClosed != expected {
-			t.Errorf("HasProducerClosed returned %t, expected %t", hasClosed, expected)
-		}
+		// Another test's child process holds the pipe between its fork and exec.
+		clienttest.WaitUntil(t, func() bool { return connectInput{file: reader}.HasProducerClosed() == expected })
 		_ = writer.Close()
 	}
+}
+
+func openUnixInput(t *testing.T) (input connectInput, peer *os.File) {
+	sockets := clienttest.RequireValue(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0))
+	file, peer := os.NewFile(uintptr(sockets[0]), "own"), os.NewFile(uintptr(sockets[1]), "peer")
+	t.Cleanup(func() { _, _ = file.Close(), peer.Close() })
+	return connectInput{file, newConnectOutput(file, os.Stderr)}, peer
+}
+
+func checkInputReset(t *testing.T, input connectInput) {
+	if _, err := input.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the read returned %v, expected a reset", err)
+	}
+}
+
+func TestConnectInputReportsTheConsumedResetOfAUnixSocket(t *testing.T) {
+	input, peer := openUnixInput(t)
+	clienttest.RequireValue(0, syscall.Shutdown(int(peer.Fd()), syscall.SHUT_RDWR))
+	input.output.writeError = syscall.ECONNRESET // Only a write that is blocked before its first byte gets it.
+	checkInputReset(t, input)
+}
+
+func TestConnectInputReportsAUnixResetDuringAPartialWrite(t *testing.T) {
+	knownbug.AllowFailure(t, "closing-6", "returned EOF", func(t *testing.T) {
+		input, peer := openUnixInput(t)
+		go func() {
+			_, _ = peer.Read(make([]byte, 1))
+			time.Sleep(100 * time.Millisecond)
+			_ = peer.Close()
+		}()
+		_, _ = input.output.Write(make([]byte, 4<<20))
+		checkInputReset(t, input)
+	})
 }

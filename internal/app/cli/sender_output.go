@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"syscall"
 	"time"
 
 	"lirra.example/lirra/internal/netio"
@@ -16,8 +17,7 @@ import (
 // the reader EOF also if standard input or errorOutput refers to the same object.
 type connectOutput struct {
 	*os.File
-	errorOutput  *os.File
-	wasConnected bool
+	errorOutput *os.File
 	// writeMutex is held from a write until writeError has its first error.
 	writeMutex sync.Mutex
 	writeError error
@@ -26,19 +26,18 @@ type connectOutput struct {
 // newConnectOutput makes every end of a TCP socket other than Close a reset.
 func newConnectOutput(output, errorOutput *os.File) *connectOutput {
 	o := &connectOutput{File: output, errorOutput: errorOutput}
-	o.wasConnected = o.isConnected()
-	o.controlDescriptor(func(fd uintptr) { netio.SetResetOnClose(fd, true) })
+	controlDescriptor(o.File, func(fd uintptr) { netio.SetResetOnClose(fd, true) })
 	return o
 }
 
-func (o *connectOutput) controlDescriptor(control func(fd uintptr)) {
-	if rawConn, err := o.SyscallConn(); err == nil {
+func controlDescriptor(file *os.File, control func(fd uintptr)) {
+	if rawConn, err := file.SyscallConn(); err == nil {
 		_ = rawConn.Control(control)
 	}
 }
 
 func (o *connectOutput) isConnected() (isConnected bool) {
-	o.controlDescriptor(func(fd uintptr) { isConnected = hasIPPeer(fd) })
+	controlDescriptor(o.File, func(fd uintptr) { isConnected = hasIPPeer(fd) })
 	return isConnected
 }
 
@@ -50,14 +49,14 @@ func (o *connectOutput) Write(data []byte) (int, error) {
 	return count, err
 }
 
-// getConsumedError returns the error with which a write has reported the end of a TCP connection that had no FIN.
+// getConsumedError returns the error with which a write has reported a connection's end other than a normal close.
 func (o *connectOutput) getConsumedError() error {
-	if !o.wasConnected || o.isConnected() {
+	if !hasPeerClosed(o.File) {
 		return nil // A write may be blocked.
 	}
 	o.writeMutex.Lock()
 	defer o.writeMutex.Unlock()
-	if netio.IsResetAfterFIN(o.writeError) {
+	if errors.Is(o.writeError, syscall.EPIPE) {
 		return nil
 	}
 	return o.writeError
@@ -78,11 +77,11 @@ func (i connectInput) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// HasProducerClosed reports whether the other end of a pipe or socket has gone.
-func (i connectInput) HasProducerClosed() (hasClosed bool) {
-	if rawConn, err := i.file.SyscallConn(); err == nil {
-		_ = rawConn.Control(func(fd uintptr) { hasClosed = hasHangup(fd) })
-	}
+func (i connectInput) HasProducerClosed() bool { return hasPeerClosed(i.file) }
+
+// hasPeerClosed reports whether the other end of a pipe or socket has gone.
+func hasPeerClosed(file *os.File) (hasClosed bool) {
+	controlDescriptor(file, func(fd uintptr) { hasClosed = hasHangup(fd) })
 	return hasClosed
 }
 
@@ -97,7 +96,7 @@ func (o *connectOutput) WaitUntilAcknowledged() {
 }
 
 func (o *connectOutput) Close() error {
-	o.controlDescriptor(func(fd uintptr) {
+	controlDescriptor(o.File, func(fd uintptr) {
 		netio.SetResetOnClose(fd, false)
 		shutDownWriting(fd)
 	})
