@@ -10,6 +10,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -41,8 +42,19 @@ func TestAbortedHTTPClientEndsItsFlow(t *testing.T) {
 // startUnreadUpload half-closes after a body that the proxy has taken, and that exceeds the origin's receive buffer.
 func startUnreadUpload(t *testing.T, server *Server) (application, origin *net.TCPConn, body string) {
 	body = string(clienttest.GenerateBytes(160_000))
-	application, origin = startExchange(t, server, fmt.Sprintf("PUT URL/ HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", len(body)))
-	_ = origin.SetReadBuffer(60_000)
+	// With a buffer that is limited after the handshake, Linux may drop a segment within its window, and then ignore the peer's window updates.
+	config := net.ListenConfig{Control: func(_, _ string, socket syscall.RawConn) error {
+		return socket.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, 60_000) })
+	}}
+	listener := clienttest.RequireValue(config.Listen(t.Context(), "tcp4", clienttest.LoopbackAddress.String())).(*net.TCPListener)
+	defer listener.Close()
+	_ = listener.SetDeadline(time.Now().Add(clienttest.Timeout))
+	ending := fmt.Sprintf("/ HTTP/1.1\r\nHost: h\r\nContent-Length: %d\r\n\r\n", len(body))
+	application = sendRequest(t, server, "PUT http://"+listener.Addr().String()+ending)
+	origin = clienttest.RequireValue(listener.AcceptTCP())
+	t.Cleanup(func() { _ = origin.Close() })
+	_ = origin.SetDeadline(time.Now().Add(clienttest.Timeout))
+	checkBytes(t, origin, "PUT "+ending)
 	writeText(application, body)
 	_ = application.CloseWrite()
 	clienttest.WaitUntil(t, func() bool { return !netio.HasUnacknowledgedBytes(application) })
