@@ -20,6 +20,7 @@ import (
 	"lirra.example/lirra"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/sender/client/clienttest"
+	"lirra.example/lirra/internal/testing/pause"
 )
 
 func startDialer(t *testing.T, config lirra.Config) *lirra.Dialer {
@@ -235,9 +236,10 @@ func TestDialerSupportsFamiliesAndUDP(t *testing.T) {
 	}
 	origin := clienttest.RequireValue(net.ListenUDP("udp4", net.UDPAddrFromAddrPort(clienttest.LoopbackAddress)))
 	defer origin.Close()
-	clienttest.WaitUntil(t, func() bool {
+	pause.RequireSuccess(t, pause.DatagramExpiry, func() error {
 		clienttest.RequireValue(clienttest.RequireValue(dialer.Dial("udp", origin.LocalAddr().String())).Write([]byte("data")))
-		return clienttest.ReceiveDatagram(t, origin, "data").IsValid()
+		_, err := clienttest.ReceiveDatagram(t, origin, "data")
+		return err
 	})
 }
 

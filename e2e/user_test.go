@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"lirra.example/lirra/internal/testing/pause"
 )
 
 const (
@@ -52,7 +54,7 @@ func TestUDPAssociate(t *testing.T) {
 	d.origin.startUDPEcho(echoAddress)
 	d.startSender(user, "")
 
-	waitUntil(t, func() error {
+	pause.RequireSuccess(t, pause.DatagramExpiry, func() error {
 		_, reply := user.sendSOCKSRequest(socksUDPAssociate, netip.MustParseAddrPort("0.0.0.0:0"))
 		if reply[1] != socksSucceeded {
 			t.Fatalf("reply code %d, expected success", reply[1])
@@ -62,9 +64,8 @@ func TestUDPAssociate(t *testing.T) {
 }
 
 // checkUDPEcho sends datagrams to address, and expects each back.
-// A pause of the host makes datagrams expire, so it repeats with a new socket until none is lost.
 func (h *host) checkUDPEcho(address string) {
-	waitUntil(h.t, func() error { return h.tryUDPEcho(address, nil) })
+	pause.RequireSuccess(h.t, pause.DatagramExpiry, func() error { return h.tryUDPEcho(address, nil) })
 }
 
 // tryUDPEcho sends datagrams that start with header once each, and returns an error if one is lost.

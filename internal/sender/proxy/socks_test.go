@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lirra.example/lirra/internal/sender/client/clienttest"
+	"lirra.example/lirra/internal/testing/pause"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -83,14 +84,13 @@ func TestSOCKSPassword(t *testing.T) {
 	}
 }
 
-// A pause of the host makes datagrams expire, so the test repeats with a new sender until none is lost.
 func TestUDPAssociate(t *testing.T) {
 	t.Parallel()
-	clienttest.WaitUntil(t, func() bool { return checkUDPAssociation(t) })
+	pause.RequireSuccess(t, pause.DatagramExpiry, func() error { return checkUDPAssociation(t) })
 }
 
-// checkUDPAssociation sends each datagram once, and returns false if one is lost.
-func checkUDPAssociation(t *testing.T) bool {
+// checkUDPAssociation sends each datagram once, and returns an error if one is lost.
+func checkUDPAssociation(t *testing.T) error {
 	user := clienttest.StartClient(t)
 	server := clienttest.RequireValue(Listen(clienttest.LoopbackAddress, user.Opener, Config{}))
 	defer server.Close()
@@ -109,13 +109,13 @@ func checkUDPAssociation(t *testing.T) bool {
 	for _, size := range []int{0, 100, 8000} {
 		payload := string(clienttest.GenerateBytes(size))
 		clienttest.RequireValue(application.WriteToUDPAddrPort([]byte(header+payload), relayAddress))
-		gatewayAddress := clienttest.ReceiveDatagram(t, origin, payload)
-		if !gatewayAddress.IsValid() {
-			return false
+		gatewayAddress, err := clienttest.ReceiveDatagram(t, origin, payload)
+		if err != nil {
+			return err
 		}
 		clienttest.RequireValue(origin.WriteToUDPAddrPort([]byte(payload), gatewayAddress))
-		if !clienttest.ReceiveDatagram(t, application, header+payload).IsValid() {
-			return false
+		if _, err := clienttest.ReceiveDatagram(t, application, header+payload); err != nil {
+			return err
 		}
 		clienttest.RequireValue(otherSender.WriteToUDPAddrPort([]byte(header+"other port"), relayAddress))
 		clienttest.RequireValue(application.WriteToUDPAddrPort([]byte("\x00\x00\x01"+header[3:]+"fragment"), relayAddress))
@@ -123,7 +123,7 @@ func checkUDPAssociation(t *testing.T) bool {
 	clienttest.WaitUntil(t, func() bool { return server.GetCounters().DroppedDatagrams == 6 })
 	_ = control.Close()
 	clienttest.WaitUntil(t, func() bool { return user.GetStatus().Counters.Transport.FinishedFlows == 1 })
-	return true
+	return nil
 }
 
 func FuzzNegotiateSOCKS(f *testing.F) {

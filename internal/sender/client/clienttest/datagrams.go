@@ -1,23 +1,24 @@
 package clienttest
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"testing"
 	"time"
 )
 
-// ReceiveDatagram requires that the next datagram of conn is expected, and returns its source.
-// It returns the zero value if none arrives, because a pause of the host makes datagrams expire.
-func ReceiveDatagram(t testing.TB, conn *net.UDPConn, expected string) netip.AddrPort {
+// ReceiveDatagram requires that the next datagram of conn is expected, and returns its source, or an error if none arrives.
+func ReceiveDatagram(t testing.TB, conn *net.UDPConn, expected string) (netip.AddrPort, error) {
 	t.Helper()
 	buffer := make([]byte, 1<<16)
-	_ = conn.SetReadDeadline(time.Now().Add(3 * time.Second))
+	_ = conn.SetReadDeadline(time.Now().Add(5 * time.Second))
 	size, source, err := conn.ReadFromUDPAddrPort(buffer)
 	if err != nil {
-		t.Logf("a datagram of %d bytes is lost: %v", len(expected), err)
-	} else if string(buffer[:size]) != expected {
+		return source, fmt.Errorf("a datagram of %d bytes is lost: %w", len(expected), err)
+	}
+	if string(buffer[:size]) != expected {
 		t.Fatalf("received %d bytes from %v that differ from the expected %d", size, source, len(expected))
 	}
-	return source
+	return source, nil
 }
