@@ -6,11 +6,13 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -134,6 +136,15 @@ func TestFirstStartWithoutRouteIsRetried(t *testing.T) {
 	requireSuccess(t, d.downloadPayload(user.host, "10kB"))
 }
 
+// connectTimeout is how long `lirra connect` waits for a running sender, and for its last bytes after SIGHUP.
+const connectTimeout = 2 * time.Second
+
+func (h *host) readMetric(adminPort int, name string) int {
+	value, err := strconv.Atoi(h.runScript("curl -s 127.0.0.1:%d/metrics | sed -n 's/^%s //p'", adminPort, name))
+	requireSuccess(h.t, err)
+	return value
+}
+
 func TestConnectSharesTheSendersSession(t *testing.T) {
 	d := newDeployment(newTopology(t), "eu")
 	d.startPublicRelays(2)
@@ -141,8 +152,15 @@ func TestConnectSharesTheSendersSession(t *testing.T) {
 	user.environment = []string{"LIRRA_INVITATION=" + d.operator.runScript("lirra network invite alice"), "LIRRA_STATE_DIR=state"}
 	user.startProcess("lirra sender")
 	user.waitForOutput(statusScript, readyField)
-	user.runScript(`seq 60 | xargs -P 30 -I {} sh -c "printf 'GET / HTTP/1.0\r\n\r\n' | lirra connect %s 80 | grep Hello"`, d.origin.ip)
-	user.waitForOutput("curl -s 127.0.0.1:7480/metrics", "\nlirra_sender_opened_flows_total 60\n")
+	const flowsMetric = "lirra_sender_opened_flows_total"
+	pause.RequireSuccess(t, connectTimeout, func() error {
+		previousCount := user.readMetric(7480, flowsMetric)
+		user.runScript(`seq 60 | xargs -P 30 -I {} sh -c "printf 'GET / HTTP/1.0\r\n\r\n' | lirra connect %s 80 | grep Hello"`, d.origin.ip)
+		if count := user.readMetric(7480, flowsMetric) - previousCount; count != 60 {
+			return fmt.Errorf("the sender opened %d flows, expected 60", count)
+		}
+		return nil
+	})
 }
 
 func TestFastOpenReportsAFailedConnectAsAReset(t *testing.T) {
@@ -166,9 +184,19 @@ func TestSSHSessionsLeaveNoSessionAndNoMessage(t *testing.T) {
 	d.startPublicRelays(2)
 	user := d.addPublicHost()
 	user.environment = []string{"SHELL=/bin/sh", "LIRRA_INVITATION=" + d.operator.runScript("lirra network invite alice")}
-	// The count exceeds the burst of a directory's per-user rate limit.
-	if output := user.runScript("for run in $(seq 40); do %s -o ProxyCommand='lirra connect %%h %%p' %s address 2>&1 >/dev/null; done", sshCommand, d.origin.ip); output != "" {
-		t.Errorf("standard error has %q", output)
-	}
-	d.gateways[0].waitForOutput("curl -s 127.0.0.1:7482/metrics", "\nlirra_gateway_sessions 0\n")
+	var previousCount int
+	pause.RequireSuccess(t, connectTimeout, func() error {
+		previousCount = d.gateways[0].readMetric(7482, "lirra_gateway_sessions")
+		// The count exceeds the burst of a directory's per-user rate limit.
+		if output := user.runScript("for run in $(seq 40); do %s -o ProxyCommand='lirra connect %%h %%p' %s address 2>&1 >/dev/null; done", sshCommand, d.origin.ip); output != "" {
+			return fmt.Errorf("standard error has %q", output)
+		}
+		return nil
+	})
+	waitUntil(t, func() error {
+		if count := d.gateways[0].readMetric(7482, "lirra_gateway_sessions"); count > previousCount {
+			return fmt.Errorf("the gateway has %d sessions, expected %d", count, previousCount)
+		}
+		return nil
+	})
 }

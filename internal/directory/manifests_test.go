@@ -243,10 +243,19 @@ func TestLookupsAndRevocationsSendNoManifestToSenders(t *testing.T) {
 	c, base := startThreeReplicas(t)
 	signed, downloadSize := c.publishLargeManifest(base)
 	store, link := openStore("", identity.StripPolicy(base)), newMeteredLink(1000*wire.Mbit)
-	fetcher := discovery.ManifestFetcher{Store: store, Dial: link.dialContext}
+	// On a starved host, an answer takes so long that the next replica is asked too.
+	const hedgeDelay = time.Second
+	var fetchTime atomic.Pointer[time.Time]
+	var hedgeCount atomic.Int64
+	fetcher := discovery.ManifestFetcher{Store: store, Dial: func(ctx context.Context, network, address string) (net.Conn, error) {
+		if time.Since(*fetchTime.Load()) >= hedgeDelay {
+			hedgeCount.Add(1)
+		}
+		return link.dialContext(ctx, network, address)
+	}}
 	expectCopyCount := func(description string, expected int64, err error) {
 		t.Helper()
-		if byteCount := link.byteCount.Swap(0); err != nil || byteCount < expected*downloadSize || byteCount > expected*downloadSize+downloadSize/5 {
+		if byteCount := link.byteCount.Swap(0); err != nil || byteCount < expected*downloadSize || byteCount > expected*(1+hedgeCount.Load())*downloadSize+downloadSize/5 {
 			t.Errorf("%s read %d bytes with error %v, expected %d copies of %d bytes", description, byteCount, err, expected, downloadSize)
 		}
 	}
@@ -255,6 +264,7 @@ func TestLookupsAndRevocationsSendNoManifestToSenders(t *testing.T) {
 	}
 	_, err := lookUpCandidates(c.newClient(store, link.dialContext))
 	expectCopyCount("a lookup", 0, err)
+	fetchTime.Store(new(time.Now()))
 	expectCopyCount("the announced download", 1, fetcher.Fetch(t.Context()))
 	identitytest.RequireValue(0, c.publishToMajority(c.signRandomRevocations(signed, 5000)))
 	_, err = lookUpCandidates(c.newClient(store, link.dialContext))

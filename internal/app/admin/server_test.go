@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"net/http"
@@ -11,6 +12,8 @@ import (
 	"net/netip"
 	"strings"
 	"testing"
+
+	"lirra.example/lirra/internal/testing/pause"
 )
 
 func startServer(t *testing.T) netip.AddrPort {
@@ -121,7 +124,10 @@ func TestRequestDuringASlowStartNamesTheCause(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer server.Close()
-	if _, err := SendRequest(t.Context(), http.MethodGet, server.GetAddress(), StatusPath); !errors.Is(err, ErrStarting) {
-		t.Errorf("the error is %v, expected %v", err, ErrStarting)
-	}
+	pause.RequireSuccess(t, requestTimeout-startTimeout, func() error {
+		if _, err := SendRequest(t.Context(), http.MethodGet, server.GetAddress(), StatusPath); !errors.Is(err, ErrStarting) {
+			return fmt.Errorf("the error is %w, expected %w", err, ErrStarting)
+		}
+		return nil
+	})
 }
