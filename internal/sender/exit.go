@@ -11,6 +11,7 @@ import (
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/placement"
+	"lirra.example/lirra/internal/sender/window"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -73,7 +74,8 @@ func (e *exit) advance(now machine.Time) machine.Time {
 	if e.region == "" && e.sender.proximity.isFirstMeasurement() {
 		target = nil
 	}
-	connectTimeout := e.sender.getConnectTimeout(now)
+	// Over TCP, a sender that has been idle may get no new sample before it connects.
+	connectTimeout := max(minConnectTimeout, window.ConnectRoundTripCount*e.sender.signalRTT.GetLast())
 	if limitEnd := e.assignment.getLimitEnd(now); limitEnd != 0 && now < limitEnd.Add(connectTimeout) {
 		connectTimeout = maxPendingTimeout
 	}

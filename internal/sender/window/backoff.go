@@ -61,5 +61,10 @@ func (r *SignalRTT) Get(now machine.Time) time.Duration {
 	if now.Sub(r.answeredAt) > MaxSignalAge {
 		return 0
 	}
+	return r.GetLast()
+}
+
+// GetLast returns the last sample whatever its age, or zero.
+func (r *SignalRTT) GetLast() time.Duration {
 	return min(r.answeredAt.Sub(r.sentAt), maxSignalRTT)
 }

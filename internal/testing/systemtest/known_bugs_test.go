@@ -71,6 +71,7 @@ func TestKnownBugs(t *testing.T) {
 		"hidden-return":  {seededBug{"known-7", "waiting for a reset", seeds}, buildIdleFlowTest(20, 20*time.Millisecond, checkPushAfterLongLossBurst)},
 		"late-push":      {seededBug{"known-8", "violation: stall", seeds}, buildIdleFlowTest(12, shortRTT, checkPushAfterDeathOfAllPeers)},
 		"paused-gateway": {seededBug{"known-19", resetPattern, seeds}, buildIdleFlowTest(12, shortRTT, checkLongGatewayPause)},
+		"paused-push":    {seededBug{"ledger-6", resetPattern, seeds}, buildIdleFlowTest(12, 2500*time.Millisecond, checkPushDuringGatewayPause)},
 		"slow-failover":  {seededBug{"known-20", "no session 10s after", seeds}, checkFailoverAtLongRoundTrip},
 		"slow-recovery":  {seededBug{"known-21", "timeout of 3s", seeds}, buildIdleFlowTest(12, 1500*time.Millisecond, checkOpenAfterLinkOutage)},
 		"relay-delay":    {seededBug{"known-29", "violation: .*evict", seeds}, checkDelayEvictsNoRelay},
@@ -90,6 +91,15 @@ func checkPushAfterDeathOfAllPeers(n *network, idle *flow) {
 
 func checkLongGatewayPause(n *network, idle *flow) {
 	idle.gateway.Process.Pause(9 * time.Second)
+	n.world.RunFor(2 * maxStall)
+	idle.expectEcho()
+}
+
+func checkPushDuringGatewayPause(n *network, idle *flow) {
+	pushed := idle.user.openIdleFlow()
+	n.world.RunFor(drawBetween(n, 3*time.Second, 5*time.Second))
+	idle.gateway.Process.Pause(5 * time.Second)
+	pushed.origin.appendBytes(100)
 	n.world.RunFor(2 * maxStall)
 	idle.expectEcho()
 }
