@@ -39,12 +39,12 @@ func addDelaySample(s *Session, path *Path, sendTime machine.Time, delay, rtt ti
 	s.sampleDelay(sendTime.Add(rtt), path, transmission{sendTime: sendTime}, 0, 0, &wire.AckBlock{}, convertToTicks(sendTime.Add(delay)))
 }
 
-// newUnmeasuredSession returns a sender's session with two paths that have no delay sample.
+// newUnmeasuredSession returns a sender's session with three paths that have no delay sample.
 func newUnmeasuredSession(t *testing.T) (*Session, machine.Time) {
 	pair := newIdlePair(t)
 	s := pair.sender.session
 	s.pathTable, s.rate = pathTable{}, newRateControl(congestion.InitialUplinkRate)
-	for id := range wire.PathID(2) {
+	for id := range wire.PathID(3) {
 		s.insertPath(&Path{ID: id + 1})
 		s.paths[id].setSharedRelay(nil)
 	}
@@ -71,5 +71,40 @@ func TestPartlySeenClockStepLeavesPathsComparable(t *testing.T) {
 	addDelaySample(s, s.paths[0], now.Add(step+time.Second), rtt-step, rtt)
 	if lag := s.paths[1].forwardDelay - s.paths[0].forwardDelay; lag.Abs() > maxBulkLag {
 		t.Errorf("equal paths differ by %v, expected at most %v", lag, maxBulkLag)
+	}
+}
+
+func TestFastPathThatJoinsCongestedRelaysKeepsItsBaseDelay(t *testing.T) {
+	const rtt, relayQueue, interval = 50 * time.Millisecond, 100 * time.Millisecond, 20 * time.Millisecond
+	s, now := newUnmeasuredSession(t)
+	slow, fast := s.paths[:2], s.paths[2]
+	for index := range 100 {
+		now = now.Add(interval)
+		delay := rtt + relayQueue*time.Duration(min(index/2, 1))
+		addDelaySample(s, slow[index%2], now, delay, delay)
+		if s.rate.commonDelay.Update(len(s.paths)); index >= 50 {
+			addDelaySample(s, fast, now, rtt, rtt)
+		}
+	}
+	if base, _ := fast.delay.GetBase(); base.Abs() > time.Millisecond {
+		t.Errorf("the base delay differs by %v from that of an equal path", base)
+	}
+}
+
+func TestProgressRoundsUseSuspectPathsUntilTheirLeasesEnd(t *testing.T) {
+	pair := newIdlePair(t)
+	sender, path := pair.getSenderPath()
+	pair.dropLargePacket()
+	sender.startOutage(pair.now)
+	for _, test := range []struct {
+		age        time.Duration
+		minSize    int32
+		isExpected bool
+	}{{2 * time.Second, 0, true}, {2 * time.Second, congestion.PacketSize, false}, {leaseDuration, 0, false}} {
+		previousNumber := path.nextNumber
+		sender.sendProgressFrame(pair.now.Add(test.age), []byte{byte(wire.FrameProgressRequests)}, test.minSize)
+		if isSent := path.nextNumber != previousNumber; isSent != test.isExpected {
+			t.Errorf("%+v: sent = %t", test, isSent)
+		}
 	}
 }

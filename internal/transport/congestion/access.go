@@ -27,6 +27,8 @@ const (
 	probeQueueDelay = 20 * time.Millisecond
 	minProbeGain    = 1.08
 	maxProbeGain    = 2.0
+	// The gain of a probe that finds no queue within longProbeDuration rises with time.
+	longProbeDuration = time.Second
 	// maxUnusedGain applies while the relays or the application, and not the pacer, limit the rate.
 	maxUnusedGain = 1.25
 	// After the link has slowed, a BurstRate of minBurstSpeedup times the bandwidth starts a
@@ -99,6 +101,8 @@ type AccessLink struct {
 	phaseStart, measureAt, peakAt, overflowAt machine.Time
 	// drainedAt is the last sample that was not busy, or in which even the upper bound of the delay showed no queue.
 	drainedAt machine.Time
+	// unprobedAt is the last sample in which the session did not try to exceed the bandwidth.
+	unprobedAt machine.Time
 	// Until slowGrowthEnd, phaseProbe grows no faster than a TCP flow, which would suffer from each overflow.
 	slowGrowthEnd machine.Time
 	phase         accessPhase
@@ -213,6 +217,9 @@ func (a *AccessLink) Update(now machine.Time, sample AccessSample) {
 		a.setGain(minYieldGain)
 		return
 	}
+	if !sample.IsBusy || now < a.slowGrowthEnd || !sample.IsLimited && sample.Rate < a.bandwidth/2 {
+		a.unprobedAt = now
+	}
 	switch a.phase {
 	case phaseProbe:
 		a.updateProbe(now, sample)
@@ -249,8 +256,9 @@ func (a *AccessLink) getQueue() time.Duration { return a.delay - a.floor }
 func (a *AccessLink) isQueueEmpty() bool { return a.getQueue() <= a.getEmptyQueueLimit() }
 
 // getEmptyQueueLimit allows for one packet, which takes longer than GetTransmissionTime after the link has slowed.
+// The sixteenth covers the paths that started behind the floor, whose base delays make it too low.
 func (a *AccessLink) getEmptyQueueLimit() time.Duration {
-	return emptyQueueDelay + min(a.bandwidth.GetDuration(PacketSize), probeQueueDelay)
+	return emptyQueueDelay + min(a.bandwidth.GetDuration(PacketSize)+a.floor/16, probeQueueDelay)
 }
 
 func (a *AccessLink) getFeedbackDelay() time.Duration { return a.baseRTT + a.floor + minAccessInterval }
@@ -332,9 +340,12 @@ func (a *AccessLink) updateProbe(now machine.Time, sample AccessSample) {
 	}
 }
 
-// getProbeGain rises with the growth of the bandwidth since the link was last full.
+// getProbeGain rises with the growth of the bandwidth, and with the time of probing, since the link was last full.
 func (a *AccessLink) getProbeGain(now machine.Time) float64 {
 	growth := max(float64(a.bandwidth)/float64(a.saturatedBandwidth)-rateError, 1)
+	// At a few packets per second, the pacer's late timers cancel minProbeGain, so the bandwidth alone would never grow.
+	probeDuration := now.Sub(max(a.phaseStart, a.overflowAt, a.unprobedAt)) - a.getFeedbackDelay()
+	growth = max(growth, 1+float64(probeDuration-longProbeDuration)/float64(estimateLifetime))
 	gain := min(max(1+float64(probeQueueDelay)/float64(a.getFeedbackDelay()), minProbeGain)*growth*growth, maxProbeGain)
 	if peak := a.getRecentPeak(now).Scale(1 + rateError/2); peak > 2*a.saturatedBandwidth && peak > a.bandwidth && a.peakAt < a.phaseStart {
 		// The link is likely to be full again at its earlier rate.

@@ -55,3 +55,22 @@ func TestOneAcknowledgmentOfManyPathsBarelyRaisesTheBaseRTT(t *testing.T) {
 		t.Fatalf("baseRTT = %v, expected at most %v", sampler.baseRTT, limit)
 	}
 }
+
+func TestProbeOfAFewPacketsPerSecondRaisesTheBandwidth(t *testing.T) {
+	const slowRate, pacerEfficiency = 64 * wire.Kbit, 0.85
+	link := &scriptedLink{t: t, now: machine.Time(time.Hour)}
+	link.Init(slowRate)
+	link.expectTransition(phaseYield, AccessSample{Rate: slowRate, Delay: 2 * probeQueueDelay})
+	for range 10 * time.Second / minAccessInterval {
+		link.addSample(AccessSample{Rate: link.GetRate().Scale(pacerEfficiency)})
+	}
+	if link.GetBandwidth() < 2*slowRate {
+		t.Fatalf("bandwidth = %d bytes/s after 10 s without a queue, expected at least %d", link.GetBandwidth(), 2*slowRate)
+	}
+}
+
+func TestSmallErrorOfALongFloorIsNoQueue(t *testing.T) {
+	link := newSaturatedLink(t)
+	link.floor = longQueue
+	link.expectTransition(phaseProbe, AccessSample{Rate: linkRate, Delay: longQueue + probeQueueDelay})
+}
