@@ -40,6 +40,8 @@ type handshakeAdmission struct {
 	sampledAt time.Time
 	// saturation is the time spent saturated minus the time spent otherwise.
 	saturation time.Duration
+	// pauseStart and pauseEnd bound the last interval of at least maxQueueDelay between two handshakes.
+	pauseStart, pauseEnd time.Time
 }
 
 func isRunQueueLong() bool {
@@ -52,6 +54,9 @@ func (a *handshakeAdmission) getRefusalFraction(now time.Time) float64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if elapsed := now.Sub(a.sampledAt); elapsed >= saturationSampleInterval {
+		if elapsed >= maxQueueDelay && !a.sampledAt.IsZero() {
+			a.pauseStart, a.pauseEnd = a.sampledAt, now
+		}
 		a.sampledAt = now
 		// A long interval without a handshake was idle, whatever the run queue holds at its end.
 		if elapsed < burstTolerance/2 && a.isSaturated() {
@@ -63,10 +68,17 @@ func (a *handshakeAdmission) getRefusalFraction(now time.Time) float64 {
 	return maxRefusalFraction * float64(max(a.saturation-burstTolerance, 0)) / float64(refusalRampDuration)
 }
 
+// getQueueDelay returns the part of inputAge outside the last pause, which says nothing about the replica's load.
+func (a *handshakeAdmission) getQueueDelay(now time.Time, inputAge time.Duration) time.Duration {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return min(inputAge, now.Sub(a.pauseEnd)) + max(a.pauseStart.Sub(now.Add(-inputAge)), 0)
+}
+
 // admitConnection decides before the key exchange, after which a refusal costs almost as much as an answer.
 func (a *handshakeAdmission) admitConnection(socket net.Conn) bool {
 	refusalFraction := a.getRefusalFraction(time.Now())
-	return a.queueLength.Load() <= maxShortQueueLength || rand.Float64() >= refusalFraction && getInputAge(socket) < maxQueueDelay
+	return a.queueLength.Load() <= maxShortQueueLength || rand.Float64() >= refusalFraction && a.getQueueDelay(time.Now(), getInputAge(socket)) < maxQueueDelay
 }
 
 // refusalAlert is the TLS record of a fatal internal_error alert, which stands for discovery.ErrHandshakeRefused.
