@@ -16,3 +16,6 @@
 The table needs room for twice the peak, as the capacity guide says.
 
 **Test.** `TestFlowTableHasRoomAfterASurge`, marked as expected to fail.
+
+**Why no admission rule ends it.** In that test, all users hold equally many idle flows, and the refused download's open looks like theirs.
+Room for it needs either the end of an accepted flow, which the gateway promises not to cause, or refusals while the table has room. The last attempt above did that, and lowered goodput without a gain.

@@ -19,3 +19,6 @@ One simulated run each, at scale 1 and seed 1:
 **Tests.** `TestUsersWithManyFlowsLeaveRoomForOthers`; `TestEarlyUsersWithManyFlowsLeaveRoomForThePeak` is marked as expected to fail.
 
 **Cost.** On a nearly full gateway, a user with 128 flows or more can be refused below `--max-user-flows`.
+
+**Why no admission rule ends it.** An open does not show how long its flow will last, and a gateway ends no accepted flow. If a user may hold L flows and S are spare, S / L users can therefore take them all.
+With 4,000 spare flows, a limit of 128 would only raise 15 users to 31, and one of 64 already failed page loads. The remedies are more descriptors, or revoking those users.

@@ -1,0 +1,13 @@
+# known-26: a flash crowd causes more lookups than planned (open)
+
+**Found by** fleet runs of `flash-crowd.toml`. The cause is not known. Two guesses were wrong, in one run each at scale 0.1 and seed 1:
+
+| Version | Lookups per user and second (limit 0.0033) |
+|---|---|
+| Unchanged | 0.0054 |
+| No redraw in the first eight busy seconds, which saves cached candidates; dropped | 0.0051 |
+| No lookup after an attach times out; dropped | 0.0054 |
+
+No request fails in these runs.
+
+**Test.** `TestScenariosWithKnownIssues`, marked as expected to fail.
