@@ -6,3 +6,4 @@
 - **Fix.** A table also has the flags of its subcommands.
 - **Test.** `TestConfigurationFileSetsTheFlagOfASubcommand`.
 - **Not changed.** `--from-file` still needs the command line, and the manual now says so. With a list left in the environment, `revoke $EMPTY` would revoke all of its users.
+- **Related.** `publish --force` now needs the command line, because a default must not discard revocations. Test: `TestEnvironmentCannotForceAPublication`.

@@ -3,6 +3,8 @@ package cli
 import (
 	"os"
 	"testing"
+
+	"lirra.example/lirra/internal/app/config"
 )
 
 func TestConfigurationFileSetsTheFlagOfASubcommand(t *testing.T) {
@@ -12,4 +14,12 @@ func TestConfigurationFileSetsTheFlagOfASubcommand(t *testing.T) {
 	}
 	expectOutput(t, "lirra-invitation", "", "invite", "alice", "--config", "lirra.toml")
 	expectOutput(t, "2999-01-31", "", "show", "--json", "--config", "lirra.toml")
+}
+
+func TestEnvironmentCannotForceAPublication(t *testing.T) {
+	t.Setenv("LIRRA_FORCE", "true")
+	flags := new(networkCommands).newPublishCommand().Flags()
+	if err := config.ApplyEnvironment(flags); err != nil || flags.Changed("force") {
+		t.Errorf("LIRRA_FORCE set --force: %t, with error %v", flags.Changed("force"), err)
+	}
 }

@@ -31,6 +31,7 @@ func (n *networkCommands) newPublishCommand() *cobra.Command {
 	}
 	command.Flags().StringVar(&path, "manifest", "", "signed manifest `FILE` (default: that of the state directory)")
 	config.AddBoolean(command.Flags(), &isForced, "force", false, "after a key rotation, discard the published changes that this manifest lacks")
+	config.RequireExplicit(command.Flags(), "force")
 	return command
 }
 
