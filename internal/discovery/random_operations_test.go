@@ -273,6 +273,8 @@ func (r *randomRun) recoverNetwork(*operatorMachine) {
 		for _, node := range r.directories {
 			// After two root rotations, a directory that refused them accepts no key of the root machine.
 			if attempt == 1 && r.hasLostMajority && !r.root.GetManifest().DescendsFrom(node.store.Get().GetVersion()) {
+				// If its own list is obsolete too, it has no majority to follow.
+				r.mayNeedForce = r.mayNeedForce || !reflect.DeepEqual(node.store.Get().Directories, r.root.GetManifest().Directories)
 				r.pullFile(node)
 			}
 		}

@@ -32,7 +32,6 @@ func (r *randomRun) rotateAtLostDisk() {
 	r.hasLostDisk, r.hasLostMajority = true, true
 	if r.rotateKey(r.root); r.random.IntN(2) == 0 {
 		r.replaceDirectoryKey(node)
-		r.mayNeedForce = true
 	} else {
 		node.stateDirectory = r.t.TempDir()
 		r.startNode(node, r.root.readSigned())
