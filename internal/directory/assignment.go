@@ -32,6 +32,10 @@ func (c *CellCache) AppendLookupResponse(buffer []byte, manifest *identity.Manif
 		cells = list.cells // The gateway's refusal then tells the user to upgrade.
 	}
 	userCells := listUserCells(cells, user, request.AssignmentRequest)
+	// Every first lookup needs that port, so only a failure shows that the user reaches no other.
+	if request.NeedsHTTPSPort && (len(request.Avoided) > 0 || request.Gateway != 0 && !containsGateway(userCells, request.Gateway)) {
+		userCells = c.addHTTPSPortCell(userCells, cells, user, request.Preference)
+	}
 	primary := request.Gateway
 	if primary == 0 && len(userCells) > 0 {
 		primary = userCells[0].Gateway
@@ -83,6 +87,19 @@ func listUserCells(cells []placement.Cell, user wire.UserID, request discovery.A
 			cmp.Compare(slices.Index(request.Avoided, a.Gateway), slices.Index(request.Avoided, b.Gateway)))
 	})
 	return selected
+}
+
+// addHTTPSPortCell prepends the user's best cell that has a relay at discovery.HTTPSPort, unless one of userCells has such a relay.
+func (c *CellCache) addHTTPSPortCell(userCells, cells []placement.Cell, user wire.UserID, preference placement.Preference) []placement.Cell {
+	hasHTTPSPort := func(cell placement.Cell) bool {
+		table := c.findTable(cell.Gateway)
+		return cell.State <= placement.StateOverloaded && table != nil && table.HasHTTPSPort
+	}
+	if slices.ContainsFunc(userCells, hasHTTPSPort) {
+		return userCells
+	}
+	cells = slices.DeleteFunc(slices.Clone(cells), func(cell placement.Cell) bool { return !hasHTTPSPort(cell) })
+	return append(placement.SelectCells(cells, uint64(user), preference, 1), userCells...)
 }
 
 // isFailover reports whether the user leaves a gateway that is silent for the directory too.

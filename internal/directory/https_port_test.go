@@ -7,7 +7,7 @@ import (
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity/identitytest"
-	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -26,15 +26,21 @@ func (f *fleetFixture) findsHTTPSPort(user wire.UserID) bool {
 }
 
 func TestUserWhoNeedsTheHTTPSPortGetsACellThatHasIt(t *testing.T) {
-	knownbug.ExpectFailure(t, "tooling-6", "gets no relay at port 443", func(t *testing.T) {
-		f := newFleetFixture(5, 1)
+	for _, gatewayCount := range []int{5, 400} {
+		f := newFleetFixture(gatewayCount, 1)
 		f.tables[0].Entries = slices.Clone(f.tables[0].Entries)
 		f.tables[0].Entries[0].Address = netip.MustParseAddrPort("192.0.2.1:443")
-		f.pushTables()
+		f.pushes[0] = discovery.PushState{}
 		for user := range wire.UserID(12) {
+			f.pushTables() // In the large fleet, most pushes omit the entries.
 			if !f.findsHTTPSPort(user) {
-				t.Errorf("user %d gets no relay at port 443", user)
+				t.Errorf("user %d gets no relay at port 443 among %d gateways", user, gatewayCount)
+			}
+			content := identitytest.RequireValue(f.cache.AppendLookupResponse(nil, f.manifest, user, discovery.LookupRequest{NeedsHTTPSPort: true}, f.random))
+			home := placement.SelectCell(f.cache.listCells(f.manifest).cells, uint64(user), placement.Preference{})
+			if gateway := identitytest.RequireValue(discovery.ParseLookupResponse(content)).Gateway; gateway != home.Gateway {
+				t.Errorf("the first lookup of user %d gave gateway %d, expected %d", user, gateway, home.Gateway)
 			}
 		}
-	})
+	}
 }

@@ -9,6 +9,8 @@ import (
 // encoding them again. It is safe for concurrent use.
 type EncodedTable struct {
 	Summary CellSummary
+	// HasHTTPSPort means that a relay of the table is public at HTTPSPort.
+	HasHTTPSPort bool
 
 	data    []byte
 	bounds  []candidateBounds
@@ -26,7 +28,8 @@ func ParseEncodedTable(data []byte) (*EncodedTable, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &EncodedTable{Summary: summary, data: data, bounds: bounds, indexes: &indexSampler{entries: weights}}, nil
+	hasHTTPSPort := slices.ContainsFunc(weights, func(entry entryWeights) bool { return entry.hasHTTPSPort })
+	return &EncodedTable{Summary: summary, HasHTTPSPort: hasHTTPSPort, data: data, bounds: bounds, indexes: &indexSampler{entries: weights}}, nil
 }
 
 // AppendSample appends the encoding of the candidates that Sampler.Sample would return.

@@ -38,6 +38,6 @@ func (t *EncodedTable) CompleteFrom(previous *EncodedTable) *EncodedTable {
 	case previous == nil:
 		return nil
 	default:
-		return &EncodedTable{Summary: t.Summary, data: previous.data, bounds: previous.bounds, indexes: previous.indexes}
+		return &EncodedTable{Summary: t.Summary, HasHTTPSPort: previous.HasHTTPSPort, data: previous.data, bounds: previous.bounds, indexes: previous.indexes}
 	}
 }
