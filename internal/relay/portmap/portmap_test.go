@@ -37,7 +37,7 @@ func serveUDP(t *testing.T, address netip.AddrPort, respond func(request []byte)
 			if err != nil {
 				return
 			}
-			key := fmt.Sprint(source, buffer[:size])
+			key := source.String() + " " + string(buffer[:size])
 			if responses[key] == nil {
 				responses[key] = respond(buffer[:size])
 			}
