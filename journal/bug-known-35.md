@@ -14,7 +14,7 @@
 | Failing relays could break any flow above a round trip of 1.5 s | No exception. Seeds 0 to 199 passed. The six seeds that it hid belong to known-14 |
 | The field and rate drop tests omitted their failing seeds (two checks) | They are in `knownBugSeeds` or `regressionSeeds` |
 | The degraded-gateway tests excuse every broken flow | They still do, because their delays and pauses exceed the promises. Two new tests have loss alone and no excuse |
-| Surge scenarios get gateways for 1.6 times their flows | SURGE |
+| Surge scenarios get gateways for 1.6 times their flows | Removed. By earlier figures `overload` then misses its criteria (known-16). It was not run again |
 
 ## Still open
 
