@@ -67,6 +67,11 @@ func TestConnectInputReportsTheConsumedResetOfAUnixSocket(t *testing.T) {
 	clienttest.RequireValue(0, syscall.Shutdown(int(peer.Fd()), syscall.SHUT_RDWR))
 	input.output.writeError = syscall.ECONNRESET // Only a write that is blocked before its first byte gets it.
 	checkInputReset(t, input)
+	input.file = clienttest.RequireValue(os.Open(os.DevNull))
+	defer input.file.Close()
+	if _, err := input.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+		t.Errorf("a separate input returned %v, expected EOF", err)
+	}
 }
 
 func TestConnectInputReportsAUnixResetDuringAPartialWrite(t *testing.T) {

@@ -71,10 +71,16 @@ type connectInput struct {
 
 func (i connectInput) Read(buffer []byte) (int, error) {
 	count, err := i.file.Read(buffer)
-	if errors.Is(err, io.EOF) {
+	if errors.Is(err, io.EOF) && isSameFile(i.file, i.output.File) {
 		err = cmp.Or(i.output.getConsumedError(), err)
 	}
 	return count, err
+}
+
+func isSameFile(a, b *os.File) bool {
+	aInfo, _ := a.Stat()
+	bInfo, _ := b.Stat()
+	return os.SameFile(aInfo, bInfo)
 }
 
 func (i connectInput) HasProducerClosed() bool { return hasPeerClosed(i.file) }
@@ -101,8 +107,7 @@ func (o *connectOutput) Close() error {
 		shutDownWriting(fd)
 	})
 	// On Windows, os.SameFile cannot tell two pipes apart.
-	info, err := o.Stat()
-	if errorInfo, _ := o.errorOutput.Stat(); err == nil && runtime.GOOS != "windows" && info.Mode()&os.ModeNamedPipe != 0 && os.SameFile(info, errorInfo) {
+	if info, err := o.Stat(); err == nil && runtime.GOOS != "windows" && info.Mode()&os.ModeNamedPipe != 0 && isSameFile(o.File, o.errorOutput) {
 		_ = o.errorOutput.Close() // The exit status still reports a later failure.
 	}
 	return o.File.Close()
