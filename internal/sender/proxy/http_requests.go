@@ -3,6 +3,7 @@ package proxy
 import (
 	"errors"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"slices"
@@ -147,7 +148,6 @@ func (h *httpSession) forwardRequest(request proxyRequest, unsentHead []byte) er
 	if err := httpframe.CopyBody(body, h.conn.reader, request.BodyLength); err != nil {
 		return err
 	}
-	exchange.isRequestComplete = true
 	h.upstream.completeMessage(exchange)
 	if exchange.offersUpgrade {
 		return h.forwardUpgradedBytes(exchange)
@@ -205,16 +205,18 @@ func (h *httpSession) finish(cause error) {
 		return
 	}
 	defer u.stopWatching()
-	discardRequests := func() {
-		if !discardInput(h.conn) {
-			u.propagateFailure()
-		}
+	discardRequests := func(maxSize int64) {
+		h.server.handlers.Go(func() {
+			if !discardInput(h.conn, maxSize) {
+				u.propagateFailure()
+			}
+		})
 	}
 	switch {
 	case errors.Is(cause, io.EOF), errors.Is(cause, errIdle):
 		u.finish(errors.Is(cause, errIdle), h.undelivered)
 	case errors.Is(cause, errOriginWrite) && u.flow.HasOriginEOF():
-		h.server.handlers.Go(discardRequests)
+		discardRequests(maxDiscardedInputSize)
 		u.endRequests()
 		u.waitForEvent(u.stopped)
 		u.resetAfterResponses()
@@ -223,7 +225,7 @@ func (h *httpSession) finish(cause error) {
 		u.propagateFailure()
 	case errors.Is(cause, errNotForwarded):
 		_ = h.conn.SetReadDeadline(time.Time{})
-		h.server.handlers.Go(discardRequests)
+		discardRequests(math.MaxInt64) // The size of a pipelined request does not show whether the application reads.
 		u.resetAfterResponses()
 	default:
 		u.abort()

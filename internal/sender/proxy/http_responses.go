@@ -147,7 +147,6 @@ func (u *upstream) copyResponse(reader *bufio.Reader, exchange *exchange) error 
 				response.SetLast()
 			}
 			u.hasLastResponse = u.hasLastResponse || response.IsLast
-			u.isUpgraded.Store(response.Status == http.StatusSwitchingProtocols)
 			exchange.status = response.Status
 			close(exchange.answered)
 		}

@@ -43,8 +43,6 @@ type exchange struct {
 	method                string
 	isLast, offersUpgrade bool
 	bodyState             atomic.Int32
-	// isRequestComplete belongs to the goroutine that forwards the requests.
-	isRequestComplete bool
 	// completeMessageCount is 2 once both the request and the response have ended.
 	completeMessageCount atomic.Int32
 	// status is the final status, and is valid once answered is closed.
@@ -83,8 +81,10 @@ type upstream struct {
 	abandoned, irregular         <-chan struct{}
 	markAbandoned, markIrregular func()
 	// isDetaching means that the application waits for a response from elsewhere.
-	isDetaching                                         atomic.Bool
-	hasUnsolicitedBytes, hasClosedWhileIdle, isUpgraded atomic.Bool
+	isDetaching                             atomic.Bool
+	hasUnsolicitedBytes, hasClosedWhileIdle atomic.Bool
+	// isMidExchange means that the application's EOF preceded the end of the last response, or may end an upgraded stream.
+	isMidExchange atomic.Bool
 	// requestsEnded is closed once no further request will use this connection.
 	requestsEnded <-chan struct{}
 	endRequests   func()
@@ -123,8 +123,8 @@ func (s *Server) connectUpstream(application *applicationConn, request *proxyReq
 	u.sendEOF = sync.OnceValue(func() int64 {
 		u.endRequests()
 		u.requestEnd.Store(flow.GetWrittenOffset())
-		// Requests have their own framing. An origin that left the closing alert of TLS unread would reset the end of its response.
-		if u.isUpgraded.Load() {
+		// OpenSSL writes nothing after a FIN without a closing alert, but an origin that has finished would answer that alert with a reset.
+		if u.isMidExchange.Load() {
 			_ = u.stream.CloseWrite()
 		}
 		_ = flow.CloseWrite()
@@ -326,9 +326,8 @@ func (u *upstream) stopCopying() bool {
 func (u *upstream) finish(isIdle bool, earlier []*upstream) {
 	if isIdle {
 		_ = u.flow.SetReadDeadline(time.Now())
-	} else if u.origin.usesTLS && u.latest.isRequestComplete && !u.latest.offersUpgrade {
-		u.waitForEvent(u.latest.completed) // OpenSSL writes nothing after a FIN without a closing alert.
 	}
+	u.isMidExchange.Store(!u.isIdle() || u.latest.offersUpgrade)
 	u.sendEOF()
 	if u.waitForEvent(u.stopped) && (isIdle || u.waitForDelivery(append(earlier, u))) {
 		_ = u.flow.Close()

@@ -247,7 +247,7 @@ func TestSlowInputIsDiscardedForLessThanTenSeconds(t *testing.T) {
 				_, _ = inputWriter.Write([]byte{0})
 			}
 		}()
-		if discardInput(input) {
+		if discardInput(input, maxDiscardedInputSize) {
 			t.Error("the writer got no error in 9 s")
 		}
 		_, _ = io.Copy(io.Discard, input)

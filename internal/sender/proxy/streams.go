@@ -107,12 +107,12 @@ func (w *outputWriter) Write(data []byte) (int, error) {
 }
 
 // discardInput keeps an application from blocking in a write to a flow that has ended, so that it can
-// read the rest of the origin's complete stream. It returns false if input exceeds maxDiscardedInputSize or maxDiscardDuration.
-func discardInput(input io.Reader) bool {
+// read the rest of the origin's complete stream. It returns false if input exceeds maxSize or maxDiscardDuration.
+func discardInput(input io.Reader, maxSize int64) bool {
 	deadline := time.Now().Add(maxDiscardDuration)
-	for buffer := make([]byte, maxDiscardedInputSize); len(buffer) > 0 && time.Now().Before(deadline); {
+	for buffer := make([]byte, maxDiscardedInputSize); maxSize > 0 && time.Now().Before(deadline); {
 		count, err := input.Read(buffer)
-		if buffer = buffer[count:]; err != nil {
+		if maxSize -= int64(count); err != nil {
 			return true
 		}
 	}
@@ -137,7 +137,7 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 		close(inputCopied)
 		switch inputErrors <- err; {
 		case err == nil:
-		case conn.HasOriginEOF() && discardInput(input):
+		case conn.HasOriginEOF() && discardInput(input, maxDiscardedInputSize):
 			close(inputEnded)
 		default:
 			// The bytes that have arrived precede the failure, unless their reader is blocked in its write to input.
