@@ -10,11 +10,9 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
-	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -189,14 +187,9 @@ func TestShutdownAfterHTTPSReportsNoLoss(t *testing.T) {
 	dialer, origin := startDialer(t, lirra.Config{}), httptest.NewTLSServer(http.NotFoundHandler())
 	defer origin.Close()
 	origin.Client().Transport.(*http.Transport).DialContext = dialer.DialContext
-	var isPooled atomic.Bool
-	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{PutIdleConn: func(err error) { isPooled.Store(err == nil) }})
-	// On a starved host, net/http may close a connection in the background, and the last one's alert would race with Shutdown.
-	for count := 0; count < 20 || !isPooled.Load(); count++ {
+	for range 20 {
 		origin.Client().CloseIdleConnections()
-		isPooled.Store(false)
-		request := clienttest.RequireValue(http.NewRequestWithContext(ctx, http.MethodGet, origin.URL, nil))
-		clienttest.RequireValue(io.ReadAll(clienttest.RequireValue(origin.Client().Do(request)).Body))
+		clienttest.RequireValue(io.ReadAll(clienttest.RequireValue(origin.Client().Get(origin.URL)).Body))
 	}
 	if err := dialer.Shutdown(t.Context()); err != nil {
 		t.Error(err)

@@ -11,7 +11,7 @@ Each fuzz target ran for 45 s, `FuzzSessionOperations` for a million inputs, and
 
 ## Causes
 
-Apart from ci-2, all were in the tests.
+Apart from ci-2 and ci-3, all were in the tests.
 
 | Test | Cause | Change |
 |---|---|---|
@@ -20,7 +20,7 @@ Apart from ci-2, all were in the tests.
 | `TestUDPAssociate` and other tests of single datagrams | Datagrams expire after 400 to 750 ms. Inferred from the code | Repeated only after a measured pause of 400 ms |
 | `TestDataCapSurvivesCrash` | A write of 250 ms pauses the relay, and the test's sender never attached again | It does |
 | `TestUploadOutlivesAnHTTPClientThatClosed` | In 6 of 2,500 runs the origin's kernel dropped a segment, and then sent nothing to a gateway whose queue was empty. The test had limited that buffer after the handshake | It limits the listener's buffer. None of 2,500 runs failed |
-| `TestShutdownAfterHTTPSReportsNoLoss` | Inferred: net/http closes a connection in the background if its writer is 50 ms late, and the alert raced with `Shutdown` | The last connection must be idle |
+| `TestShutdownAfterHTTPSReportsNoLoss` | A race in `Shutdown` | See [ci-3](bug-ci-3.md) |
 | `TestLookupsAndRevocationsSendNoManifestToSenders` | A replica answered after the hedge delay, so two sent the manifest | One more copy for each dial after that delay |
 | `TestConnectSharesTheSendersSession`, `TestSSHSessionsLeaveNoSessionAndNoMessage`, `TestRequestDuringASlowStartNamesTheCause` | A pause exceeded a timeout of 2 s | Repeated only after measured pauses of 2 s |
 | egress's `TestTimeout` | The timeout of 20 ms preceded the attempt | It dials until an attempt has started |

@@ -98,8 +98,10 @@ func (o connObserver) HandleFlowAccepted(machine.Time) { close(o.conn.accepted) 
 func (o connObserver) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
 	c := o.conn
 	c.opener.logResult(result)
+	// setResult wakes the application, whose Close or Write in answer to the failure is no loss.
+	wasPending := c.isDeliveryPending()
 	c.setResult(result)
-	c.opener.deliveries.removeConn(c)
+	c.opener.deliveries.removeConn(c, wasPending)
 	c.socket.stopTimer()
 }
 

@@ -30,10 +30,10 @@ func (t *deliveryTracker) addConn(conn *Conn) bool {
 	return !t.isStopping
 }
 
-func (t *deliveryTracker) removeConn(conn *Conn) {
+func (t *deliveryTracker) removeConn(conn *Conn, wasPending bool) {
 	delete(t.conns, conn)
 	// An EOF that an origin's own reset prevents is no loss.
-	if result := conn.result; result.HasLostBytes || result.IsBroken() && conn.isDeliveryPending() && !conn.isAborted.Load() {
+	if result := conn.result; result.HasLostBytes || result.IsBroken() && wasPending && !conn.isAborted.Load() {
 		t.firstLoss = cmp.Or(t.firstLoss, convertResult(result))
 	}
 }
