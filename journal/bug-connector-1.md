@@ -2,6 +2,6 @@
 
 - **Found by** the tester of the connectors. After the application reset an unfinished upload, the origin read EOF in 8 of 8 runs.
 - **Cause.** The kernel reports a reset once. A write to standard output took it, and standard input, the same socket, then read zero bytes.
-- **Fix.** The input's EOF becomes that write's error, unless the reset followed a FIN. The first fix covered only TCP, and the tester of the fixes found the same on a Unix socket (closing-6). The second also applied the output's error to a separate input, and cut a finished upload; it now requires one socket.
+- **Fix.** The input's EOF becomes that write's error, unless the reset followed a FIN. The first fix covered only TCP, and the tester of the fixes found the same on a Unix socket (closing-6). The second also applied the output's error to a separate input, and cut a finished upload (exchange-1); it now requires one socket.
 - **Test.** `TestConnectInputReportsAResetThatAWriteConsumed`, `TestConnectInputReportsTheConsumedResetOfAUnixSocket`.
 - **Open.** On a Unix socket, the kernel drops the error of a partial write, so 1 of 10 such closes still gave EOF, after all written bytes (`TestConnectInputReportsAUnixResetDuringAPartialWrite`).

@@ -42,11 +42,13 @@ func TestConnectInputSeesACloseBehindUnreadBytes(t *testing.T) {
 	clienttest.RequireValue(0, err)
 	defer reader.Close()
 	clienttest.RequireValue(writer.WriteString("unread"))
-	for _, expected := range []bool{false, true} {
-		// Another test's child process holds the pipe between its fork and exec.
-		clienttest.WaitUntil(t, func() bool { return connectInput{file: reader}.HasProducerClosed() == expected })
-		_ = writer.Close()
+	input := connectInput{file: reader}
+	if input.HasProducerClosed() {
+		t.Error("the open pipe counts as closed")
 	}
+	clienttest.RequireValue(0, writer.Close())
+	// Another test's child process holds the pipe between its fork and exec.
+	clienttest.WaitUntil(t, input.HasProducerClosed)
 }
 
 func openUnixInput(t *testing.T) (input connectInput, peer *os.File) {

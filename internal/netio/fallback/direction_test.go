@@ -107,7 +107,7 @@ func (r *confirmingRelay) HandleDatagram(now machine.Time, source netip.AddrPort
 }
 
 // runPolicedUpload offers 40 datagrams per second, of which UDP passes 6, and burstCount more once the loss is known.
-func runPolicedUpload(t *testing.T, policesSignals bool, burstCount int) {
+func runPolicedUpload(t *testing.T, policesSignals bool, burstCount int) *fixture {
 	f := newFixture(t)
 	for index, address := range relayAddresses {
 		f.relayWrappers[address].SetMachine(&confirmingRelay{countingRelay{streamingRelay{host: f.relayWrappers[address], sendTime: machine.Never}}})
@@ -129,6 +129,7 @@ func runPolicedUpload(t *testing.T, policesSignals bool, burstCount int) {
 			t.Fatal("the sender prefers UDP, which delivers a seventh of its upload")
 		}
 	}
+	return f
 }
 
 func TestPolicedUploadStaysOnTCP(t *testing.T) { runPolicedUpload(t, false, 0) }
@@ -136,6 +137,17 @@ func TestPolicedUploadStaysOnTCP(t *testing.T) { runPolicedUpload(t, false, 0) }
 func TestPolicedUploadStaysOnTCPDespiteALostBurst(t *testing.T) { runPolicedUpload(t, false, 80) }
 
 func TestPolicedUploadStaysOnTCPDespiteLostReceipts(t *testing.T) { runPolicedUpload(t, true, 0) }
+
+func TestSlowedUploadReturnsToTCPAfterTheNextCheckOfUDP(t *testing.T) {
+	f := runPolicedUpload(t, false, 0)
+	for index := range 800 {
+		f.senderWrapper.Post(func(machine.Time) { f.senderWrapper.Send(relayAddresses[index%2], fullSizeData) })
+		f.RunFor(100 * time.Millisecond)
+	}
+	if trial := f.senderWrapper.trial; trial.state != stateTCP || trial.resultDuration != 2*minResultDuration {
+		t.Fatalf("the state is %d for %v, expected a second result for TCP", trial.state, trial.resultDuration)
+	}
+}
 
 func TestTrialOfTCPStillAttachesARelayWithoutTCP(t *testing.T) {
 	f := newFixture(t)

@@ -49,6 +49,9 @@ type protocolTrial struct {
 	// lossTime is when loss was first seen, and udpRate the rate from then until the trial.
 	lossTime machine.Time
 	udpRate  wire.Rate
+	// tcpRate is the highest rate in stateTCP since the last result. It counts in the next trial, because a
+	// session that the policer has slowed again can need longer than trialDuration to recover.
+	tcpRate wire.Rate
 	// measurement covers the protocol in use.
 	measurement rateMeasurement
 
@@ -74,7 +77,7 @@ func (t *protocolTrial) setResult(now machine.Time, result protocolState) {
 		t.resultDuration = 0
 	}
 	t.resultDuration = min(max(2*t.resultDuration, minResultDuration), maxResultDuration)
-	t.state, t.lastResult, t.endTime = result, result, now.Add(t.resultDuration)
+	t.state, t.lastResult, t.endTime, t.tcpRate = result, result, now.Add(t.resultDuration), 0
 }
 
 func (w *SenderWrapper) prefersTCP() bool { return w.trial.state != stateUDP }
@@ -94,11 +97,13 @@ func (w *SenderWrapper) advanceTrial(now machine.Time) {
 	}
 	rate, sentRate := wire.ComputeRate(t.byteCount, now.Sub(t.intervalStart)), wire.ComputeRate(w.loss.newSentBytes, now.Sub(t.intervalStart))
 	t.byteCount, w.loss.newSentBytes, t.intervalStart = 0, 0, now
-	t.measurement.addInterval(rate-sentRate, sentRate)
+	if t.measurement.addInterval(rate-sentRate, sentRate); t.state == stateTCP {
+		t.tcpRate = max(t.tcpRate, t.measurement.getRate())
+	}
 	switch {
 	case t.state == stateUDP:
 		w.measureUDP(now, rate)
-	case t.state == stateTrial && t.measurement.getRate() >= t.udpRate.Scale(minTrialGain) && now.Sub(w.lastInputTime) < rateInterval:
+	case t.state == stateTrial && max(t.measurement.getRate(), t.tcpRate) >= t.udpRate.Scale(minTrialGain) && now.Sub(w.lastInputTime) < rateInterval:
 		w.logger.Warn("the network limits UDP; using TCP")
 		t.setResult(now, stateTCP)
 	case t.state == stateTrial && now >= t.endTime:

@@ -113,12 +113,13 @@ func TestResetAfterACompleteResponseWaitsForItsSlowReader(t *testing.T) {
 }
 
 func TestUnforwardedRequestFailsAWriterThatDoesNotRead(t *testing.T) {
-	server, _ := startProxy(t, Config{})
+	server, user := startProxy(t, Config{})
 	application, origin := startExchange(t, server, closeRequest)
 	clienttest.RequireValue(0, application.SetReadBuffer(4096))
 	writeText(origin, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: 100000\r\n\r\n"+strings.Repeat("x", 100_000))
 	checkOnlyFIN(t, origin)
-	clienttest.RequireValue(0, origin.Close())
+	_, _ = origin.SetLinger(0), origin.Close()
+	clienttest.WaitUntil(t, func() bool { return user.GetStatus().Destinations[0].FlowCount == 0 })
 	writeText(application, "PUT http://"+clienttest.OriginName+"/ HTTP/1.1\r\nContent-Length: 1000000000000\r\n\r\n")
 	failures := make(chan error, 1)
 	if writeUntilFailure(application, failures); os.IsTimeout(<-failures) {
