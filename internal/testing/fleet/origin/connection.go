@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"io"
@@ -91,6 +92,8 @@ func (c *connection) handleFailure(now machine.Time) {
 	}
 	if c.server.usesProxy() {
 		c.server.recorder.RecordInvalid("a connection from the origin proxy ended before its last report")
+	} else if c.exchange == nil && c.tagLength > 0 {
+		c.recordPartialTag()
 	}
 	c.releaseSocket(c.socket.Reset)
 }
@@ -139,6 +142,22 @@ func (c *connection) recordTag(now machine.Time) {
 	}
 	for index, readTime := range c.tagTimes {
 		c.recordUpload(readTime, c.tag[index:index+1])
+	}
+}
+
+// recordPartialTag counts the bytes of a connection that failed within its tag as progress, if only one unconnected flow starts with them.
+func (c *connection) recordPartialTag() {
+	var matches []*Exchange
+	for tag, exchange := range c.server.exchanges {
+		if exchange.connection == nil && exchange.Monitor.Upload.HasPendingBytes() && bytes.HasPrefix(binary.BigEndian.AppendUint32(nil, tag), c.tag[:c.tagLength]) {
+			matches = append(matches, exchange)
+		}
+	}
+	if len(matches) != 1 {
+		return
+	}
+	for _, readTime := range c.tagTimes[:c.tagLength] {
+		matches[0].Monitor.Upload.RecordProgress(readTime)
 	}
 }
 

@@ -71,3 +71,27 @@ func TestEachByteOfATagIsProgress(t *testing.T) {
 		}
 	}
 }
+
+func TestPartialTagIsProgressOnlyForItsFlow(t *testing.T) {
+	for mask, expectsStall := range map[byte]bool{0: false, 1: true} {
+		world := simulation.NewWorld()
+		process := world.NewProcess(0)
+		host := process.NewEndpoint()
+		server, exchange := newTestExchange(t, host, world.Now())
+		host.Start(server)
+		exchange.Monitor.Upload.RecordSend(world.Now(), checker.TagSize)
+		local, remote := simulation.NewSocketPair(process, process, simulation.SocketConfig{Latency: time.Millisecond})
+		server.Accept(world.Now(), remote, netip.MustParseAddrPort("192.0.2.1:1"))
+		world.RunFor(3 * time.Second)
+		if _, err := local.Write([][]byte{{exchange.Monitor.Upload.Payload.GetBytes(0, 1)[0] ^ mask}}); err != nil {
+			t.Fatal(err)
+		}
+		world.RunFor(time.Second)
+		local.Reset()
+		world.RunFor(8 * time.Second)
+		exchange.Monitor.RecordEnd(world.Now(), "")
+		if incidents := server.recorder.Finish().Incidents; (len(incidents) > 0) != expectsStall {
+			t.Errorf("mask %d: incidents = %q, expected a stall: %t", mask, incidents, expectsStall)
+		}
+	}
+}
