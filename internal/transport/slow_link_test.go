@@ -108,3 +108,14 @@ func TestProgressRoundsUseSuspectPathsUntilTheirLeasesEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestProgressRoundsAvoidAnOvertakenPath(t *testing.T) {
+	s, now := newUnmeasuredSession(t)
+	for _, path := range s.paths {
+		path.state, path.leaseStart = pathActive, now
+	}
+	s.paths[0].trackedSince, s.monitor.confirmedSendTime = now.Add(-2*progressInterval), now
+	if options := s.listProgressPaths(now, true); len(options) != 2 || options[0].path == s.paths[0] || options[1].path == s.paths[0] {
+		t.Errorf("options = %+v, expected the last two paths", options)
+	}
+}
