@@ -1,31 +1,29 @@
-# known-13, known-14, known-15: resets and slow transfers on slow or slowing links (open)
+# known-13: a twentyfold rate drop reset flows (much rarer, still open)
 
-**Found by** sweeps of seeds, and for known-13 also by the history tester on real processes.
+**Found by** sweeps of seeds, and by the history tester on real processes.
 
-## A twentyfold rate drop resets flows
+The bytes in flight at the drop occupy the link for 4 to 6 s, which a flow survives. The session then lengthened that queue.
 
-Traces showed three causes: a session takes its own queue for other traffic, full-size probes lengthen that queue, and a false recovery probe paces at twenty times the link's rate.
+| Cause | Fix |
+|---|---|
+| Every suspect path sent full-size probes | They are small while a full flight may be queued |
+| The in-flight limit fell only with a sample, which waits in the other direction's queue | The age of the newest confirmed packet counts too |
+| Each path of one acknowledgment raised the base round trip by a quarter | A quarter per sample |
+| The pacer's old backlog counted as a burst, which started recovery probes at twenty times the link's rate | Only bytes sent together count, and a probe queues at most 2 s plus two round trips |
+| A draining queue passed for a step of the clock, which put the queue into all base delays | A step must exceed the path's shortest round trip |
+| The session competed with its own queue, at half of a guessed capacity | The link must have delivered more, and a competing session holds at most 3.6 s of its delivery |
 
-We tried (a) a cap on the bytes in flight at 2 s of the delivery rate, (b) small probes while a large packet may still be queued, and (c) a recovery probe of at most four times the bandwidth.
-Of 800 seeds, 18 failed without a change, 17 with (b), 7 with (a) and (b), 10 with (a) and (c), and 4 with all three. We then compared all three, with (b) only under congestion:
-
-| Test | Before | After |
+| Measurement | Before | After |
 |---|---|---|
-| `TestRateDropBehindDeepQueuesBreaksNoFlow`, 1,000 further seeds | 13 fail | 4 |
-| The two field tests, 2,500 seeds each | 2 resets, 8 timeouts | 6 and 14 |
-| Real processes, flows reset of 48, three runs | 4, 8, 0 | 4, 16, 0 |
-| `TestRateGrid`, varying rate, 10th percentile of the goodput | 0.64 | 0.37 |
+| `TestRateDropBehindDeepQueuesBreaksNoFlow`, 2,000 seeds from 50000000 | 42 fail | 2 |
+| Real processes, 2 Mbit/s with a queue of 1 s, one run | 65 of 240 flows reset | 0 |
+| The history tester's script, three runs | 0 of 48 | 0, with the first five changes |
 
-The change trades one kind of reset for another and gains nothing on real processes, so it was not kept.
+**Cost.** With tenfold changes of the rate, the 10th percentile of `TestRateGrid`'s goodput falls from 0.69 to 0.63.
 
-## Resets on slow links
+**Failed attempts.** A cap of 2 s of delivery in every phase, with a recovery probe of at most four times the bandwidth, left 4 failures in 1,000 seeds and that percentile at 0.37.
+We had taken the false probes for noise, and not looked for their causes. Excluding acknowledgments' delays from the start of a share measurement gained nothing measurable (1 failure against 2).
 
-We tried, together, acknowledgments with all ranges under congestion, a confirmed segment as the announcement of its message, and some data beside urgent progress rounds.
-The same 5,000 field runs had 15 and 12 failures in two variants, against 10.
+**Open.** In seeds 50000799 and 50001117 the sender competes with its own queue of 3 s, and the gateway overshoots on that late feedback.
 
-## Transfers that do not finish
-
-We had guessed that progress rounds block all other data. The two seeds that we traced to their end show otherwise. One moves about 170 kB/s at a round trip of 2.8 s, far below its link's rate.
-In the other, the estimate of the user's link stays near 80 kB/s after faster relays have joined. No fix was tried.
-
-**Tests.** `knownBugSeeds` lists the seeds of all three.
+**Tests.** `rate_drop_test.go`, and `slow_link_test.go` in `transport` and `congestion`.
