@@ -4,7 +4,7 @@ This was a documented limit, which the history tester showed on real processes. 
 
 **Cause.** Only a directory's answer over UDP could show that the user's link worked.
 
-**Fix.** A sender on TCP starts a lookup if no relay answers the first round of a reconnect. Its answer counts as that evidence. The script's push is reported after 7.3 s.
+**Fix.** A sender on TCP starts a lookup if no relay answers the first round of a reconnect. Its answer counts as that evidence, [unless it is late](bug-link-1.md). The script's push is reported after 7.3 s.
 
 **Cost.** One early lookup per outage of such a sender.
 

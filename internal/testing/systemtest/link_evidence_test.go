@@ -88,9 +88,23 @@ func (d outageDirectory) Lookup(request discovery.LookupRequest, done func(machi
 	world.Schedule(max(d.user.unavailableUntil.Sub(world.Now()), 0), func(machine.Time) { d.DirectoryClient.Lookup(request, done) })
 }
 
+// Only the pending lookups pass between the outages, as if the relays' TCP connections were in retransmission backoff.
+func checkLookupBetweenLinkOutages(n *network, idle *flow) {
+	for range 2 {
+		outage := drawBetween(n, 7*time.Second, 25*time.Second)
+		n.logEvent("outage of %v", outage)
+		idle.user.partitionLink(outage)
+		n.world.RunFor(outage)
+	}
+	n.world.RunFor(maxStall)
+	idle.expectEcho()
+}
+
 func TestSenderWithoutUDPTellsDeadRelaysFromItsOwnOutage(t *testing.T) {
 	t.Parallel()
-	for name, check := range map[string]func(*network, *flow){"relays": checkPushAfterDeathOfAllRelays, "link": checkLinkOutage} {
+	for name, check := range map[string]func(*network, *flow){
+		"relays": checkPushAfterDeathOfAllRelays, "link": checkLinkOutage, "brief-return": checkLookupBetweenLinkOutages,
+	} {
 		t.Run(name, func(t *testing.T) {
 			runSeeds(t, 10, func(t *testing.T, seed uint64) {
 				n := newNetwork(t, networkConfig{seed: seed})
