@@ -70,6 +70,7 @@ func TestKnownBugs(t *testing.T) {
 		"address-change": {seededBug{"core-3", resetPattern, seeds}, buildIdleFlowTest(12, 2500*time.Millisecond, checkAddressChange)},
 		"hidden-return":  {seededBug{"known-7", "waiting for a reset", seeds}, buildIdleFlowTest(20, 20*time.Millisecond, checkPushAfterLongLossBurst)},
 		"late-push":      {seededBug{"known-8", "violation: stall", seeds}, buildIdleFlowTest(12, shortRTT, checkPushAfterDeathOfAllPeers)},
+		"two-relay-push": {seededBug{"link-2", "violation: stall", seeds}, buildIdleFlowTest(2, shortRTT, checkPushAfterDeathOfAllPeers)},
 		"paused-gateway": {seededBug{"known-19", resetPattern, seeds}, buildIdleFlowTest(12, shortRTT, checkLongGatewayPause)},
 		"paused-push":    {seededBug{"ledger-6", resetPattern, seeds}, buildIdleFlowTest(12, 2500*time.Millisecond, checkPushDuringGatewayPause)},
 		"slow-failover":  {seededBug{"known-20", "no session 10s after", seeds}, checkFailoverAtLongRoundTrip},
