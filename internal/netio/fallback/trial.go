@@ -23,6 +23,8 @@ const (
 	// TCP wins a trial by reaching minTrialGain times the rate of UDP within trialDuration.
 	trialDuration = 8 * time.Second
 	minTrialGain  = 2.5
+	// Moving an attachment takes three round trips, and its connection needs at least two more to exceed the rate of UDP.
+	trialRoundTripCount = 5
 	// sentRateIntervalCount is the time constant of the moving average of sent bytes.
 	sentRateIntervalCount = 4
 	// A result holds for minResultDuration. That doubles whenever the next trial confirms it.
@@ -134,7 +136,7 @@ func (w *SenderWrapper) measureUDP(now machine.Time, rate wire.Rate) {
 			w.Send(a.relay, buildReceiptRequest(a.token))
 		}
 	}
-	if t.udpRate = t.measurement.getRate(); rate < minPolicedRate || rate > maxPolicedRate || now < t.endTime {
+	if t.udpRate = t.measurement.getRate(); rate < minPolicedRate || rate > maxPolicedRate || now < t.endTime || w.isRTTTooLongForTrial() {
 		return
 	}
 	if w.loss.isLossy() && t.udpRate <= maxPolicedRate {
@@ -152,6 +154,12 @@ func (w *SenderWrapper) measureUDP(now machine.Time, rate wire.Rate) {
 			w.Send(a.relay, buildReceiptRequest(a.token))
 		}
 	}
+}
+
+// isRTTTooLongForTrial reports whether a trial would end before TCP could win it, and so only interrupt the flows.
+func (w *SenderWrapper) isRTTTooLongForTrial() bool {
+	sender, isMeasured := w.inner.(interface{ GetBaseRTT() time.Duration })
+	return isMeasured && trialRoundTripCount*sender.GetBaseRTT() > trialDuration
 }
 
 func buildReceiptRequest(token wire.AttachToken) []byte {
