@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -18,9 +19,8 @@ type distantSender struct {
 
 func (s distantSender) GetBaseRTT() time.Duration { return s.rtt }
 
-// A trial moves all attachments, which at this round trip takes longer than a flow may stall.
-func TestLossAtALongRoundTripStartsNoTrial(t *testing.T) {
-	const oneWayDelay, lossFraction = 1250 * time.Millisecond, 0.15
+func countDialsAtALongRoundTrip(t *testing.T, lossFraction float64, minLostSize int) int {
+	const oneWayDelay = 1250 * time.Millisecond
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	for index, address := range relayAddresses {
 		f.relayWrappers[address].SetMachine(&streamingRelay{host: f.relayWrappers[address]})
@@ -28,12 +28,27 @@ func TestLossAtALongRoundTripStartsNoTrial(t *testing.T) {
 	}
 	f.senderWrapper.SetMachine(distantSender{f.sender, 2 * oneWayDelay})
 	f.Latency, f.tcpLatency = oneWayDelay, oneWayDelay
-	f.Filter = func(_, _ netip.AddrPort, _ []byte) bool { return random.Float64() >= lossFraction }
+	f.Filter = func(_, _ netip.AddrPort, datagram []byte) bool {
+		return len(datagram) < minLostSize || random.Float64() >= lossFraction
+	}
 	for index := range 60 {
 		f.senderWrapper.Post(func(machine.Time) { f.senderWrapper.Send(relayAddresses[index%2], []byte{byte(wire.TypeData)}) })
 		f.RunFor(time.Second)
 	}
-	if f.dialCount > 0 {
-		t.Errorf("%d dials, expected none", f.dialCount)
+	return f.dialCount
+}
+
+// A trial moves all attachments, which at this round trip takes longer than a flow may stall.
+func TestLossAtALongRoundTripStartsNoTrial(t *testing.T) {
+	if dialCount := countDialsAtALongRoundTrip(t, 0.15, 0); dialCount > 0 {
+		t.Errorf("%d dials, expected none", dialCount)
 	}
+}
+
+func TestPolicerAtALongRoundTripStartsATrial(t *testing.T) {
+	knownbug.ExpectFailure(t, "known-40", "no dial", func(t *testing.T) {
+		if countDialsAtALongRoundTrip(t, 0.85, wire.MaxDatagramSize) == 0 {
+			t.Error("no dial, expected a trial")
+		}
+	})
 }
