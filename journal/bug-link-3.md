@@ -2,6 +2,8 @@
 
 **Found by** the link tester. On 2 Mbit/s with a queue of 200 ms, 10 of 12 uploads fell below 5% of the link for 8 s after the round trip rose, and 11 of 12 at `e440373`. No bound was broken.
 
-**Cause.** Not established. The bytes in flight reached 950 kB where link and queue hold 560 kB, and some senders then moved to TCP without a policer. No fix was tried.
+**Cause.** The upload overflows the queue, and that loss starts a trial of TCP, whose connections begin with one datagram each. A build without trials passed 12 of 12.
 
-**No test shows it yet.** The same scenario in virtual time passed all 12 seeds. That harness has no TCP fallback, so we suspect false trials of TCP, as in known-40.
+**Failed attempt.** [known-40's limit](bug-known-40.md) does not help (12 of 12): it allows 1.2 s, and uses the shortest round trip of the last minute. The scenario passes in virtual time, which has no TCP fallback.
+
+**Test.** `TestLossAtARoundTripAboveASecondStartsNoTrial`, marked as expected to fail.

@@ -19,8 +19,7 @@ type distantSender struct {
 
 func (s distantSender) GetBaseRTT() time.Duration { return s.rtt }
 
-func countDialsAtALongRoundTrip(t *testing.T, lossFraction float64, minLostSize int) int {
-	const oneWayDelay = 1250 * time.Millisecond
+func countDialsAtALongRoundTrip(t *testing.T, oneWayDelay time.Duration, lossFraction float64, minLostSize int) int {
 	f, random := newFixture(t), rand.New(rand.NewPCG(1, 2))
 	for index, address := range relayAddresses {
 		f.relayWrappers[address].SetMachine(&streamingRelay{host: f.relayWrappers[address]})
@@ -40,15 +39,23 @@ func countDialsAtALongRoundTrip(t *testing.T, lossFraction float64, minLostSize 
 
 // A trial moves all attachments, which at this round trip takes longer than a flow may stall.
 func TestLossAtALongRoundTripStartsNoTrial(t *testing.T) {
-	if dialCount := countDialsAtALongRoundTrip(t, 0.15, 0); dialCount > 0 {
+	if dialCount := countDialsAtALongRoundTrip(t, 1250*time.Millisecond, 0.15, 0); dialCount > 0 {
 		t.Errorf("%d dials, expected none", dialCount)
 	}
 }
 
 func TestPolicerAtALongRoundTripStartsATrial(t *testing.T) {
 	knownbug.ExpectFailure(t, "known-40", "no dial", func(t *testing.T) {
-		if countDialsAtALongRoundTrip(t, 0.85, wire.MaxDatagramSize) == 0 {
+		if countDialsAtALongRoundTrip(t, 1250*time.Millisecond, 0.85, wire.MaxDatagramSize) == 0 {
 			t.Error("no dial, expected a trial")
+		}
+	})
+}
+
+func TestLossAtARoundTripAboveASecondStartsNoTrial(t *testing.T) {
+	knownbug.ExpectFailure(t, "link-3", "dials, expected none", func(t *testing.T) {
+		if dialCount := countDialsAtALongRoundTrip(t, 620*time.Millisecond, 0.15, 0); dialCount > 0 {
+			t.Errorf("%d dials, expected none", dialCount)
 		}
 	})
 }
