@@ -169,12 +169,17 @@ func buildRevocations(users []User, now time.Time) (revocations []identity.Revoc
 func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 	now := time.Now()
 	key, keyError := n.loadIssuingKey()
+	if groups, err = n.addFormat1Reissues(groups); err != nil {
+		return 0, err
+	}
 	var revocations []identity.Revocation
 	for _, users := range groups {
 		latest := users[len(users)-1]
 		var derivedIDs []wire.UserID
-		if keyError == nil && latest.Name != "" && !latest.isFoundByID {
-			derivedIDs = append(derivedIDs, prepareCertificate(key, latest.Name).User)
+		if keyError == nil && latest.Name != "" {
+			if derived := prepareCertificate(key, latest.Name); !latest.isFoundByID || derived.Issuer == n.getIssuerID(latest) {
+				derivedIDs = append(derivedIDs, derived.User)
+			}
 		}
 		if valid := n.selectValid(users, now); len(valid) > 0 && latest.Name != "" {
 			revocations = append(revocations, buildRevocations(append(n.listUnrecorded(users, valid, derivedIDs...), valid...), now)...)

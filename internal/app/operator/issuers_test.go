@@ -8,6 +8,7 @@ import (
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/testing/knownbug"
 )
 
 func (n *Network) addOwnIssuer(name string) error {
@@ -76,4 +77,36 @@ func TestRevocationOfAnEarlierIDKeepsTheInvitationOfANewKey(t *testing.T) {
 	current := network.inviteUser("alice", InviteOptions{Reissues: true})
 	requireSuccess(t, network.revokeNames(fmt.Sprint(identitytest.RequireValue(network.ListUsers())[0].ID)))
 	network.expectResults(t, time.Now(), nil, current)
+}
+
+func TestRevocationOfAFormat1IDCoversLaterInvitationsOfItsKey(t *testing.T) {
+	for _, variant := range []string{"recorded", "unrecorded", "rotated"} {
+		t.Run(variant, func(t *testing.T) {
+			network := openCopy(t, "testdata/v1/network")
+			records := identitytest.RequireValue(network.FindUsers([]string{"alice"}))[0]
+			reissued := network.inviteUser("alice", InviteOptions{Reissues: true})
+			switch variant {
+			case "unrecorded":
+				requireSuccess(t, network.storeUsers(records))
+			case "rotated":
+				identitytest.RequireValue(network.RotateRoot(network.getPath(SuccessorKeyFileName)))
+			}
+			requireSuccess(t, network.revokeNames(fmt.Sprint(records[0].ID)))
+			network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, reissued)
+		})
+	}
+}
+
+func TestRemovedIssuerIsRefusedAfterALegacyManifestChange(t *testing.T) {
+	knownbug.ExpectFailure(t, "rotation-6", "this key was removed", func(t *testing.T) {
+		network := createNetwork(t)
+		requireSuccess(t, network.addOwnIssuer("sign-up"))
+		requireSuccess(t, network.RemoveIssuer("sign-up"))
+		// Release eb34efd omits the manifest fields that it does not know.
+		requireSuccess(t, network.UpdateManifest(func(manifest *identity.Manifest) error {
+			manifest.RemovedIssuers = nil
+			return nil
+		}))
+		expectError(t, network.addOwnIssuer("sign-up"), "this key was removed")
+	})
 }

@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -29,7 +30,7 @@ type User struct {
 	IssueTime  time.Time         `json:"issue_time"`
 	ExpiryTime time.Time         `json:"expiry_time,omitzero"`
 	Issuer     identity.IssuerID `json:"issuer,string,omitzero"`
-	// isFoundByID means that the operator has named this ID, and not the user's others.
+	// isFoundByID means that the operator has named this ID, and not the user's IDs from other keys.
 	isFoundByID bool
 }
 
@@ -114,6 +115,29 @@ func (n *Network) FindUsers(namesOrIDs []string) ([][]User, error) {
 		}
 	}
 	return found, nil
+}
+
+// getIssuerID returns user.Issuer, or for a record of format 1, which has none, the ID of the first root key.
+func (n *Network) getIssuerID(user User) identity.IssuerID {
+	return cmp.Or(user.Issuer, identity.GetIssuerID(n.manifest.GetNetwork().RootKey))
+}
+
+// addFormat1Reissues extends each of groups that was found by an ID of format 1 with the user's later invitations from the same key, whose ID differs.
+func (n *Network) addFormat1Reissues(groups [][]User) ([][]User, error) {
+	isFormat1ID := func(group []User) bool { return group[0].isFoundByID && group[0].Issuer == 0 }
+	if !slices.ContainsFunc(groups, isFormat1ID) {
+		return groups, nil
+	}
+	users, err := n.ListUsers()
+	records, extended := groupByName(users), slices.Clone(groups)
+	for index, group := range groups {
+		for _, user := range records[normalizeName(group[0].Name)] {
+			if isFormat1ID(group) && user.Issuer == n.getIssuerID(group[0]) {
+				extended[index] = append(slices.Clip(extended[index]), user)
+			}
+		}
+	}
+	return extended, err
 }
 
 // ListUnknownNames returns those of names for which the state directory has no invitation on record.
