@@ -23,3 +23,13 @@ func TestEnvironmentCannotForceAPublication(t *testing.T) {
 		t.Errorf("LIRRA_FORCE set --force: %t, with error %v", flags.Changed("force"), err)
 	}
 }
+
+func TestConfigurationFileRefusesKeysThatASubcommandIgnores(t *testing.T) {
+	initializeNetwork(t)
+	for _, line := range []string{`region = "europe"`, `manifest = "copy.json"`, "restore = true", "force = true"} {
+		if err := os.WriteFile("lirra.toml", []byte("[network]\n"+line), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		expectOutput(t, "unknown key", "", "update-gateway", "g", "--address", "192.0.2.3:1", "--config", "lirra.toml")
+	}
+}

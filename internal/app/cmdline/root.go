@@ -153,15 +153,18 @@ func (p *Program) applySettings(command *cobra.Command) error {
 }
 
 // collectFileKeys returns the flags of command and its subcommands that the configuration file may set.
+// It omits a name that any subcommand takes only from the command line, because that subcommand would ignore the key.
 func collectFileKeys(command *cobra.Command) *pflag.FlagSet {
 	keys := pflag.NewFlagSet(command.Name(), pflag.ContinueOnError)
 	flagSets := []*pflag.FlagSet{command.LocalFlags(), command.InheritedFlags()}
+	isOmitted := map[string]bool{"help": true, "config": true}
 	for _, child := range command.Commands() {
 		flagSets = append(flagSets, child.LocalFlags())
+		child.LocalFlags().VisitAll(func(flag *pflag.Flag) { isOmitted[flag.Name] = isOmitted[flag.Name] || config.IsExplicit(flag) })
 	}
 	for _, flags := range flagSets {
 		flags.VisitAll(func(flag *pflag.Flag) {
-			if flag.Name != "help" && flag.Name != "config" && keys.Lookup(flag.Name) == nil {
+			if !isOmitted[flag.Name] && keys.Lookup(flag.Name) == nil {
 				keys.AddFlag(flag)
 			}
 		})

@@ -34,6 +34,9 @@ func RequireExplicit(flags *pflag.FlagSet, name string) {
 	_ = flags.SetAnnotation(name, explicitAnnotation, []string{}) // It fails only for an undefined flag.
 }
 
+// IsExplicit reports whether RequireExplicit has marked flag.
+func IsExplicit(flag *pflag.Flag) bool { return flag.Annotations[explicitAnnotation] != nil }
+
 // ApplyEnvironment sets each unchanged flag whose environment variable is not empty.
 func ApplyEnvironment(flags *pflag.FlagSet) error {
 	var failures []error
@@ -56,7 +59,7 @@ func ApplyEnvironment(flags *pflag.FlagSet) error {
 
 // setUnchangedFlag sets flag to texts, unless a source of higher precedence has set it.
 func setUnchangedFlag(flag *pflag.Flag, source string, texts []string) error {
-	if flag.Changed || flag.Annotations[explicitAnnotation] != nil {
+	if flag.Changed || IsExplicit(flag) {
 		return nil
 	}
 	for _, text := range texts {
