@@ -6,4 +6,4 @@
 - **Fix.** If a report lacks gateways, it asks the other directories and takes the largest.
 - **Test.** `TestReportComesFromADirectoryThatTheGatewayReaches`.
 - **Cost.** Up to 2 s more, and a query from each directory, while a listed gateway is down.
-- **epoch-6.** Directories wait 5 s for a paused gateway, so the epoch tester still got the empty report. The 2 s now start only with a report that has a gateway. Only that tester's script shows this case.
+- **epoch-6.** Directories wait 5 s for a paused gateway, so the epoch tester still got the empty report. The 2 s now start only with a report that has a gateway. Test: `TestEmptyReportDoesNotCancelADirectoryThatAwaitsAGateway`.

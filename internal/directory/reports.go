@@ -12,9 +12,6 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// reportTimeout is how long a query waits for the gateways. It covers a round trip of 3 s.
-const reportTimeout = 5 * time.Second
-
 type pendingQuery struct {
 	discovery.ReportQuery
 	// isAwaited holds the gateways that have yet to answer. done is closed when it becomes empty.
@@ -73,9 +70,9 @@ func (b *queryBroker) exchangeAnswers(gateway wire.GatewayID, answers map[discov
 	return unanswered, b.added
 }
 
-// askGateways returns the answers of gateways that arrive within reportTimeout.
+// askGateways returns the answers of gateways that arrive within discovery.ReportTimeout.
 func (s *Server) askGateways(ctx context.Context, query discovery.ReportQuery, gateways []wire.GatewayID) []discovery.Report {
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	ctx, cancel := context.WithTimeout(ctx, discovery.ReportTimeout)
 	defer cancel()
 	pending := &pendingQuery{ReportQuery: query, isAwaited: map[wire.GatewayID]bool{}, done: make(chan struct{})}
 	for _, gateway := range gateways {

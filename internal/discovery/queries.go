@@ -88,8 +88,11 @@ func FetchReport(ctx context.Context, manifest *identity.Manifest, keys []ed2551
 	return report, err
 }
 
+// ReportTimeout is how long a directory waits for the gateways' answers to a query. It covers a round trip of 3 s.
+const ReportTimeout = 5 * time.Second
+
 // fetchLargestReport asks further directories if a report lacks gateways, which may reach only those.
-// Once a report has any gateway, it waits at most minorityDelay.
+// Once a report has any gateway, it waits at most minorityDelay. After an empty report it waits ReportTimeout longer.
 func fetchLargestReport(ctx context.Context, manifest *identity.Manifest, key ed25519.PrivateKey, query ReportQuery) (Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -104,6 +107,8 @@ func fetchLargestReport(ctx context.Context, manifest *identity.Manifest, key ed
 		}
 		if len(report.Gateways) > 0 {
 			time.AfterFunc(minorityDelay, cancel)
+		} else {
+			time.AfterFunc(ReportTimeout+minorityDelay, cancel)
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
