@@ -40,6 +40,8 @@ type randomRun struct {
 	hasLostMajority bool
 	// mayNeedForce is set after a change of the directories, or if the root machine has no key that they accept.
 	mayNeedForce bool
+	// previousManifests holds the manifest of each node's store at the last recordManifests.
+	previousManifests map[*identity.ManifestStore]*identity.Manifest
 
 	publishedUsers, usersAtGatewayStart []wire.UserID
 	publishedPorts                      []uint16
@@ -170,6 +172,9 @@ func (r *randomRun) mayLoseDisk(node *testNode) bool {
 		return false
 	}
 	r.replicateManifests() // A node needs one poll to learn that its version is published.
+	// The replication is a step of its own: it may discard an unpublished revocation that the caller publishes afterwards.
+	r.expectNoDroppedRevocation()
+	r.recordManifests()
 	r.hasLostDisk = true
 	return true
 }
@@ -203,16 +208,24 @@ func (r *randomRun) changeDirectories(*operatorMachine) {
 	r.publishChanges(r.root)
 }
 
-// runStep runs action, and checks that no running node has dropped a published revocation.
-func (r *randomRun) runStep(action func(*operatorMachine), machine *operatorMachine) {
-	before := map[*identity.ManifestStore]*identity.Manifest{}
+func (r *randomRun) recordManifests() {
+	r.previousManifests = map[*identity.ManifestStore]*identity.Manifest{}
 	for _, node := range r.listNodes() {
-		before[node.store] = node.store.Get()
+		r.previousManifests[node.store] = node.store.Get()
 	}
-	action(machine)
-	for store, manifest := range before {
+}
+
+func (r *randomRun) expectNoDroppedRevocation() {
+	for store, manifest := range r.previousManifests {
 		expectRevoked(r.t, store.Get(), slices.DeleteFunc(slices.Clone(r.publishedUsers), func(user wire.UserID) bool { return !identitytest.IsRevoked(manifest, user) })...)
 	}
+}
+
+// runStep runs action, and checks that no running node has dropped a published revocation.
+func (r *randomRun) runStep(action func(*operatorMachine), machine *operatorMachine) {
+	r.recordManifests()
+	action(machine)
+	r.expectNoDroppedRevocation()
 	if r.gateway.isConfirmed() && !r.hasLostDisk {
 		expectRevoked(r.t, r.gateway.store.Get(), r.usersAtGatewayStart...)
 	}

@@ -120,18 +120,13 @@ func (s *ManifestStore) SetNodeKey(key ed25519.PublicKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.node = newNodePolicy(key, *s.current.Load())
-	hasPublishedFile := s.publishedFile.loadVersion(s.path)
-	forcedEpoch := s.publishedFile.forcedEpoch
-	switch {
-	case s.Get() == nil:
-		return
-	case !hasPublishedFile:
-		forcedEpoch = s.Get().getEpoch() // Release eb34efd wrote no such file, and took each rotation for a forced one.
-	case s.publishedFile.version != s.Get().GetVersion():
+	if s.publishedFile.loadVersion(s.path) && s.Get() != nil && s.publishedFile.isUnpublished(s.Get().GetVersion()) {
 		s.node.earlierPublished = new(s.publishedFile.version)
 	}
-	s.node.recordAgreement(Agreement{ForcedEpoch: forcedEpoch})
-	s.report.Store(s.node.buildReport())
+	if s.Get() != nil {
+		s.node.recordAgreement(Agreement{ForcedEpoch: s.publishedFile.forcedEpoch})
+		s.report.Store(s.node.buildReport())
+	}
 }
 
 // Flush waits until the latest content is durable, or its write has failed.
@@ -233,7 +228,7 @@ func (s *ManifestStore) applyUpdate(signed []byte, decided Version, source updat
 		s.node = newNodePolicy(s.node.key, update)
 		s.node.published = &Manifest{} // A first manifest, such as that of --manifest, may be unpublished.
 		s.report.Store(s.node.buildReport())
-		s.publishedFile.writeVersion(Version{}, 0)
+		s.publishedFile.writeVersion(Version{}, next.GetVersion(), 0)
 		_ = s.publishedFile.Flush() // It precedes the manifest, which would otherwise count as published after a restart.
 	} else if current != nil {
 		switch err := current.checkSuccessor(next); {
@@ -280,12 +275,13 @@ func (s *ManifestStore) RecordAgreement(version Version, agreement Agreement) {
 	}
 	s.report.Store(s.node.buildReport())
 	if agreement.IsPublished && s.node.written == s.node.published {
-		s.publishedFile.storeVersion(version, s.node.forcedEpoch)
+		s.publishedFile.storeVersion(version, version, s.node.forcedEpoch)
 	}
 }
 
 func (s *ManifestStore) applyNodePolicy() {
 	if signed := s.node.takeWrite(); signed != nil {
+		s.publishedFile.storeVersion(*s.node.buildReport().Published, s.node.written.GetVersion(), s.publishedFile.forcedEpoch)
 		s.scheduleWrite(signed)
 	}
 	s.report.Store(s.node.buildReport())
