@@ -37,21 +37,15 @@ const resetPattern = "violation: .*Reason:(stalled|gateway unreachable)"
 
 // knownBugSeeds lists open bugs by the top-level test whose runSeeds shows them.
 var knownBugSeeds = map[string][]seededBug{
-	"TestDownloadsDoNotFillSharedQueue":        {{"known-11", "violation: (the downloads used|queueing delay|failure without a cause)", []uint64{7, 8, 10, 12}}},
-	"TestRateDropBehindDeepQueuesBreaksNoFlow": {{"known-13", resetPattern, []uint64{36, 58, 72, 91, 97, 100, 101, 105, 108}}},
-	"TestFieldConditionsBreakNoFlow": {
-		{"known-14", resetPattern, []uint64{13000278, 40002016}},
-		{"known-15", "waiting for the end of all flows", []uint64{13000913, 13001045}},
-	},
+	"TestDownloadsDoNotFillSharedQueue":        {{"known-11", "violation: (the downloads used|queueing delay|failure without a cause)", []uint64{7, 8, 10, 12, 14}}},
+	"TestRateDropBehindDeepQueuesBreaksNoFlow": {{"known-13", resetPattern, []uint64{50000799, 50001117, 60001640}}},
+	"TestDegradedGatewayWithLocalOutages":      {{"known-23", "violation: late eviction", []uint64{60000538}}},
 	"TestFieldConditionsWithFailingRelays": {
-		{"known-14", resetPattern, []uint64{13001966, 400080, 400214, 40000394, 400101, 400225, 400242, 400276, 400294, 400462}},
+		{"known-14", resetPattern, []uint64{13001966, 400080, 400214, 40000394, 400101, 400225, 400242, 400276, 400294, 400462, 60000984, 60001757}},
 		{"known-15", "waiting for the end of all flows", []uint64{400197, 400613}},
 	},
-	"TestBackloggedSymmetricUserTraversesBelowTheRateThreshold": {{"known-15", "waiting for the end", []uint64{5, 19}}},
-	"TestLongRoundTripBreaksNoFlowAndEvictsNoRelay":             {{"known-29", "honest relays were evicted", []uint64{40000059}}},
-	"TestOverloadDropsDatagramsInsteadOfQueueing":               {{"known-34", "violation: p90 delay", []uint64{31000001, 31000015, 31000023, 31000027}}},
-	"TestTransferSurvivesALongerRoute":                          {{"known-34", "violation: (goodput is|the relays and the queue added)", []uint64{31000012, 31000039, 31000052}}},
-	"TestGoodputRecoversAfterASuspend":                          {{"known-34", "violation: goodput", []uint64{20, 68, 78}}},
+	"TestLongRoundTripBreaksNoFlowAndEvictsNoRelay": {{"known-29", "honest relays were evicted", []uint64{40000059}}},
+	"TestTransferSurvivesALongerRoute":              {{"known-34", "violation: (goodput is|the relays and the queue added)", []uint64{60000141, 60000350}}},
 }
 
 // TestKnownBugs has the open bugs that need a scenario of their own.
