@@ -11,3 +11,5 @@ And a path that ended in an outage was not charged for the gateway's large packe
 
 **Tests.** `TestProbeIsSmallIfItsLeaseEndsWithinARoundTrip`, `TestPathThatEndsInAnOutageIsChargedForTheGatewaysPackets`, and the six seeds.
 The four tests pass 1,000 new seeds each, which proves little: one run in 20,000 had failed.
+
+**Open again.** Seed 60000538 of `TestDegradedGatewayWithLocalOutages`, 1 of 2,000 new ones, sends a dropper a full-size packet 17.2 s after its first drop, while the delay varies by seconds. It is marked, and was not traced.
