@@ -6,3 +6,4 @@
 - **Failed attempt.** A node without `published.json` took its keys for forced. That lost revocations (rotation-1, rotation-4), and is undone.
 - **Test.** `TestUpgradeKeepsARotationThatWasForcedWhileADirectoryWasDown`.
 - **Open.** The stored state is the same with and without `--force`. Repeating it after the upgrade, before `pull`, works: `TestRepeatedForceAfterAnUpgradeDiscardsLeakedRevocations`.
+- **Also rollback-5.** The rollback tester showed the same at a gateway that was down during that `--force`.

@@ -9,6 +9,6 @@ The script now resets 0 of 70 flows, and that of known-8 reports its push after 
 
 **Test.** `TestSenderWithoutUDPTellsDeadRelaysFromItsOwnOutage/brief-return` failed 10 of 10 seeds before. All three cases of that test pass 200 new seeds.
 
-**Cost.** If all relays of a sender on TCP die and no lookup succeeds in that time, a push is again reported after about 65 s.
+**Cost.** If all relays of a sender on TCP die and no lookup succeeds in that time, a push is again reported after about 65 s. The rollback tester measured 53 s (rollback-4, open; `TestSenderWithoutUDPReportsAPushAfterItsRelaysDiedInAnOutage`).
 
 **Remaining risk.** By reading, a return within those 2.5 s that passes a lookup but no relay's answer still ends the session. With the script's return moved to between 1.5 and 6.5 s, 0 of 70 flows were reset.

@@ -5,3 +5,4 @@
 - **Fix.** It starts one of 7 s, which covers a directory's 5 s wait for gateways.
 - **Test.** `TestEmptyReportEndsTheWaitForAPausedDirectory`.
 - **Cost.** A later answer loses against the empty report.
+- **Result.** The report takes 12 s instead of 23 s. The tester's script allows 10 s, and still fails.

@@ -10,6 +10,7 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/deployment"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/link"
 )
 
@@ -106,22 +107,37 @@ func TestSenderWithoutUDPTellsDeadRelaysFromItsOwnOutage(t *testing.T) {
 		"relays": checkPushAfterDeathOfAllRelays, "link": checkLinkOutage, "brief-return": checkLookupBetweenLinkOutages,
 	} {
 		t.Run(name, func(t *testing.T) {
-			runSeeds(t, 10, func(t *testing.T, seed uint64) {
-				n := newNetwork(t, networkConfig{seed: seed})
-				n.addMixedRelays(drawOne(n, 4, 12, 60))
-				user := n.addUser(link.Config{Delay: drawBetween(n, 10*time.Millisecond, 300*time.Millisecond)})
-				user.process.Kill()
-				user.startProcess()
-				user.directory.Process, user.directory.Host = user.process, user.host
-				user.sender = sender.New(blockedHost{user.host}, sender.Config{
-					Credential: user.credential, Manifest: n.deployment.Manifest, Seed: deployment.DrawSeed(n.entropy), Directory: outageDirectory{user.directory, user},
-				})
-				user.host.Start(user.sender)
-				n.waitUntil(maxStall, "the first session", user.isConnected)
-				idle := user.openIdleFlow()
-				n.world.RunFor(drawBetween(n, 5*time.Second, time.Minute))
-				check(n, idle)
-			})
+			runTestWithoutUDP(t, check)
 		})
 	}
+}
+
+func runTestWithoutUDP(t *testing.T, check func(*network, *flow)) {
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.addMixedRelays(drawOne(n, 4, 12, 60))
+		user := n.addUser(link.Config{Delay: drawBetween(n, 10*time.Millisecond, 300*time.Millisecond)})
+		user.process.Kill()
+		user.startProcess()
+		user.directory.Process, user.directory.Host = user.process, user.host
+		user.sender = sender.New(blockedHost{user.host}, sender.Config{
+			Credential: user.credential, Manifest: n.deployment.Manifest, Seed: deployment.DrawSeed(n.entropy), Directory: outageDirectory{user.directory, user},
+		})
+		user.host.Start(user.sender)
+		n.waitUntil(maxStall, "the first session", user.isConnected)
+		idle := user.openIdleFlow()
+		n.world.RunFor(drawBetween(n, 5*time.Second, time.Minute))
+		check(n, idle)
+	})
+}
+
+func TestSenderWithoutUDPReportsAPushAfterItsRelaysDiedInAnOutage(t *testing.T) {
+	knownbug.AllowFailure(t, "rollback-4", "violation: (stall|timeout)", func(t *testing.T) {
+		runTestWithoutUDP(t, func(n *network, idle *flow) {
+			const outage = 8 * time.Second
+			idle.user.partitionLink(outage)
+			n.world.RunFor(outage)
+			checkPushAfterDeathOfAllRelays(n, idle)
+		})
+	})
 }
