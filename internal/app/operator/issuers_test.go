@@ -110,3 +110,14 @@ func TestRemovedIssuerIsRefusedAfterALegacyManifestChange(t *testing.T) {
 		expectError(t, network.addOwnIssuer("sign-up"), "this key was removed")
 	})
 }
+
+func TestRevocationOfAReissuedFormat1IDKeepsTheInvitationOfANewKey(t *testing.T) {
+	network := openCopy(t, "testdata/v1/network")
+	firstID := identitytest.RequireValue(network.FindUsers([]string{"alice"}))[0][0].ID
+	reissued := network.inviteUser("alice", InviteOptions{Reissues: true})
+	requireSuccess(t, network.addOwnIssuer("sign-up"))
+	current := network.inviteUser("alice", InviteOptions{Reissues: true})
+	requireSuccess(t, network.revokeNames(fmt.Sprint(firstID)))
+	network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, reissued)
+	network.expectResults(t, time.Now(), nil, current)
+}

@@ -133,6 +133,7 @@ func (n *Network) addFormat1Reissues(groups [][]User) ([][]User, error) {
 	for index, group := range groups {
 		for _, user := range records[normalizeName(group[0].Name)] {
 			if isFormat1ID(group) && user.Issuer == n.getIssuerID(group[0]) {
+				user.isFoundByID = true
 				extended[index] = append(slices.Clip(extended[index]), user)
 			}
 		}
