@@ -23,3 +23,4 @@
   It still does unless that directory takes them for published, and then `--force` is the documented command.
 - **Rejected.** Signing the override into the policy: `publish --force` would need a key, and the root machine may be offline.
   Letting `pull` keep its own copies of pulled revocations after an unforced rotation: if the only directory is replaced after `--force`, it would sign the leaked key's revocations again.
+- **Open.** While all directories run `eb34efd`, every rotation counts as forced. `TestUnforcedRotationAtOnlyLegacyDirectoriesErasesNoRevocation` is marked as expected to fail.

@@ -20,6 +20,7 @@ type nodePolicy struct {
 	// complete is the last accepted manifest that had a policy, and written the one in the node's file.
 	complete, written *Manifest
 	// published is the last one that the node has seen at more than half of the directories, or else the one that it had stored at its start.
+	// On a gateway, a manifest that has taken over a retained revocation also counts as published.
 	published *Manifest
 	// earlierPublished, unless nil, is the last version that the node saw published before it stored published and restarted. Zero means none.
 	earlierPublished *Version
@@ -51,6 +52,16 @@ func (r revocationsByEpoch) addMissing(source, current *Manifest) {
 			delete(r, epoch)
 		}
 	}
+}
+
+// hasAnyIn reports whether manifest has one of the unexpired revocations.
+func (r revocationsByEpoch) hasAnyIn(manifest *Manifest) bool {
+	for _, revocations := range r {
+		if len(revocations.Subtract(manifest.ListRevocations())) < len(revocations.Subtract(nil)) {
+			return true
+		}
+	}
+	return false
 }
 
 // Agreement describes the directories' last answers in relation to a node's own version.
@@ -139,7 +150,12 @@ func (n *nodePolicy) acceptUpdate(next storedManifest, source updateSource) {
 	if source.isDecided && n.hasLostRaceTo(n.complete) {
 		n.published = n.complete
 	}
+	isMerge := !n.isDirectory() && n.retained.hasAnyIn(n.complete)
 	n.retained.addMissing(n.published, n.complete)
+	if isMerge {
+		// complete is now the gateway's only copy of a published revocation, which must survive a lost race.
+		n.published, n.earlierPublished = n.complete, nil
+	}
 	n.provisional.addMissing(previous, n.complete)
 	n.recordAgreement(Agreement{IsPublished: source.isDecided, HasKeyMajority: source.isDecided, ForcedEpoch: source.forcedEpoch})
 }
