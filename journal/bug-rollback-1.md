@@ -5,4 +5,4 @@
 - **Cause.** `addMissing` removes a retained revocation once the accepted manifest has it. That manifest was unpublished, so the gateway discarded its revocations when it lost.
 - **Fix.** On a gateway, a manifest that takes over a retained revocation counts as published, also in `published.json`.
 - **Test.** `TestMergeThatLosesARaceErasesNoRetainedRevocation`, with and without a restart. Both cases fail without the fix.
-- **Cost.** If such a merge loses, the gateway also enforces its unpublished revocations, and warns until the operator pulls its file.
+- **Cost.** If such a merge lost, the gateway also enforced its unpublished revocations. [The fix of that](bug-merge-2.md) replaces this one.

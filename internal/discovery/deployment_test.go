@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
 
@@ -118,6 +119,14 @@ func (d *deployment) startNode(node *testNode, signed []byte) {
 		d.setReachable(node, false)
 		requireSuccess(d.t, store.Flush())
 	})
+}
+
+// reinstallDirectories restarts every directory with an empty disk and the root machine's manifest.
+func (d *deployment) reinstallDirectories() {
+	for _, node := range d.directories {
+		node.stateDirectory = d.t.TempDir()
+		d.startNode(node, d.root.readSigned())
+	}
 }
 
 func (d *deployment) setReachable(node *testNode, isReachable bool) {
@@ -287,6 +296,17 @@ func (m *operatorMachine) pullManifest() error {
 		_, err = m.Import(state.Published, state.Forks...)
 	}
 	return err
+}
+
+// pullNamedFiles runs `pull --manifest` with each file that the warning of node names.
+func (m *operatorMachine) pullNamedFiles(node *testNode) error {
+	for _, path := range regexp.MustCompile(regexp.QuoteMeta(node.stateDirectory)+`\S+\.json`).FindAllString(fmt.Sprint(node.store.GetForkError()), -1) {
+		requireSuccess(m.t, node.store.Flush())
+		if _, err := m.Import(identitytest.RequireValue(os.ReadFile(path))); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (m *operatorMachine) pullAndPublish() {

@@ -33,7 +33,7 @@ func TestDirectoryKeyFromAnOutdatedMachineErasesNoRevocation(t *testing.T) {
 			if d.gateway.store.GetForkError() == nil {
 				t.Error("the gateway has the last copy of a revocation, and no warning")
 			}
-			identitytest.RequireValue(d.root.Import(d.gateway.readStored()))
+			requireSuccess(t, d.root.pullNamedFiles(d.gateway))
 		}
 		requireSuccess(t, errors.Join(d.root.pullManifest(), d.root.UpdateDirectory(d.directories[0].Node), d.root.publishManifest(false)))
 		d.expectConvergence(7)

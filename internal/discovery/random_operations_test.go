@@ -159,8 +159,12 @@ func (r *randomRun) restartNode(*operatorMachine) {
 		requireSuccess(r.t, os.WriteFile(filepath.Join(node.stateDirectory, identity.ManifestFileName), r.firstManifest, 0o600))
 	}
 	r.t.Logf("%s restarts; restored: %t", node.Name, isRestored)
+	expected := node.store.GetVersionReport()
 	if r.startNode(node, nil); node == r.gateway {
 		r.usersAtGatewayStart = r.publishedUsers
+	}
+	if report := node.store.GetVersionReport(); !isRestored && expected.Version != (identity.Version{}) && !reflect.DeepEqual(report, expected) {
+		r.t.Fatalf("%s restarted with the report %+v %v, expected %+v %v", node.Name, report, report.Published, expected, expected.Published)
 	}
 }
 
@@ -282,6 +286,7 @@ func (r *randomRun) recoverNetwork(*operatorMachine) {
 		r.t.Log(r.describeNodes())
 		if attempt > 0 && r.gateway.store.GetForkError() != nil {
 			r.pullFile(r.gateway)
+			r.logCommand("pull --manifest of the files in the warning", r.root, r.root.pullNamedFiles(r.gateway))
 		}
 		for _, node := range r.directories {
 			// After two root rotations, a directory that refused them accepts no key of the root machine.

@@ -7,6 +7,7 @@ import (
 
 	"lirra.example/lirra/internal/identity/identitytest"
 	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/wire"
 )
 
 func TestMergeThatLosesARaceErasesNoRetainedRevocation(t *testing.T) {
@@ -17,12 +18,9 @@ func TestMergeThatLosesARaceErasesNoRetainedRevocation(t *testing.T) {
 			daily.publishRevocation(7)
 			d.replicateManifests()
 			requireSuccess(t, d.root.denyPort(6667))
-			for _, node := range d.directories {
-				node.stateDirectory = t.TempDir()
-				d.startNode(node, d.root.readSigned())
-			}
+			d.reinstallDirectories()
 			d.replicateManifests()
-			requireSuccess(t, daily.pullManifest())
+			requireSuccess(t, errors.Join(daily.pullManifest(), daily.revokeUser(8)))
 			d.uploadToDirectory(0, daily)
 			if d.pollEntry(d.gateway, daily.GetManifest().Directories[0]); d.gateway.store.Get().GetVersion() != daily.GetManifest().GetVersion() {
 				t.Fatalf("the gateway has not accepted the merge: %s", d.describeNodes())
@@ -35,9 +33,41 @@ func TestMergeThatLosesARaceErasesNoRetainedRevocation(t *testing.T) {
 			if expectRevoked(t, d.gateway.store.Get(), 7); d.gateway.store.GetForkError() == nil {
 				t.Error("the gateway has the last copy of a revocation, and no warning")
 			}
-			identitytest.RequireValue(d.root.Import(d.gateway.readStored()))
+			if identitytest.IsRevoked(d.gateway.store.Get(), 8) {
+				t.Error("the gateway enforces the unpublished revocation of the merge")
+			}
+			requireSuccess(t, d.root.pullNamedFiles(d.gateway))
 			d.root.pullAndPublish()
 			d.expectConvergence(7)
+		})
+	}
+}
+
+func TestGatewayKeepsTheRevocationsOfEveryForkAcrossARestart(t *testing.T) {
+	for _, hasNewerKeys := range []bool{false, true} {
+		t.Run(fmt.Sprintf("newer_keys=%t", hasNewerKeys), func(t *testing.T) {
+			d := startDeployment(t, 1)
+			backup := d.root.copyMachine()
+			if hasNewerKeys {
+				requireSuccess(t, d.root.RotatePolicyKey())
+			}
+			for user := range wire.UserID(3) {
+				if user > 0 {
+					d.root = backup.copyMachine()
+					d.reinstallDirectories()
+				}
+				d.root.publishRevocation(user)
+				d.replicateManifests()
+			}
+			d.startNode(d.gateway, nil)
+			d.replicateManifests()
+			if expectRevoked(t, d.gateway.store.Get(), 0, 1, 2); hasNewerKeys {
+				requireSuccess(t, errors.Join(d.root.RotatePolicyKey(), d.root.publishManifest(false)))
+				d.replicateManifests()
+			}
+			requireSuccess(t, d.root.pullNamedFiles(d.gateway))
+			d.root.pullAndPublish()
+			d.expectConvergence(0, 1, 2)
 		})
 	}
 }

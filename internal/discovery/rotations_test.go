@@ -41,7 +41,7 @@ func TestRotationFromAnOutdatedMachineAtAReplacedDirectoryErasesNoRevocation(t *
 		if warning := fmt.Sprint(d.gateway.store.GetForkError()); !strings.Contains(warning, "repeat any later change of the directories") {
 			t.Fatalf("the gateway's warning is %q, expected the remedy for a file with older keys", warning)
 		}
-		identitytest.RequireValue(d.root.Import(d.gateway.readStored()))
+		requireSuccess(t, d.root.pullNamedFiles(d.gateway))
 		requireSuccess(t, d.root.UpdateDirectory(d.directories[0].Node))
 		d.root.pullAndPublish()
 		d.expectConvergence(7)

@@ -14,8 +14,8 @@ type backgroundFile struct {
 	path string
 
 	fileMutex sync.Mutex
-	// pending is the content that is not yet durable, or nil. It has been so since pendingTime.
-	pending     *[]byte
+	// pending writes the content that is not yet durable, or is nil. It has been set since pendingTime.
+	pending     *func() error
 	pendingTime time.Time
 	// writerDone is closed when the writer exits, and is nil without a writer.
 	writerDone chan struct{}
@@ -23,6 +23,11 @@ type backgroundFile struct {
 }
 
 func (f *backgroundFile) scheduleWrite(content []byte) {
+	f.scheduleWriteFunc(func() error { return WriteFileAtomically(f.path, content) })
+}
+
+// scheduleWriteFunc replaces the pending write. No two writes run concurrently.
+func (f *backgroundFile) scheduleWriteFunc(write func() error) {
 	if f.path == "" {
 		return
 	}
@@ -30,7 +35,7 @@ func (f *backgroundFile) scheduleWrite(content []byte) {
 	if f.pending == nil {
 		f.pendingTime = time.Now()
 	}
-	f.pending = &content
+	f.pending = &write
 	f.fileMutex.Unlock()
 	f.startWriter()
 }
@@ -49,10 +54,10 @@ func (f *backgroundFile) startWriter() <-chan struct{} {
 func (f *backgroundFile) writePending() {
 	f.fileMutex.Lock()
 	defer f.fileMutex.Unlock()
-	for attempted := (*[]byte)(nil); attempted != f.pending; {
+	for attempted := (*func() error)(nil); attempted != f.pending; {
 		attempted = f.pending
 		f.fileMutex.Unlock()
-		err := WriteFileAtomically(f.path, *attempted)
+		err := (*attempted)()
 		f.fileMutex.Lock()
 		f.writeError = err
 	}

@@ -7,36 +7,75 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"slices"
+	"strings"
 )
 
 // nodePolicy decides which manifest a gateway or directory uses, so that no fork ends a published revocation.
 // A directory refuses a policy that lacks one, and `lirra network pull` finds it there.
 // A gateway follows the directories, and also enforces the revocations of the other side of the fork.
 // Only a key rotation that `publish --force` has sent discards published revocations, because a leaked key may have signed anything.
+//
+// Invariants:
+//   - Each unexpired revocation that the node has seen published is in published or retained, unless its epoch is below forcedEpoch.
+//   - The revocations in force are those of complete, published, retained and provisional.
+//   - nodeFiles stores nodeState, and a restart restores it. The next polls rebuild the other fields.
 type nodePolicy struct {
 	key ed25519.PublicKey
-	// accepted is the manifest in use, as it was signed.
+	nodeState
+	// accepted is the manifest in use: complete, or a later one without a policy.
 	accepted storedManifest
-	// complete is the last accepted manifest that had a policy, and written the one in the node's file.
-	complete, written *Manifest
-	// published is the last one that the node has seen at more than half of the directories, or else the one that it had stored at its start.
-	// On a gateway, a manifest that has taken over a retained revocation also counts as published.
-	published *Manifest
-	// earlierPublished, unless nil, is the last version that the node saw published before it stored published and restarted. Zero means none.
-	earlierPublished *Version
-	// forcedEpoch is VersionReport.ForcedEpoch, and at most the epoch of complete. The revocations of lower epochs are discarded.
-	forcedEpoch uint32
-	// retained holds the published revocations that complete lacks, and provisional those of forks that a directory may still hold.
-	retained, provisional revocationsByEpoch
-	// refusedMajority is the policy of more than half of the directories while this node refuses it, or nil.
-	refusedMajority *Policy
+	// provisional holds the revocations that complete lacks, of forks that a directory may still hold.
+	provisional revocationsByEpoch
+	// refusedMajority is the manifest of more than half of the directories while this node refuses it, or nil.
+	refusedMajority *Manifest
 }
 
-func newNodePolicy(key ed25519.PublicKey, stored storedManifest) *nodePolicy {
-	return &nodePolicy{
-		key: key, accepted: stored, complete: stored.manifest, written: stored.manifest, published: stored.manifest,
-		retained: revocationsByEpoch{}, provisional: revocationsByEpoch{},
+// nodeState is the durable part of a nodePolicy.
+type nodeState struct {
+	// complete is the last accepted manifest that had a policy.
+	complete storedManifest
+	// published is the last accepted manifest that the node has seen at more than half of the directories. It may be zero.
+	published storedManifest
+	// retained holds the other manifests that it has seen there, while published lacks their revocations. Its elements are never overwritten.
+	retained []storedManifest
+	// forcedEpoch is VersionReport.ForcedEpoch, and at most the epoch of complete.
+	forcedEpoch uint32
+}
+
+func newNodePolicy(key ed25519.PublicKey, state nodeState) *nodePolicy {
+	return &nodePolicy{key: key, nodeState: state, accepted: state.complete, provisional: revocationsByEpoch{}}
+}
+
+// supersedes reports whether the revocations of other stay in force for as long as those of m, which may be zero.
+func (m storedManifest) supersedes(other storedManifest) bool {
+	return m.manifest != nil && m.manifest.getEpoch() >= other.manifest.getEpoch() && m.manifest.HasRevocationsOf(other.manifest)
+}
+
+// retainManifest adds a published manifest to retained, unless it is zero or superseded.
+func (s *nodeState) retainManifest(added storedManifest) {
+	if added.manifest != nil && !s.published.supersedes(added) && !slices.ContainsFunc(s.retained, func(m storedManifest) bool { return m.supersedes(added) }) {
+		s.retained = append(slices.DeleteFunc(slices.Clone(s.retained), added.supersedes), added)
 	}
+}
+
+func (s *nodeState) setPublished(next storedManifest) {
+	if previous := s.published; previous.manifest != next.manifest {
+		s.published, s.retained = next, slices.DeleteFunc(slices.Clone(s.retained), next.supersedes)
+		s.retainManifest(previous)
+	}
+}
+
+func (s *nodeState) getPublishedVersion() Version {
+	return cmp.Or(s.published.manifest, &Manifest{}).GetVersion()
+}
+
+// listOtherPublished returns retained and published, without complete.
+func (s *nodeState) listOtherPublished() []storedManifest {
+	if s.published.manifest == nil || s.published.manifest == s.complete.manifest {
+		return s.retained
+	}
+	return append(slices.Clip(s.retained), s.published)
 }
 
 // revocationsByEpoch groups revocations by the epoch of their policy. It has no empty list.
@@ -52,16 +91,6 @@ func (r revocationsByEpoch) addMissing(source, current *Manifest) {
 			delete(r, epoch)
 		}
 	}
-}
-
-// hasAnyIn reports whether manifest has one of the unexpired revocations.
-func (r revocationsByEpoch) hasAnyIn(manifest *Manifest) bool {
-	for _, revocations := range r {
-		if len(revocations.Subtract(manifest.ListRevocations())) < len(revocations.Subtract(nil)) {
-			return true
-		}
-	}
-	return false
 }
 
 // Agreement describes the directories' last answers in relation to a node's own version.
@@ -84,21 +113,15 @@ type updateSource struct {
 // errUnchanged reports a valid update that has no effect.
 var errUnchanged = errors.New("the manifest is unchanged")
 
-func (n *nodePolicy) isDirectory() bool { return n.complete.FindDirectoryIndex(n.key) >= 0 }
+func (n *nodePolicy) isDirectory() bool { return n.complete.manifest.FindDirectoryIndex(n.key) >= 0 }
 
 func (n *nodePolicy) isPredecessor(other *Manifest) bool {
-	return other.GetVersion() != n.complete.GetVersion() && n.complete.Succeeds(other)
-}
-
-// hasLostRaceTo reports whether the node started with a manifest that it never saw published, and decided has all that it did see.
-func (n *nodePolicy) hasLostRaceTo(decided *Manifest) bool {
-	earlier := n.earlierPublished
-	return earlier != nil && (*earlier == Version{} || earlier.Hash != 0 && decided.DescendsFrom(*earlier))
+	return other.GetVersion() != n.complete.manifest.GetVersion() && n.complete.manifest.Succeeds(other)
 }
 
 // buildReport leaves the report's own Version zero.
 func (n *nodePolicy) buildReport() *VersionReport {
-	return &VersionReport{Published: cmp.Or(n.earlierPublished, new(n.published.GetVersion())), ForcedEpoch: n.forcedEpoch}
+	return &VersionReport{Published: new(n.getPublishedVersion()), ForcedEpoch: n.forcedEpoch}
 }
 
 // checkPublicUpdate fails unless next, which has no policy, may replace the accepted manifest.
@@ -117,7 +140,7 @@ func (n *nodePolicy) checkPublicUpdate(next *Manifest) error {
 // checkUpdate fails unless next may replace the accepted manifest.
 func (n *nodePolicy) checkUpdate(next *Manifest, source updateSource) error {
 	current := n.accepted.manifest
-	isAcceptable := source.isDecided || next.GetRevision() >= current.GetRevision() && next.Succeeds(n.complete)
+	isAcceptable := source.isDecided || next.GetRevision() >= current.GetRevision() && next.Succeeds(n.complete.manifest)
 	switch {
 	case !next.HasPolicy():
 		return n.checkPublicUpdate(next)
@@ -129,9 +152,10 @@ func (n *nodePolicy) checkUpdate(next *Manifest, source updateSource) error {
 	case next.getEpoch() < current.getEpoch() || n.isPredecessor(next):
 		return current.describeRefusal(ErrOutdatedManifest, next)
 	case n.isDirectory() && source.isDecided:
-		isAcceptable = min(source.forcedEpoch, next.getEpoch()) > n.published.getEpoch() || next.HasRevocationsOf(n.published) || n.hasLostRaceTo(next)
+		published := n.published.manifest
+		isAcceptable = published == nil || min(source.forcedEpoch, next.getEpoch()) > published.getEpoch() || next.HasRevocationsOf(published)
 	case n.isDirectory():
-		isAcceptable = isAcceptable && next.HasRevocationsOf(n.complete)
+		isAcceptable = isAcceptable && next.HasRevocationsOf(n.complete.manifest)
 	case next.RootChain.Len() > max(current.RootChain.Len(), 1):
 		isAcceptable = true // The replaced root key may have listed a majority of its own.
 	}
@@ -145,86 +169,91 @@ func (n *nodePolicy) acceptUpdate(next storedManifest, source updateSource) {
 	if n.accepted = next; !next.manifest.HasPolicy() {
 		return
 	}
-	previous := n.complete
-	n.complete, n.refusedMajority = next.manifest, nil
-	if source.isDecided && n.hasLostRaceTo(n.complete) {
-		n.published = n.complete
-	}
-	isMerge := !n.isDirectory() && n.retained.hasAnyIn(n.complete)
-	n.retained.addMissing(n.published, n.complete)
-	if isMerge {
-		// complete is now the gateway's only copy of a published revocation, which must survive a lost race.
-		n.published, n.earlierPublished = n.complete, nil
-	}
-	n.provisional.addMissing(previous, n.complete)
+	n.provisional.addMissing(n.complete.manifest, next.manifest)
+	n.complete, n.refusedMajority = next, nil
 	n.recordAgreement(Agreement{IsPublished: source.isDecided, HasKeyMajority: source.isDecided, ForcedEpoch: source.forcedEpoch})
 }
 
 // recordRefusal reports whether the refused manifest changes what the node enforces.
-func (n *nodePolicy) recordRefusal(refused *Manifest, cause error, source updateSource) bool {
+func (n *nodePolicy) recordRefusal(update storedManifest, cause error, source updateSource) bool {
+	refused := update.manifest
 	// A directory with older keys may hold the last copy of a published revocation.
 	isOlderFork := source.isReplicated && errors.Is(cause, ErrOutdatedManifest) && refused.HasPolicy() && !n.isPredecessor(refused) &&
 		refused.getEpoch() >= max(n.forcedEpoch, source.forcedEpoch)
 	if source.isDecided && !n.isPredecessor(refused) {
-		n.refusedMajority = &refused.Policy
+		// No command merges another root chain, which is the remaining cause.
+		if n.refusedMajority = refused; errors.Is(cause, ErrConflict) || errors.Is(cause, ErrOutdatedManifest) {
+			n.retainManifest(update)
+		}
 	} else if n.isDirectory() || !errors.Is(cause, ErrConflict) && !isOlderFork {
 		return false
 	}
-	n.provisional.addMissing(refused, n.complete)
+	n.provisional.addMissing(refused, n.complete.manifest)
 	return true
 }
 
-// recordAgreement reports whether agreement, which is that with complete, changes what the node enforces.
+// recordAgreement reports whether agreement, which is that with complete, may change what the node enforces.
 func (n *nodePolicy) recordAgreement(agreement Agreement) bool {
-	listCount, refusedMajority := len(n.retained)+len(n.provisional), n.refusedMajority
-	n.forcedEpoch = min(max(n.forcedEpoch, agreement.ForcedEpoch), n.complete.getEpoch())
+	listCount, refusedMajority := len(n.listOtherPublished())+len(n.provisional), n.refusedMajority
+	n.forcedEpoch = min(max(n.forcedEpoch, agreement.ForcedEpoch), n.complete.manifest.getEpoch())
 	if agreement.IsPublished {
-		n.published, n.earlierPublished = n.complete, nil
+		n.setPublished(n.complete)
 	}
 	if agreement.HasKeyMajority {
-		isReplaced := func(epoch uint32, _ RevocationList) bool { return epoch < n.forcedEpoch }
-		maps.DeleteFunc(n.retained, isReplaced)
-		maps.DeleteFunc(n.provisional, isReplaced)
+		isReplaced := func(m storedManifest) bool { return m.manifest != nil && m.manifest.getEpoch() < n.forcedEpoch }
+		if n.retained = slices.DeleteFunc(slices.Clone(n.retained), isReplaced); isReplaced(n.published) {
+			n.published = storedManifest{}
+		}
+		maps.DeleteFunc(n.provisional, func(epoch uint32, _ RevocationList) bool { return epoch < n.forcedEpoch })
 		n.refusedMajority = nil
 	}
 	if agreement.IsUnanimous {
 		clear(n.provisional)
 	}
-	return len(n.retained)+len(n.provisional) < listCount || n.refusedMajority != refusedMajority
+	return len(n.listOtherPublished())+len(n.provisional) < listCount || n.refusedMajority != refusedMajority
 }
 
-// takeWrite returns the new content of the node's file, or nil. The file may be the last signed copy of a retained revocation.
-func (n *nodePolicy) takeWrite() []byte {
-	next := n.accepted.manifest
-	if next == n.written || !next.HasPolicy() || n.retained[n.written.getEpoch()] != nil && !next.HasRevocationsOf(n.written) {
-		return nil
-	}
-	n.written = next
-	return n.accepted.signed
-}
-
-// buildEnforced returns the accepted manifest with all that the node enforces. path names the node's file.
-func (n *nodePolicy) buildEnforced(path string) storedManifest {
-	enforced := storedManifest{manifest: new(*n.accepted.manifest), signed: n.accepted.signed}
+// buildEnforced returns the accepted manifest with all that the node enforces.
+func (n *nodePolicy) buildEnforced(files *nodeFiles) storedManifest {
+	enforced, complete := storedManifest{manifest: new(*n.accepted.manifest), signed: n.accepted.signed}, n.complete.manifest
 	policy := &enforced.manifest.Policy
-	*policy, enforced.manifest.RevokedUsers = n.complete.Policy, n.complete.RevokedUsers
+	*policy, enforced.manifest.RevokedUsers = complete.Policy, complete.RevokedUsers
 	// A manifest without its policy may be a fork, which must not delete the flow log.
-	enforced.manifest.FlowLogRetention = n.complete.FlowLogRetention
-	for _, lists := range []revocationsByEpoch{n.retained, n.provisional} {
-		for _, revocations := range lists {
-			policy.Revocations.Add(revocations...)
+	enforced.manifest.FlowLogRetention = complete.FlowLogRetention
+	for _, revocations := range n.provisional {
+		policy.Revocations.Add(revocations...)
+	}
+	var unmerged []storedManifest
+	for _, other := range n.listOtherPublished() {
+		if missing := other.manifest.ListRevocations().Subtract(complete.ListRevocations()); len(missing) > 0 {
+			if policy.Revocations.Add(missing...); n.refusedMajority == nil || !n.refusedMajority.HasRevocationsOf(other.manifest) {
+				unmerged = append(unmerged, other)
+			}
 		}
 	}
 	if n.refusedMajority != nil {
-		policy.Restrictions = n.refusedMajority.Restrictions
+		policy.Restrictions = n.refusedMajority.Policy.Restrictions
 	}
-	if n.written.getEpoch() < n.complete.getEpoch() {
-		enforced.forkError = fmt.Errorf("the directories' policy lacks revocations of %s, which has older keys: with the root key, run `lirra network pull --manifest` with a copy of that file, "+
-			"repeat any later change of the directories, then `pull` and `publish`; if a leaked key signed them, run `publish --force` instead", path)
-	} else if n.written != n.complete {
-		enforced.forkError = fmt.Errorf("the directories' policy lacks revocations of %s: run `lirra network pull --manifest` with a copy of that file, then `pull` and `publish`", path)
-	} else if len(n.retained)+len(n.provisional) > 0 || n.refusedMajority != nil {
-		enforced.forkError = errors.New("the nodes hold conflicting policies: run `lirra network pull` and `publish`")
-	}
+	enforced.forkError = cmp.Or(n.describeFork(unmerged, files), files.loadError)
 	return enforced
+}
+
+// describeFork returns nil without a fork. unmerged holds the published manifests whose revocations the directories lack.
+func (n *nodePolicy) describeFork(unmerged []storedManifest, files *nodeFiles) error {
+	var paths []string
+	for _, other := range unmerged {
+		paths = append(paths, files.getRetainedPath(other))
+	}
+	slices.Sort(paths)
+	switch list := strings.Join(paths, " and "); {
+	case slices.ContainsFunc(unmerged, func(m storedManifest) bool { return m.manifest.getEpoch() < n.complete.manifest.getEpoch() }):
+		return fmt.Errorf("the directories' policy lacks revocations of %s, signed with older keys: with the root key, run `lirra network pull --manifest` with a copy of each file, "+
+			"repeat any later change of the directories, then `pull` and `publish`; if a leaked key signed them, run `publish --force` instead", list)
+	case len(unmerged) > 0:
+		return fmt.Errorf("the directories' policy lacks revocations of %s: run `lirra network pull --manifest` with a copy of each file, then `pull` and `publish`", list)
+	case len(n.provisional) > 0 || n.refusedMajority != nil:
+		return errors.New("the nodes hold conflicting policies: run `lirra network pull` and `publish`")
+	default:
+		return nil
+	}
 }

@@ -49,9 +49,9 @@ type ManifestStore struct {
 	mutex     sync.Mutex
 	network   Network
 	callbacks []func(*Manifest)
-	// node is nil on senders and relays.
-	node          *nodePolicy
-	publishedFile publishedFile
+	// node and nodeFiles are nil on senders and relays.
+	node      *nodePolicy
+	nodeFiles *nodeFiles
 }
 
 func newManifestStore(network Network, manifest *Manifest) *ManifestStore {
@@ -119,19 +119,18 @@ func NewStaticManifestStore(manifest *Manifest) *ManifestStore {
 func (s *ManifestStore) SetNodeKey(key ed25519.PublicKey) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.node = newNodePolicy(key, *s.current.Load())
-	if s.publishedFile.loadVersion(s.path) && s.Get() != nil && s.publishedFile.isUnpublished(s.Get().GetVersion()) {
-		s.node.earlierPublished = new(s.publishedFile.version)
-	}
-	if s.Get() != nil {
-		s.node.recordAgreement(Agreement{ForcedEpoch: s.publishedFile.forcedEpoch})
-		s.report.Store(s.node.buildReport())
+	s.node, s.nodeFiles = &nodePolicy{key: key}, newNodeFiles(&s.backgroundFile)
+	if stored := *s.current.Load(); stored.manifest != nil {
+		s.node = newNodePolicy(key, s.nodeFiles.loadState(stored))
+		s.applyNodePolicy()
 	}
 }
 
 // Flush waits until the latest content is durable, or its write has failed.
 func (s *ManifestStore) Flush() error {
-	_ = s.publishedFile.Flush() // The node works without that file.
+	if s.nodeFiles != nil {
+		_ = s.nodeFiles.publishedFile.Flush() // The node works without that file.
+	}
 	return s.backgroundFile.Flush()
 }
 
@@ -225,11 +224,9 @@ func (s *ManifestStore) applyUpdate(signed []byte, decided Version, source updat
 		return err
 	}
 	if s.node != nil {
-		s.node = newNodePolicy(s.node.key, update)
-		s.node.published = &Manifest{} // A first manifest, such as that of --manifest, may be unpublished.
-		s.report.Store(s.node.buildReport())
-		s.publishedFile.writeVersion(Version{}, next.GetVersion(), 0)
-		_ = s.publishedFile.Flush() // It precedes the manifest, which would otherwise count as published after a restart.
+		s.node = newNodePolicy(s.node.key, s.nodeFiles.createState(update))
+		s.applyNodePolicy()
+		return nil
 	} else if current != nil {
 		switch err := current.checkSuccessor(next); {
 		case errors.Is(err, ErrConflict) && source.isDecided:
@@ -257,7 +254,7 @@ func (s *ManifestStore) updateNode(update storedManifest, source updateSource, r
 	case refusal == nil:
 		s.node.acceptUpdate(update, source)
 		s.applyNodePolicy()
-	case s.node.recordRefusal(update.manifest, refusal, source):
+	case s.node.recordRefusal(update, refusal, source):
 		s.applyNodePolicy()
 	}
 	return refusal
@@ -270,22 +267,21 @@ func (s *ManifestStore) RecordAgreement(version Version, agreement Agreement) {
 	if s.node == nil || s.Get().GetVersion() != version || !s.Get().HasPolicy() {
 		return
 	}
-	if s.node.recordAgreement(agreement) {
+	if s.node.recordAgreement(agreement) && s.GetForkError() != nil {
 		s.applyNodePolicy()
-	}
-	s.report.Store(s.node.buildReport())
-	if agreement.IsPublished && s.node.written == s.node.published {
-		s.publishedFile.storeVersion(version, version, s.node.forcedEpoch)
+	} else {
+		s.storeNodeState()
 	}
 }
 
-func (s *ManifestStore) applyNodePolicy() {
-	if signed := s.node.takeWrite(); signed != nil {
-		s.publishedFile.storeVersion(*s.node.buildReport().Published, s.node.written.GetVersion(), s.publishedFile.forcedEpoch)
-		s.scheduleWrite(signed)
-	}
+func (s *ManifestStore) storeNodeState() {
+	s.nodeFiles.storeState(s.node.nodeState)
 	s.report.Store(s.node.buildReport())
-	s.setCurrent(s.node.buildEnforced(s.path))
+}
+
+func (s *ManifestStore) applyNodePolicy() {
+	s.storeNodeState()
+	s.setCurrent(s.node.buildEnforced(s.nodeFiles))
 }
 
 func (s *ManifestStore) setCurrent(current storedManifest) {
