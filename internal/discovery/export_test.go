@@ -19,5 +19,5 @@ func (r *Replicator) NewPollFunc() func(ctx context.Context, entry identity.Dire
 
 // FetchFromAddresses is the part of Fetch that asks a directory whose key is not the listed one.
 func (f ManifestFetcher) FetchFromAddresses(ctx context.Context, entry identity.DirectoryEntry) {
-	_ = f.fetchFrom(ctx, identity.DirectoryEntry{Addresses: entry.Addresses}, f.Store.Get().GetRevision(), true) // Poll only logs the error.
+	_ = f.fetchFromAddresses(ctx, entry, f.Store.Get().GetRevision()) // Poll only logs the error.
 }

@@ -80,11 +80,8 @@ func (f ManifestFetcher) Fetch(ctx context.Context) error {
 	isAnnounced := f.Store.TakeAnnouncement() > knownRevision
 	_, err := hedgeRequest(ctx, indexes, func(ctx context.Context, index int) (struct{}, error) {
 		err := f.fetchFrom(ctx, directories[index], knownRevision, isAnnounced)
-		if errors.Is(err, errUnexpectedKey) {
-			// The directory's key may have been replaced. Only a newer manifest, which is signed, can show that.
-			if f.fetchFrom(ctx, identity.DirectoryEntry{Addresses: directories[index].Addresses}, knownRevision, true) == nil {
-				err = nil
-			}
+		if errors.Is(err, errUnexpectedKey) && f.fetchFromAddresses(ctx, directories[index], knownRevision) == nil {
+			err = nil
 		}
 		return struct{}{}, err
 	}, func(err error) bool {
@@ -92,6 +89,11 @@ func (f ManifestFetcher) Fetch(ctx context.Context) error {
 		return getRetryDelay(err) > 0 && !errors.Is(err, ErrHandshakeRefused)
 	})
 	return err
+}
+
+// fetchFromAddresses accepts any key, because that of directory may have been replaced. Only a newer manifest, which is signed, can show that.
+func (f ManifestFetcher) fetchFromAddresses(ctx context.Context, directory identity.DirectoryEntry, knownRevision uint64) error {
+	return f.fetchFrom(ctx, identity.DirectoryEntry{Addresses: directory.Addresses}, knownRevision, true)
 }
 
 func (f ManifestFetcher) fetchFrom(ctx context.Context, directory identity.DirectoryEntry, knownRevision uint64, requiresNewer bool) error {

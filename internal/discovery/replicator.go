@@ -20,6 +20,8 @@ const (
 	versionPollInterval = 500 * time.Millisecond
 	// downloadWaitDuration is how long a node waits for its download from one directory before it starts another.
 	downloadWaitDuration = 3 * time.Second
+	// keyFetchInterval limits the downloads from a directory that has another key than the listed one.
+	keyFetchInterval = time.Second
 )
 
 // Replicator keeps the manifest and policy of a gateway or directory equal to those of all directories:
@@ -95,8 +97,13 @@ func (r *Replicator) followDirectory(ctx context.Context, entry identity.Directo
 	poll := repeatedCall{replica: NewReplica(entry, BuildOperatorAuthorization(r.key, entry.SigningKey), nil)}
 	defer poll.replica.Close()
 	var last exchange
+	var fetchTime time.Time
 	for isFailing := false; ctx.Err() == nil; sleep(ctx, versionPollInterval) {
 		err := r.pollDirectory(ctx, entry, &poll, &last)
+		if errors.Is(err, errUnexpectedKey) && r.IsIsolated() && time.Since(fetchTime) > keyFetchInterval {
+			_ = ManifestFetcher{Store: r.store}.fetchFromAddresses(ctx, entry, r.store.Get().GetRevision()) // err is logged below.
+			fetchTime = time.Now()
+		}
 		if err != nil && !isFailing && ctx.Err() == nil {
 			r.logger.Warn("cannot exchange the manifest", "directory", entry.Name, "error", err)
 		}

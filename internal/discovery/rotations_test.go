@@ -1,10 +1,12 @@
 package discovery_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
@@ -112,6 +114,21 @@ func TestReplacedKeyRevokesNobodyThroughAnUploadOrAnUnauthenticatedServer(t *tes
 		t.Error("a node accepted a policy of the replaced key")
 	}
 	d.expectNoLeakedRevocation(d.listNodes()...)
+}
+
+func TestReplicatorFollowsTheReplacedKeyOfTheOnlyDirectory(t *testing.T) {
+	d := startDeployment(t, 1)
+	d.replaceDirectoryKey(d.directories[0])
+	d.root.publishRevocation(7)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	d.gateway.store.Subscribe(func(manifest *identity.Manifest) {
+		if identitytest.IsRevoked(manifest, 7) {
+			cancel()
+		}
+	})
+	d.gateway.replicator.Run(ctx) // No ManifestFetcher runs, because its next poll can be 45 s away.
+	expectRevoked(t, d.gateway.store.Get(), 7)
 }
 
 func TestOutdatedAnswerEndsNoFork(t *testing.T) {
