@@ -6,3 +6,4 @@
 - **Fix.** It refuses them again.
 - **Test.** `TestConfigurationFileRefusesKeysThatASubcommandIgnores`.
 - **Cost.** It also refuses them for `add-gateway` and `publish`.
+- **Same mistake.** A sender's `region`, at the top level or in the environment, reached `add-gateway` and `add-directory`. They now need the flag. Test: `TestRegionOfASenderDoesNotReachAnAddedGateway`.

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"os"
+	"strings"
 	"testing"
 
 	"lirra.example/lirra/internal/app/config"
@@ -31,5 +32,16 @@ func TestConfigurationFileRefusesKeysThatASubcommandIgnores(t *testing.T) {
 			t.Fatal(err)
 		}
 		expectOutput(t, "unknown key", "", "update-gateway", "g", "--address", "192.0.2.3:1", "--config", "lirra.toml")
+	}
+}
+
+func TestRegionOfASenderDoesNotReachAnAddedGateway(t *testing.T) {
+	initializeNetwork(t)
+	if err := os.WriteFile("lirra.toml", []byte(`region = "asia"`), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	expectOutput(t, "Signed", "", "add-gateway", "added", "--address", "192.0.2.3:1", "--config", "lirra.toml", "--key", runCommand("", "gateway", "key", "--state-dir", "added"))
+	if output := runCommand("", "network", "show", "--json"); strings.Contains(output, `"asia"`) {
+		t.Errorf("the added gateway has the region of the file: %s", output)
 	}
 }

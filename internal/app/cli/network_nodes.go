@@ -22,7 +22,6 @@ func (n *networkCommands) newNodeCommands() (commands []*cobra.Command) {
 		add := n.newNodeCommand(kind.role, "add-%s NAME --address IP:PORT --key STRING", "Add a %s to the manifest", kind.add)
 		requireFlags(add, "address", "key")
 		update := n.newNodeCommand(kind.role, "update-%s NAME", "Change a %s's addresses, region or key", kind.update)
-		config.RequireExplicit(update.Flags(), "region")
 		update.MarkFlagsOneRequired("address", "key", "region")
 		commands = append(commands, add, update, n.newRemoveCommand(string(kind.role), fmt.Sprintf("Remove a %s from the manifest", kind.role), kind.remove))
 	}
@@ -43,6 +42,7 @@ func (n *networkCommands) newNodeCommand(role lifecycle.Role, usageFormat, summa
 	flags.Var(config.NewList(&node.Addresses, "IP:PORT", config.ParseRemoteAddress), "address", "the node's public address; repeat it for IPv4 and IPv6")
 	flags.StringVar(&node.PublicKey, "key", "", fmt.Sprintf("the `STRING` that 'lirra %s key' prints on the node's host", role))
 	flags.StringVar(&region, "region", "", "`NAME` of the node's region, by which users and their routes select gateways")
+	config.RequireExplicit(flags, "region")
 	return command
 }
 
