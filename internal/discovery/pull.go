@@ -21,7 +21,8 @@ type DirectoryState struct {
 
 type manifestAnswer struct {
 	*identity.Manifest
-	signed []byte
+	signed       []byte
+	directoryKey ed25519.PublicKey
 	// report was requested after signed, so it includes a `publish --force` of that manifest.
 	report identity.VersionReport
 }
@@ -78,6 +79,7 @@ func downloadAnswers(ctx context.Context, local *identity.Manifest, keys []ed255
 func downloadAnswer(ctx context.Context, directory identity.DirectoryEntry, key ed25519.PrivateKey, root ed25519.PublicKey) (answer manifestAnswer, err error) {
 	replica := NewReplica(directory, BuildOperatorAuthorization(key, directory.SigningKey), nil)
 	defer replica.Close()
+	answer.directoryKey = directory.SigningKey
 	if answer.signed, err = replica.downloadManifest(ctx, 0); err == nil {
 		answer.report, err = parseVersionReport(replica.Call(ctx, http.MethodGet, VersionPath, nil))
 	}
@@ -85,6 +87,20 @@ func downloadAnswer(ctx context.Context, directory identity.DirectoryEntry, key 
 		answer.Manifest, err = identity.VerifyManifest(answer.signed, root)
 	}
 	return answer, err
+}
+
+// isPublishedAtOwnList reports whether more than half of the directories that a lists hold it, and it has every version that
+// answers report as published. The list of the state directory may be an unpublished one.
+func (a manifestAnswer) isPublishedAtOwnList(answers []manifestAnswer) bool {
+	holderCount := 0
+	for _, other := range answers {
+		if published := other.report.GetPublished(); published != (identity.Version{}) && !a.DescendsFrom(published) {
+			return false
+		} else if other.GetVersion() == a.GetVersion() && a.FindDirectoryIndex(other.directoryKey) >= 0 {
+			holderCount++
+		}
+	}
+	return 2*holderCount > len(a.Directories)
 }
 
 // classifyAnswers returns the fields of DirectoryState for the answers of directoryCount directories.
@@ -123,6 +139,9 @@ func classifyAnswers(answers []manifestAnswer, directoryCount int) (published ma
 		}
 		// A publication in progress succeeds if a majority holds it or its predecessors.
 		hasMajority, mayHaveMajority := countMajority(answer.Succeeds)
+		if answer.isPublishedAtOwnList(answers) {
+			hasMajority, mayHaveMajority = true, true
+		}
 		if hasMajority {
 			published, publishedIndex = answer, len(forks)
 		}

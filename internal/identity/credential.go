@@ -137,7 +137,7 @@ func (m *Manifest) findIssuerKey(id IssuerID) ed25519.PublicKey {
 		return m.RootKey
 	}
 	for _, issuer := range m.Issuers {
-		if id == GetIssuerID(issuer.Key) {
+		if id == GetIssuerID(issuer.Key) && !m.Policy.Revocations.IsIssuerRemoved(id) {
 			return issuer.Key
 		}
 	}

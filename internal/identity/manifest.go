@@ -106,7 +106,7 @@ func (m *Manifest) IsIssuingKey(key ed25519.PublicKey) bool {
 			return false
 		}
 	}
-	return slices.ContainsFunc(m.Issuers, func(issuer Issuer) bool { return key.Equal(issuer.Key) })
+	return slices.ContainsFunc(m.ListIssuers(), func(issuer Issuer) bool { return key.Equal(issuer.Key) })
 }
 
 // FindGatewayIndex returns the index of the gateway with signingKey, or -1.

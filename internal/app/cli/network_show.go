@@ -45,9 +45,9 @@ func buildNetworkReport(network *operator.Network, listsUsers bool) (report netw
 		report.Users = append(report.Users, userReport{user, !isValid[user.ID]})
 	}
 	manifest.Serial = manifest.GetLatestSerial()
-	for _, revocation := range manifest.Policy.Revocations {
-		if !isValid[revocation.User] {
-			manifest.RevokedUsers = append(manifest.RevokedUsers, revocation.User)
+	for _, user := range manifest.ListRevokedUsers() {
+		if !isValid[user] {
+			manifest.RevokedUsers = append(manifest.RevokedUsers, user)
 		}
 	}
 	return report, err
@@ -104,7 +104,7 @@ func formatUTC(value time.Time) string {
 
 // addPolicy adds a row for each setting and list entry that differs from a new network's.
 func addPolicy(t cmdline.Table, manifest *identity.Manifest) {
-	for _, issuer := range manifest.Issuers {
+	for _, issuer := range manifest.ListIssuers() {
 		t.AddRow("Issuer", issuer.Name)
 	}
 	cmdline.AddNonzeroRows(t, "Required sender", manifest.SenderRelease.Required)

@@ -19,6 +19,9 @@ import (
 // checkUserArguments refuses a second argument, which is more likely the rest of an unquoted name than another user.
 var checkUserArguments = cobra.MatchAll(checkEntryArguments, cobra.MaximumNArgs(1))
 
+// headerPattern matches the usual titles of a spreadsheet's column of names.
+var headerPattern = regexp.MustCompile(`(?i)^(((full|user|display)[ _-]?)?names?|users?|e-?mails?([ _]address(es)?)?):?$`)
+
 var dayCountPattern = regexp.MustCompile(`(?i)^\s*(\d{1,5})\s*(d|days?)\s*$`)
 
 var monthCountPattern = regexp.MustCompile(`^[^\pL]*M[^\pL]*$`)
@@ -66,6 +69,9 @@ func (n *networkCommands) newInviteCommand() *cobra.Command {
 			names, err := readEntries(command, arguments, operator.ValidateName)
 			if err != nil {
 				return err
+			}
+			if len(names) > 1 && headerPattern.MatchString(names[0]) {
+				return fmt.Errorf("the first name, %q, looks like a header: delete that line, or move it down if it is a user", names[0])
 			}
 			var invitations, unknownNames []string
 			network, err := n.editNetwork(command, func(network *operator.Network) (err error) {
@@ -129,11 +135,12 @@ func findUsers(network *operator.Network, entries []string, takesIDs bool) ([][]
 func (n *networkCommands) newRevokeCommand() *cobra.Command {
 	var takesIDs bool
 	var entries []string
-	var invalidCount int
+	var invalidCount, underivableCount int
 	command := n.newEditCommand("revoke {NAME | --from-file FILE}", "Revoke the invitations of all named users, or of none", checkUserArguments,
 		func(_ *cobra.Command, network *operator.Network, _ []string) error {
 			groups, err := findUsers(network, entries, takesIDs)
 			if err == nil {
+				underivableCount = network.CountUnderivableUsers(groups)
 				invalidCount, err = network.RevokeUsers(groups)
 			}
 			return err
@@ -145,6 +152,8 @@ func (n *networkCommands) newRevokeCommand() *cobra.Command {
 	command.PostRun = func(command *cobra.Command, _ []string) {
 		if takesIDs {
 			command.PrintErrln("Another machine must run 'lirra network pull' before it invites one of these users again within two days.")
+		} else if underivableCount > 0 {
+			command.PrintErrf("%d of %d users were invited by the first root key, which is not here. If it has reissued an invitation that is not on record, that one stays valid: revoke it where that key is.\n", underivableCount, len(entries))
 		} else if invalidCount > 0 {
 			command.PrintErrf("%d of %d users had no valid invitation on record. Any later one from the same key is now revoked too.\n", invalidCount, len(entries))
 		}

@@ -11,6 +11,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -44,6 +45,32 @@ func prepareCertificate(key ed25519.PrivateKey, name string) identity.Certificat
 	return identity.Certificate{Issuer: issuer, Subject: subject, User: issuer.DeriveUserID(subject)}
 }
 
+// deriveUserIDs returns the IDs that keys derive from the name of user. If that was found by its ID, only its own key counts.
+func (n *Network) deriveUserIDs(keys []ed25519.PrivateKey, user User) (ids []wire.UserID) {
+	for _, key := range keys {
+		if derived := prepareCertificate(key, user.Name); user.Name != "" && (!user.isFoundByID || derived.Issuer == n.getIssuerID(user)) {
+			ids = append(ids, derived.User)
+		}
+	}
+	return ids
+}
+
+// checkSpellings fails if one of names has no record in groups, and differs only in case from a user with a valid invitation.
+func (n *Network) checkSpellings(names []string, groups map[string][]User, now time.Time) error {
+	unknownNames := map[string]string{}
+	for _, name := range names {
+		if normalized := normalizeName(name); groups[normalized] == nil {
+			unknownNames[strings.ToLower(normalized)] = name
+		}
+	}
+	for recorded, users := range groups {
+		if name, isSimilar := unknownNames[strings.ToLower(recorded)]; isSimilar && len(n.selectValid(users, now)) > 0 {
+			return fmt.Errorf("no user has the name %q, but %q has an invitation: use that spelling, or omit --reissue for another user", name, recorded)
+		}
+	}
+	return nil
+}
+
 // InviteUsers records all of names or none, and returns their invitation strings, which are not stored.
 func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, error) {
 	users, listError := n.ListUsers()
@@ -55,7 +82,12 @@ func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, 
 		return nil, errors.New("an invitation needs a directory: run `lirra network add-directory` first")
 	}
 	now, groups, isListed := time.Now(), groupByName(users), make(map[string]bool, len(names))
-	certificates := make([]identity.Certificate, len(names))
+	if options.Reissues {
+		if err := n.checkSpellings(names, groups, now); err != nil {
+			return nil, err
+		}
+	}
+	certificates, keys := make([]identity.Certificate, len(names)), n.listIssuingKeys()
 	var revocations []identity.Revocation
 	for index, name := range names {
 		if err := ValidateName(name); err != nil {
@@ -73,7 +105,7 @@ func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, 
 		c.IssueTime, c.ExpiryTime = max(identity.NewTimestamp(now), n.manifest.Policy.Revocations.Find(c.User).IssuedBefore), identity.NewTimestamp(options.ExpiryTime)
 		var replaced identity.RevocationList
 		if options.Reissues {
-			replaced.Add(buildRevocations(append(n.listUnrecorded(groups[normalized], valid, c.User), valid...), now)...)
+			replaced.Add(buildRevocations(append(n.listUnrecorded(groups[normalized], valid, n.deriveUserIDs(keys, User{Name: name})...), valid...), now)...)
 			c.IssueTime = max(c.IssueTime, replaced.Find(c.User).IssuedBefore)
 		}
 		isListed[normalized], certificates[index], revocations = true, c, append(revocations, replaced...)
@@ -167,20 +199,14 @@ func buildRevocations(users []User, now time.Time) (revocations []identity.Revoc
 // RevokeUsers revokes all of the users that FindUsers has returned, or none. A user who was invited
 // elsewhere needs only an ID. It returns the number of users who had no valid invitation on record.
 func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
-	now := time.Now()
-	key, keyError := n.loadIssuingKey()
+	now, keys := time.Now(), n.listIssuingKeys()
 	if groups, err = n.addFormat1Reissues(groups); err != nil {
 		return 0, err
 	}
 	var revocations []identity.Revocation
 	for _, users := range groups {
 		latest := users[len(users)-1]
-		var derivedIDs []wire.UserID
-		if keyError == nil && latest.Name != "" {
-			if derived := prepareCertificate(key, latest.Name); !latest.isFoundByID || derived.Issuer == n.getIssuerID(latest) {
-				derivedIDs = append(derivedIDs, derived.User)
-			}
-		}
+		derivedIDs := n.deriveUserIDs(keys, latest)
 		if valid := n.selectValid(users, now); len(valid) > 0 && latest.Name != "" {
 			revocations = append(revocations, buildRevocations(append(n.listUnrecorded(users, valid, derivedIDs...), valid...), now)...)
 			continue

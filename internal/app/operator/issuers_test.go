@@ -8,7 +8,7 @@ import (
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
-	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/wire"
 )
 
 func (n *Network) addOwnIssuer(name string) error {
@@ -22,7 +22,7 @@ func TestRemovedIssuerReturnsOnlyIfRestored(t *testing.T) {
 	requireSuccess(t, network.RemoveIssuer("sign-up"))
 	// Release eb34efd omits the policy fields that it does not know.
 	requireSuccess(t, network.updatePolicy(func(policy *identity.Policy) error {
-		*policy = identity.Policy{Serial: policy.Serial, History: policy.History}
+		*policy = identity.Policy{Serial: policy.Serial, History: policy.History, Revocations: policy.Revocations}
 		return nil
 	}))
 	for _, name := range []string{"sign-up", "other"} {
@@ -98,17 +98,59 @@ func TestRevocationOfAFormat1IDCoversLaterInvitationsOfItsKey(t *testing.T) {
 }
 
 func TestRemovedIssuerIsRefusedAfterALegacyManifestChange(t *testing.T) {
-	knownbug.ExpectFailure(t, "rotation-6", "this key was removed", func(t *testing.T) {
-		network := createNetwork(t)
-		requireSuccess(t, network.addOwnIssuer("sign-up"))
+	network := createNetwork(t)
+	requireSuccess(t, network.addOwnIssuer("sign-up"))
+	requireSuccess(t, network.RemoveIssuer("sign-up"))
+	// Release eb34efd omits the manifest fields that it does not know.
+	requireSuccess(t, network.UpdateManifest(func(manifest *identity.Manifest) error {
+		manifest.RemovedIssuers = nil
+		return nil
+	}))
+	expectError(t, network.addOwnIssuer("sign-up"), "this key was removed")
+}
+
+func TestImportKeepsAnUnpublishedRemovalOfAnIssuer(t *testing.T) {
+	network := createNetwork(t)
+	requireSuccess(t, network.addOwnIssuer("sign-up"))
+	invitation := network.inviteUser("alice", InviteOptions{})
+	// The second removal follows a restoration.
+	for user := range wire.UserID(2) {
+		published := openCopy(t, network.directory)
+		identitytest.RequireValue(published.RevokeUsers([][]User{{{ID: user}}}))
 		requireSuccess(t, network.RemoveIssuer("sign-up"))
-		// Release eb34efd omits the manifest fields that it does not know.
-		requireSuccess(t, network.UpdateManifest(func(manifest *identity.Manifest) error {
-			manifest.RemovedIssuers = nil
-			return nil
-		}))
-		expectError(t, network.addOwnIssuer("sign-up"), "this key was removed")
-	})
+		network.importDiverged(t, published)
+		if network.expectResults(t, time.Now(), identity.ErrInvalidCertificate, invitation); len(network.manifest.Issuers) > 0 {
+			t.Fatal("the manifest lists the removed issuer, which a gateway of release eb34efd would accept")
+		}
+		outdated := openCopy(t, network.directory)
+		identitytest.RequireValue(outdated.RevokeUsers([][]User{{{ID: 7}}}))
+		requireSuccess(t, network.RestoreIssuer("sign-up", identitytest.RequireValue(LoadOrCreateIssuerKey(network.directory))))
+		outdated.importDiverged(t, network)
+		outdated.expectResults(t, time.Now(), nil, invitation)
+	}
+	if users := network.manifest.ListRevokedUsers(); len(users) != 2 {
+		t.Errorf("the revoked users are %v, expected 0 and 1", users)
+	}
+}
+
+func TestUnrecordedReissueOfAFormat1UserIsRevokedBesideAnIssuingKey(t *testing.T) {
+	for _, command := range []string{"revoke NAME", "revoke ID", "invite --reissue"} {
+		t.Run(command, func(t *testing.T) {
+			reissued := openCopy(t, "testdata/v1/network").inviteUser("alice", InviteOptions{Reissues: true})
+			restored := openCopy(t, "testdata/v1/network")
+			requireSuccess(t, restored.addOwnIssuer("sign-up"))
+			time.Sleep(2 * time.Millisecond) // A reissue is dated one millisecond ahead.
+			switch command {
+			case "revoke NAME":
+				requireSuccess(t, restored.revokeNames("alice"))
+			case "revoke ID":
+				requireSuccess(t, restored.revokeNames(fmt.Sprint(identitytest.RequireValue(restored.FindUsers([]string{"alice"}))[0][0].ID)))
+			default:
+				restored.expectResults(t, time.Now(), nil, restored.inviteUser("alice", InviteOptions{Reissues: true}))
+			}
+			restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, reissued)
+		})
+	}
 }
 
 func TestRevocationOfAReissuedFormat1IDKeepsTheInvitationOfANewKey(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"lirra.example/lirra/internal/identity"
 )
@@ -42,7 +43,7 @@ var (
 	successorRole = keyRole{SuccessorKeyFileName, func(m *identity.Manifest, key ed25519.PublicKey) bool { return m.RootChain.IsSuccessor(key) }}
 	policyRole    = keyRole{PolicyKeyFileName, func(m *identity.Manifest, key ed25519.PublicKey) bool { return key.Equal(m.PolicyKey) }}
 	issuerRole    = keyRole{issuerKeyFileName, func(m *identity.Manifest, key ed25519.PublicKey) bool {
-		return slices.ContainsFunc(m.Issuers, func(issuer identity.Issuer) bool { return key.Equal(issuer.Key) })
+		return slices.ContainsFunc(m.ListIssuers(), func(issuer identity.Issuer) bool { return key.Equal(issuer.Key) })
 	}}
 )
 
@@ -86,9 +87,18 @@ func (n *Network) ListOutdatedKeyFiles() (names []string) {
 }
 
 // ListSigningKeys returns the root keys, policy keys and issuing key in directory, including replaced ones.
-func ListSigningKeys(directory string) (keys []ed25519.PrivateKey) {
+func ListSigningKeys(directory string) []ed25519.PrivateKey {
+	return listKeys(directory, PolicyKeyFileName, RootKeyFileName, issuerKeyFileName)
+}
+
+// listIssuingKeys returns the state directory's keys that may have signed invitations.
+func (n *Network) listIssuingKeys() []ed25519.PrivateKey {
+	return listKeys(n.directory, RootKeyFileName, issuerKeyFileName)
+}
+
+func listKeys(directory string, fileNames ...string) (keys []ed25519.PrivateKey) {
 	for _, suffix := range []string{"", oldSuffix, newSuffix} {
-		for _, name := range []string{PolicyKeyFileName, RootKeyFileName, issuerKeyFileName} {
+		for _, name := range fileNames {
 			if key, err := identity.LoadNodeKey(filepath.Join(directory, name+suffix)); err == nil {
 				keys = append(keys, key.Signing)
 			}
@@ -167,6 +177,7 @@ func (n *Network) RotateRoot(successorPath string) (issuerName string, err error
 	issuerName = fmt.Sprint(retiredRootPrefix, n.manifest.RootChain.Len())
 	err = n.UpdateManifest(func(manifest *identity.Manifest) error {
 		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: issuerName, Key: manifest.RootKey})
+		manifest.Policy.Revocations.RestoreIssuer(manifest.RootKey) // A discarded fork may have removed it.
 		return errors.Join(identity.SaveNodeKey(n.getPath(RootKeyFileName+newSuffix), root), n.appendRoot(manifest, root.Signing))
 	})
 	if err != nil {
@@ -254,15 +265,17 @@ func (n *Network) addIssuer(name, publicKey string, acceptsRemovedKey bool) erro
 		return fmt.Errorf("names that start with %q are reserved for earlier root keys", retiredRootPrefix)
 	}
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
+		manifest.ApplyIssuerRemovals()
 		for _, issuer := range manifest.Issuers {
 			if issuer.Name == name || key.Equal(issuer.Key) {
 				return fmt.Errorf("issuer %q already has this name or key", issuer.Name)
 			}
 		}
 		isKey := func(removed ed25519.PublicKey) bool { return key.Equal(removed) }
-		if !acceptsRemovedKey && slices.ContainsFunc(manifest.RemovedIssuers, isKey) {
+		if !acceptsRemovedKey && (slices.ContainsFunc(manifest.RemovedIssuers, isKey) || manifest.Policy.Revocations.IsIssuerRemoved(identity.GetIssuerID(key))) {
 			return fmt.Errorf("this key was removed: for a new one, move %s away and repeat `lirra network issuer-key`; to make all of its invitations valid again, add --restore", issuerKeyFileName)
 		}
+		manifest.Policy.Revocations.RestoreIssuer(key)
 		manifest.RemovedIssuers = slices.DeleteFunc(manifest.RemovedIssuers, isKey)
 		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: name, Key: key})
 		return nil
@@ -274,7 +287,7 @@ func (n *Network) RemoveIssuer(name string) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
 		for _, issuer := range manifest.Issuers {
 			if issuer.Name == name {
-				manifest.RemovedIssuers = append(manifest.RemovedIssuers, issuer.Key)
+				manifest.Policy.Revocations.RemoveIssuer(issuer.Key, identity.NewTimestamp(time.Now()))
 			}
 		}
 		return removeEntry(&manifest.Issuers, "issuer", name, func(issuer identity.Issuer) bool { return issuer.Name == name })

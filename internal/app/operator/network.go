@@ -144,6 +144,7 @@ func (n *Network) commitManifestChange(parent *identity.Manifest, edit func(*ide
 	if err := edit(&next); err != nil {
 		return err
 	}
+	next.ApplyIssuerRemovals()
 	root, err := n.loadKey(rootRole, &next)
 	if err == nil && next.RootChain == nil {
 		err = n.startRootChain(&next, root)
@@ -164,12 +165,16 @@ func (n *Network) updatePolicy(edit func(*identity.Policy) error) error {
 }
 
 func (n *Network) commitPolicyChange(parent signedManifest, edit func(*identity.Policy) error) error {
-	if parent.manifest.RootChain == nil {
-		return n.commitManifestChange(parent.manifest, func(manifest *identity.Manifest) error { return edit(&manifest.Policy) })
-	}
 	next := parent.manifest.BuildSuccessor()
 	if err := edit(&next.Policy); err != nil {
 		return err
+	}
+	// A gateway of release eb34efd learns of an issuer's removal only from the manifest.
+	if _, err := n.loadKey(rootRole, &next); next.RootChain == nil || err == nil && len(next.ListIssuers()) < len(next.Issuers) {
+		return n.commitManifestChange(parent.manifest, func(manifest *identity.Manifest) error {
+			manifest.Policy = next.Policy
+			return nil
+		})
 	}
 	return n.commitPolicy(parent.manifest, &next, parent.signed)
 }

@@ -147,3 +147,16 @@ func (n *Network) ListUnknownNames(names []string) ([]string, error) {
 	groups := groupByName(users)
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return groups[normalizeName(name)] != nil }), err
 }
+
+// CountUnderivableUsers returns the number of groups that end with a record of format 1, if the first root key is absent.
+// That key would derive another ID for their reissue, which RevokeUsers therefore cannot revoke without a record.
+func (n *Network) CountUnderivableUsers(groups [][]User) (count int) {
+	keys := n.listIssuingKeys()
+	for _, users := range groups {
+		latest := users[len(users)-1]
+		if latest.isFoundByID = true; latest.Name != "" && latest.Issuer == 0 && n.deriveUserIDs(keys, latest) == nil {
+			count++
+		}
+	}
+	return count
+}
