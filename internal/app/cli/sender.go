@@ -107,6 +107,7 @@ func newConnectCommand(p *cmdline.Program) *cobra.Command {
 		Annotations: map[string]string{cmdline.TableAnnotation: string(lifecycle.RoleSender)},
 		PreRunE:     func(*cobra.Command, []string) error { return p.RejectSetting(checkInvitation(settings.Invitation)) },
 		RunE: func(command *cobra.Command, arguments []string) error {
+			cmdline.RestoreIgnoredInterrupt()
 			address := arguments[0]
 			if len(arguments) == 2 {
 				address = net.JoinHostPort(strings.Trim(arguments[0], "[]"), arguments[1])
@@ -122,7 +123,7 @@ func newConnectCommand(p *cmdline.Program) *cobra.Command {
 				settings.UDPAddress = netip.AddrPortFrom(settings.UDPAddress.Addr(), 0) // The configured port is the sender's.
 			}
 			node.Logger = p.NewLogger(command)
-			output := newConnectOutput(os.Stdout, os.Stderr)
+			output := newConnectOutput(os.Stdin, os.Stdout, os.Stderr)
 			err = settings.ConnectStreams(command.Context(), node, target, connectInput{os.Stdin, output}, output)
 			if err != nil && command.Context().Err() != nil || errors.Is(err, syscall.EPIPE) {
 				return cmdline.ErrSilent // ssh ends every session by closing the pipes and sending SIGHUP.

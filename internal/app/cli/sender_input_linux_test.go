@@ -24,7 +24,7 @@ func TestConnectInputReportsAResetThatAWriteConsumed(t *testing.T) {
 		})
 		conn := clienttest.RequireValue(net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(address)))
 		file := clienttest.RequireValue(conn.File())
-		input := connectInput{file, newConnectOutput(file, os.Stderr)}
+		input := connectInput{file, newConnectOutput(file, file, os.Stderr)}
 		close(started)
 		clienttest.WaitUntil(t, func() bool {
 			_, err := input.output.Write([]byte{0})
@@ -55,7 +55,7 @@ func openUnixInput(t *testing.T) (input connectInput, peer *os.File) {
 	sockets := clienttest.RequireValue(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0))
 	file, peer := os.NewFile(uintptr(sockets[0]), "own"), os.NewFile(uintptr(sockets[1]), "peer")
 	t.Cleanup(func() { _, _ = file.Close(), peer.Close() })
-	return connectInput{file, newConnectOutput(file, os.Stderr)}, peer
+	return connectInput{file, newConnectOutput(file, file, os.Stderr)}, peer
 }
 
 func checkInputReset(t *testing.T, input connectInput) {

@@ -14,18 +14,18 @@ import (
 )
 
 // connectOutput is the standard output of `lirra connect`. Its Close gives
-// the reader EOF also if standard input or errorOutput refers to the same object.
+// the reader EOF also if input or errorOutput refers to the same object.
 type connectOutput struct {
 	*os.File
-	errorOutput *os.File
+	input, errorOutput *os.File
 	// writeMutex is held from a write until writeError has its first error.
 	writeMutex sync.Mutex
 	writeError error
 }
 
 // newConnectOutput makes every end of a TCP socket other than Close a reset.
-func newConnectOutput(output, errorOutput *os.File) *connectOutput {
-	o := &connectOutput{File: output, errorOutput: errorOutput}
+func newConnectOutput(input, output, errorOutput *os.File) *connectOutput {
+	o := &connectOutput{File: output, input: input, errorOutput: errorOutput}
 	controlDescriptor(o.File, func(fd uintptr) { netio.SetResetOnClose(fd, true) })
 	return o
 }
@@ -102,12 +102,16 @@ func (o *connectOutput) WaitUntilAcknowledged() {
 }
 
 func (o *connectOutput) Close() error {
+	isDuplex := isSameFile(o.File, o.input)
 	controlDescriptor(o.File, func(fd uintptr) {
 		netio.SetResetOnClose(fd, false)
-		shutDownWriting(fd)
+		// A shutdown also ends the output of every other process that has the socket.
+		if isDuplex {
+			shutDownWriting(fd)
+		}
 	})
 	// On Windows, os.SameFile cannot tell two pipes apart.
-	if info, err := o.Stat(); err == nil && runtime.GOOS != "windows" && info.Mode()&os.ModeNamedPipe != 0 && isSameFile(o.File, o.errorOutput) {
+	if info, err := o.Stat(); err == nil && runtime.GOOS != "windows" && info.Mode()&(os.ModeNamedPipe|os.ModeSocket) != 0 && isSameFile(o.File, o.errorOutput) {
 		_ = o.errorOutput.Close() // The exit status still reports a later failure.
 	}
 	return o.File.Close()

@@ -16,12 +16,17 @@ import (
 
 func TestConnectOutputEndsWhileAnotherStreamSharesIt(t *testing.T) {
 	sockets := clienttest.RequireValue(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0))
+	inputSockets := clienttest.RequireValue(syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0))
 	var pipe [2]int
 	clienttest.RequireValue(0, syscall.Pipe(pipe[:]))
-	for name, fds := range map[string][2]int{"socket": sockets, "pipe": pipe} {
+	for name, fds := range map[string][2]int{"socket": sockets, "pipe": pipe, "input socket": inputSockets} {
 		clienttest.RequireValue(0, syscall.SetNonblock(fds[0], true))
 		reader, duplicate := os.NewFile(uintptr(fds[0]), name), os.NewFile(uintptr(clienttest.RequireValue(syscall.Dup(fds[1]))), name)
-		clienttest.RequireValue(0, newConnectOutput(os.NewFile(uintptr(fds[1]), name), duplicate).Close())
+		input, errorOutput := os.Stdin, duplicate
+		if fds == inputSockets {
+			input, errorOutput = duplicate, os.Stderr
+		}
+		clienttest.RequireValue(0, newConnectOutput(input, os.NewFile(uintptr(fds[1]), name), errorOutput).Close())
 		clienttest.RequireValue(0, reader.SetReadDeadline(time.Now().Add(clienttest.Timeout)))
 		if _, err := io.ReadAll(reader); err != nil {
 			t.Errorf("the reader of the %s got %v, expected EOF", name, err)
@@ -38,7 +43,7 @@ func TestConnectOutputResetsATCPSocketUnlessItIsClosed(t *testing.T) {
 			readErrors <- err
 		})
 		conn := clienttest.RequireValue(net.DialTCP("tcp", nil, net.TCPAddrFromAddrPort(address)))
-		output := newConnectOutput(clienttest.RequireValue(conn.File()), os.Stderr)
+		output := newConnectOutput(os.Stdin, clienttest.RequireValue(conn.File()), os.Stderr)
 		if isComplete {
 			clienttest.RequireValue(0, output.Close())
 		}
@@ -63,7 +68,7 @@ func TestConnectOutputStaysOpenUntilItIsAcknowledgedOrReset(t *testing.T) {
 			_ = conn.SetWriteDeadline(time.Now().Add(300 * time.Millisecond))
 			writtenBytes, _ = conn.Write(make([]byte, 64<<20))
 		}
-		output := newConnectOutput(clienttest.RequireValue(conn.File()), os.Stderr)
+		output := newConnectOutput(os.Stdin, clienttest.RequireValue(conn.File()), os.Stderr)
 		_ = conn.Close()
 		go func() {
 			output.WaitUntilAcknowledged()

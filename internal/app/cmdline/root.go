@@ -91,6 +91,16 @@ func listStopSignals() []os.Signal {
 	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 }
 
+var isInterruptIgnoredByParent = signal.Ignored(os.Interrupt)
+
+// RestoreIgnoredInterrupt ignores SIGINT if the parent process asked for that, as sftp does for its ssh.
+// Nodes do not call it, because a script that starts one in the background may stop it with SIGINT.
+func RestoreIgnoredInterrupt() {
+	if isInterruptIgnoredByParent {
+		signal.Ignore(os.Interrupt)
+	}
+}
+
 // NewRootCommand returns the commands of a program without running any.
 func NewRootCommand(features Features) *cobra.Command {
 	return (&Program{features: features}).newRootCommand()
