@@ -61,6 +61,34 @@ func TestTUNAnswersForALinkLocalNameServer(t *testing.T) {
 	checkLeaks(sender.stopGracefully)
 }
 
+// boundQueryScript prints the address of origin.test from the server in its argument, once for each way to bind a socket to an interface.
+const boundQueryScript = `
+import socket, struct, sys
+IP_UNICAST_IF = 50
+query = struct.pack(">6H", 1, 0x100, 1, 0, 0, 0) + b"\6origin\4test\0\0\1\0\1"
+by_name = socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"wan"
+by_index = socket.IPPROTO_IP, IP_UNICAST_IF, struct.pack(">I", socket.if_nametoindex("wan"))
+for kind, option, prefix in (socket.SOCK_DGRAM, by_name, b""), (socket.SOCK_DGRAM, by_index, b""), (socket.SOCK_STREAM, by_name, struct.pack(">H", len(query))):
+    client = socket.socket(type=kind)
+    client.settimeout(20)
+    client.setsockopt(*option)
+    client.connect((sys.argv[1], 53))
+    client.send(prefix + query)
+    print(socket.inet_ntoa(client.recv(512)[-4:]))
+`
+
+func TestTUNAnswersALocalCacheThatBindsItsQueries(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	d.user.writeFile("resolv.conf", "nameserver 127.0.0.1\n")
+	d.user.writeFile("query.py", boundQueryScript)
+	checkLeaks, sender := d.startLeakCapture(), d.startTunnel("")
+	if output := d.user.runScript("python3 query.py 192.168.77.1"); strings.Count(output, d.origin.ip.String()) != 3 {
+		t.Errorf("got %q, expected %s three times", output, d.origin.ip)
+	}
+	d.user.setNameServer(d.user.ip.Prev())
+	checkLeaks(sender.stopGracefully)
+}
+
 func TestTUNDoesNotAnswerForACommentedNameServer(t *testing.T) {
 	d := newTUNDeployment(t, "eu")
 	server := d.addPublicHost()

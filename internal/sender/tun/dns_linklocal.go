@@ -11,7 +11,7 @@ import (
 	"github.com/miekg/dns"
 )
 
-// ResolverPorts are the ports at which a stack answers this machine's queries over IPv6.
+// ResolverPorts are the ports at which a stack answers this machine's queries.
 type ResolverPorts struct{ UDP, TCP uint16 }
 
 // ListOwnAddresses returns the addresses of this machine, or none after an error.
@@ -26,7 +26,7 @@ func ListOwnAddresses() (addresses []netip.Addr) {
 }
 
 func isOwnAddress(source netip.AddrPort) bool {
-	return slices.Contains(ListOwnAddresses(), source.Addr().WithZone(""))
+	return slices.Contains(ListOwnAddresses(), source.Addr().WithZone("").Unmap())
 }
 
 // ListenForLinkLocalQueries returns the ports to which the firewall can redirect the queries that
@@ -35,13 +35,13 @@ func (s *Stack) ListenForLinkLocalQueries() (ResolverPorts, error) {
 	if s.resolverPorts != (ResolverPorts{}) {
 		return s.resolverPorts, nil
 	}
-	socket, err := net.ListenUDP("udp6", nil)
+	socket, err := net.ListenUDP("udp", nil)
 	if err != nil {
-		return ResolverPorts{}, fmt.Errorf("replace the link-local DNS server: %w", err)
+		return ResolverPorts{}, fmt.Errorf("listen for redirected DNS queries: %w", err)
 	}
-	listener, err := net.ListenTCP("tcp6", nil)
+	listener, err := net.ListenTCP("tcp", nil)
 	if err != nil {
-		return ResolverPorts{}, fmt.Errorf("replace the link-local DNS server: %w", errors.Join(err, socket.Close()))
+		return ResolverPorts{}, fmt.Errorf("listen for redirected DNS queries: %w", errors.Join(err, socket.Close()))
 	}
 	context.AfterFunc(s.resolver.lifetime, func() { _ = socket.Close() })
 	go s.resolver.serveRedirectedDatagrams(socket)

@@ -73,8 +73,9 @@ type firewallConfig struct {
 	localPrefixes              []netip.Prefix
 	bridgeNames                []string
 	hasStrictReversePathFilter bool
-	// linkLocalResolver is zero unless the machine has a link-local DNS server.
-	linkLocalResolver tun.ResolverPorts
+	// Queries for boundServers go to redirectPorts if their sockets are bound to an interface.
+	boundServers  []netip.Prefix
+	redirectPorts tun.ResolverPorts
 }
 
 // firewall is the nftables table. Routes alone do not stop a socket that is bound to an interface, and can be removed.
@@ -97,8 +98,8 @@ func (f *firewall) installRules(config firewallConfig) error {
 	batch.FlushTable(batch.AddTable(firewallTable))
 	addFilterChains(batch, config)
 	addReversePathChains(batch, config, checkSocketExpression())
-	if config.linkLocalResolver != (tun.ResolverPorts{}) {
-		addResolverChain(batch, config.linkLocalResolver)
+	if config.redirectPorts != (tun.ResolverPorts{}) {
+		addResolverChain(batch, config.boundServers, config.redirectPorts)
 	}
 	if err := batch.Flush(); err != nil {
 		return fmt.Errorf("install the nftables table %s: %w", firewallTable.Name, err)
@@ -173,18 +174,26 @@ var checkSocketExpression = sync.OnceValue(func() bool {
 	return batch.Flush() == nil
 })
 
-// addResolverChain redirects the queries for a link-local DNS server to ports at their own source address.
-// Their sockets are bound to the server's interface, so no route takes them to the TUN device.
-func addResolverChain(batch *nftables.Conn, ports tun.ResolverPorts) {
+// addResolverChain redirects the queries for servers that no route takes to the TUN device,
+// because their sockets are bound to another interface. They go to ports at their own source address.
+func addResolverChain(batch *nftables.Conn, servers []netip.Prefix, ports tun.ResolverPorts) {
 	const portRegister = register + 1
 	addRule := addChain(batch, "resolver", nftables.ChainTypeNAT, nftables.ChainHookOutput, nftables.ChainPriorityNATDest)
 	addRule(matchMark(bypassMark), accept)
-	for protocol, port := range map[byte]uint16{unix.IPPROTO_UDP: ports.UDP, unix.IPPROTO_TCP: ports.TCP} {
-		addRule(matchDestination(linkLocalPrefix), matchPort(protocol, tun.DNSPort), expressions{
-			&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: 8, Len: 16},
-			&expr.Immediate{Register: portRegister, Data: binary.BigEndian.AppendUint16(nil, port)},
-			&expr.NAT{Type: expr.NATTypeDestNAT, Family: unix.NFPROTO_IPV6, RegAddrMin: register, RegProtoMin: portRegister},
-		})
+	addRule(matchInterface(expr.MetaKeyOIFNAME, "lo"), accept)
+	addRule(matchInterface(expr.MetaKeyOIFNAME, deviceName), accept)
+	for _, server := range servers {
+		family, sourceOffset := uint32(unix.NFPROTO_IPV6), uint32(8)
+		if server.Addr().Is4() {
+			family, sourceOffset = unix.NFPROTO_IPV4, 12
+		}
+		for protocol, port := range map[byte]uint16{unix.IPPROTO_UDP: ports.UDP, unix.IPPROTO_TCP: ports.TCP} {
+			addRule(matchDestination(server), matchPort(protocol, tun.DNSPort), expressions{
+				&expr.Payload{DestRegister: register, Base: expr.PayloadBaseNetworkHeader, Offset: sourceOffset, Len: uint32(len(server.Addr().AsSlice()))},
+				&expr.Immediate{Register: portRegister, Data: binary.BigEndian.AppendUint16(nil, port)},
+				&expr.NAT{Type: expr.NATTypeDestNAT, Family: family, RegAddrMin: register, RegProtoMin: portRegister},
+			})
+		}
 	}
 }
 

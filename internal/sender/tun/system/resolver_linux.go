@@ -15,6 +15,9 @@ import (
 
 const resolvedPath = "/run/systemd/resolve/resolv.conf"
 
+// resolvedAddress is that of systemd-resolved, which configureResolved covers.
+var resolvedAddress = netip.MustParseAddr("127.0.0.53")
+
 // resolverPaths list the machine's DNS servers, and those behind the usual local caches.
 var resolverPaths = []string{"/etc/resolv.conf", resolvedPath, "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"}
 
@@ -35,6 +38,23 @@ func listSystemResolvers() (servers []netip.Addr) {
 }
 
 func isSystemResolver(ip netip.Addr) bool { return slices.Contains(listSystemResolvers(), ip) }
+
+// listBoundServers returns the DNS servers that the machine may query through a socket that is bound to an interface.
+// A link-local server needs such a socket, and a local cache, such as dnsmasq, can use one for any server.
+func listBoundServers() []netip.Prefix {
+	servers := listSystemResolvers()
+	if slices.ContainsFunc(servers, func(ip netip.Addr) bool { return ip.IsLoopback() && ip != resolvedAddress }) {
+		prefixes := slices.Clone(privatePrefixes)
+		for _, ip := range servers {
+			prefixes = append(prefixes, netip.PrefixFrom(ip, ip.BitLen()))
+		}
+		return prefixes
+	}
+	if slices.ContainsFunc(servers, linkLocalPrefix.Contains) {
+		return []netip.Prefix{linkLocalPrefix}
+	}
+	return nil
+}
 
 // configureResolved makes the device the DNS route of systemd-resolved, whose queries are bound to the
 // other interfaces and therefore rejected. The setting vanishes with the device. No file is changed.

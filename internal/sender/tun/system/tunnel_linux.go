@@ -9,7 +9,6 @@ import (
 	"net"
 	"os"
 	"os/signal"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -79,8 +78,8 @@ func (t *Tunnel) installRules() (err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	config := firewallConfig{localPrefixes: listLocalPrefixes(), bridgeNames: listBridgeNames(), hasStrictReversePathFilter: hasStrictReversePathFilter()}
-	if t.stack != nil && slices.ContainsFunc(listSystemResolvers(), linkLocalPrefix.Contains) {
-		config.linkLocalResolver, err = t.stack.ListenForLinkLocalQueries()
+	if config.boundServers = listBoundServers(); t.stack != nil && len(config.boundServers) > 0 {
+		config.redirectPorts, err = t.stack.ListenForLinkLocalQueries()
 	}
 	return errors.Join(err, configureDevice(), t.firewall.installRules(config), installRoutes(config.localPrefixes))
 }
