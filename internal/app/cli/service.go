@@ -50,7 +50,7 @@ func newServiceActionCommand(p *cmdline.Program, name, summary string, action se
 	for _, command := range []*cobra.Command{relayapp.NewCommand(p), newSenderCommand(p)} {
 		runNode := command.RunE
 		command.RemoveCommand(command.Commands()...)
-		command.Short, command.Example = summary, ""
+		command.Short, command.Long, command.Example = summary, "", ""
 		command.RunE = func(*cobra.Command, []string) error {
 			service, err := autostart.LocateService(lifecycle.Role(command.Name()))
 			if err != nil {
