@@ -67,12 +67,26 @@ func NewList[T any](target *[]T, typeName string, parse func(string) (T, error))
 // NewCount returns a flag value for a decimal integer from minimum to maximum.
 func NewCount(target *int, defaultValue, minimum, maximum int) pflag.Value {
 	return NewValue(target, "N", strconv.Itoa(defaultValue), func(text string) (int, error) {
-		count, err := strconv.Atoi(strings.ReplaceAll(text, "_", ""))
-		if err != nil || count < minimum || count > maximum {
-			return 0, fmt.Errorf("expected an integer from %d to %d", minimum, maximum)
-		}
-		return count, nil
+		return parseCount(text, minimum, maximum)
 	})
+}
+
+// NewCountLimit returns the value of a limit up to maximum. Its default, "0", "none" and "unlimited" give zero.
+func NewCountLimit(target *int, maximum int) pflag.Value {
+	return NewValue(target, "N", "0", func(text string) (int, error) {
+		if isUnlimited(text) {
+			return 0, nil
+		}
+		return parseCount(text, 0, maximum)
+	})
+}
+
+func parseCount(text string, minimum, maximum int) (int, error) {
+	count, err := strconv.Atoi(strings.ReplaceAll(text, "_", ""))
+	if err != nil || count < minimum || count > maximum {
+		return 0, fmt.Errorf("expected an integer from %d to %d", minimum, maximum)
+	}
+	return count, nil
 }
 
 // AddBoolean defines a boolean flag that also accepts yes, no, on and off.

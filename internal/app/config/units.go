@@ -63,10 +63,14 @@ func ParseSize(text string) (int64, error) {
 	return 0, errors.New("the unit is missing or unknown; " + expected)
 }
 
+func isUnlimited(text string) bool {
+	return strings.EqualFold(text, "none") || strings.EqualFold(text, "unlimited")
+}
+
 // splitQuantity returns the number in text multiplied by its prefix, the prefix, and the unit after it.
 func splitQuantity(text string) (value float64, prefix, unit string, err error) {
 	text = normalizeSpaces(text)
-	if strings.EqualFold(text, "none") || strings.EqualFold(text, "unlimited") {
+	if isUnlimited(text) {
 		return 0, "", "", nil
 	}
 	match := quantityPattern.FindStringSubmatch(text)

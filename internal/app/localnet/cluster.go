@@ -92,6 +92,12 @@ func StartCluster(ctx context.Context, config ClusterConfig) (*Cluster, error) {
 	return cluster, nil
 }
 
+// isOwnManifest reports whether an earlier cluster wrote manifest, and not an operator or a node.
+func (c *Cluster) isOwnManifest(manifest *identity.Manifest) bool {
+	_, err := os.Stat(filepath.Join(c.config.StateDirectory, formatNodeName(RoleDirectory, 0)))
+	return err == nil && slices.ContainsFunc(manifest.Directories, func(entry identity.DirectoryEntry) bool { return entry.Addresses[0].Addr().IsLoopback() })
+}
+
 // provisionNetwork reuses the previous run's ports if they are free, which keeps its invitations valid.
 func (c *Cluster) provisionNetwork() error {
 	store, err := identity.OpenManifestStore(filepath.Join(c.config.StateDirectory, identity.ManifestFileName), nil)
@@ -100,6 +106,9 @@ func (c *Cluster) provisionNetwork() error {
 	}
 	var preferred []netip.AddrPort
 	if previous := store.Get(); previous != nil {
+		if !c.isOwnManifest(previous) {
+			return fmt.Errorf("%s holds the manifest of another network; select a new directory with --state-dir", c.config.StateDirectory)
+		}
 		for _, entry := range previous.Directories {
 			preferred = append(preferred, entry.Addresses[0])
 		}

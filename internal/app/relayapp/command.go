@@ -44,7 +44,7 @@ func NewCommand(p *cmdline.Program) *cobra.Command {
 	flags.Var(config.NewValue(&settings.RateBytesPerSecond, "RATE", "unlimited", ParseRate), "rate", "limit on the total upload rate, such as 2Mbit")
 	flags.Var(config.NewValue(&settings.DataCapBytes, "SIZE", "unlimited", config.ParseSize), "data-cap", "limit on the sent plus received bytes per period, such as 50GB")
 	flags.Var(config.NewValue(&settings.DataCapPeriod, "PERIOD", "monthly", volunteer.ParsePeriod), "data-cap-period", "daily or monthly")
-	flags.Var(config.NewCount(&settings.MaxSenderCount, 0, 0, relay.MaxSenderLimit), "max-users", "limit on simultaneous users (default: derived from --rate)")
+	flags.Var(config.NewCountLimit(&settings.MaxSenderCount, relay.MaxSenderLimit), "max-users", "limit on simultaneous users (default: derived from --rate)")
 	config.AddBoolean(flags, &settings.EnablePortMapping, "port-mapping", true, "ask the router for a port by PCP, NAT-PMP or UPnP, so that all users can reach the relay")
 	run := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
