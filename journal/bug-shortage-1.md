@@ -5,3 +5,5 @@
 - **Fix.** The gateway's address replaces that member, and any address that the directory only repeats. The script reset 6 of 36 flows before, and none in two runs after.
 - **Test.** `TestGatewayAddressReplacesStaleDirectoryAddress`.
 - **Cost.** Each window keeps the IDs and addresses of its last lookup.
+
+A second new address from the gateway was erased together with the member at the first, so the stale one returned. `addCandidates` now records it after that removal (`TestSecondGatewayAddressReplacesStaleDirectoryAddress`). The merge tester gave the lead.
