@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptrace"
 	"net/netip"
 	"sync"
 	"time"
@@ -92,13 +93,32 @@ func FetchReport(ctx context.Context, manifest *identity.Manifest, keys []ed2551
 const ReportTimeout = 5 * time.Second
 
 // fetchLargestReport asks further directories if a report lacks gateways, which may reach only those.
-// Once a report has any gateway, it waits at most minorityDelay. After an empty report it waits ReportTimeout longer.
+// Once a report has any gateway, it waits at most minorityDelay. After an empty report it also
+// leaves each directory ReportTimeout from its first attempt, or from its handshake.
 func fetchLargestReport(ctx context.Context, manifest *identity.Manifest, key ed25519.PrivateKey, query ReportQuery) (Report, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mutex sync.Mutex
 	var largest *Report
+	isTried, lastStartTime := map[int]bool{}, time.Now()
+	recordStart := func(index int, isConnected bool) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if isConnected || !isTried[index] {
+			isTried[index], lastStartTime = true, time.Now()
+		}
+	}
+	cancelAfterTimeout := func() {
+		defer cancel()
+		for delay := minorityDelay; delay > 0 && sleep(ctx, delay); {
+			mutex.Lock()
+			delay = ReportTimeout + minorityDelay - time.Since(lastStartTime)
+			mutex.Unlock()
+		}
+	}
 	report, err := hedgeRequest(ctx, rand.Perm(len(manifest.Directories)), func(ctx context.Context, index int) (report Report, err error) {
+		recordStart(index, false)
+		ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { recordStart(index, true) }})
 		entry := manifest.Directories[index]
 		replica := NewReplica(entry, BuildOperatorAuthorization(key, entry.SigningKey), nil)
 		defer replica.Close()
@@ -108,7 +128,7 @@ func fetchLargestReport(ctx context.Context, manifest *identity.Manifest, key ed
 		if len(report.Gateways) > 0 {
 			time.AfterFunc(minorityDelay, cancel)
 		} else {
-			time.AfterFunc(ReportTimeout+minorityDelay, cancel)
+			go cancelAfterTimeout()
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
