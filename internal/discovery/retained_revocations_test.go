@@ -1,10 +1,16 @@
 package discovery_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"net/netip"
+	"os"
+	"path/filepath"
 	"testing"
 
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/identity/identitytest"
 	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
@@ -90,24 +96,50 @@ func TestUnforcedRotationAtOnlyLegacyDirectoriesErasesNoRevocation(t *testing.T)
 	})
 }
 
+// exitingRole is a role whose process calls the function and exits.
+type exitingRole func()
+
+func (exitingRole) GetRole() lifecycle.Role { return lifecycle.RoleGateway }
+
+func (run exitingRole) StartService(context.Context, lifecycle.NodeConfig) (*lifecycle.Service, error) {
+	run()
+	return nil, context.Canceled
+}
+
+// runProcess calls action between the start and the exit of a process in the state directory of node.
+func (d *deployment) runProcess(node *testNode, action func()) {
+	role := exitingRole(func() {
+		action()
+		requireSuccess(d.t, node.store.Flush())
+	})
+	requireSuccess(d.t, node.store.Flush())
+	config := lifecycle.NodeConfig{StateDirectory: node.stateDirectory, AdminAddress: netip.MustParseAddrPort("127.0.0.1:0"), Logger: slog.Default()}
+	if err := lifecycle.Run(d.t.Context(), config, role); !errors.Is(err, context.Canceled) {
+		d.t.Fatal(err)
+	}
+}
+
 func TestRevocationStoredBeforeARollbackAndPublishedDuringItSurvivesAFork(t *testing.T) {
-	knownbug.ExpectFailure(t, "rotation-3", "does not revoke user 7", func(t *testing.T) {
+	for _, hasRollback := range []bool{true, false} {
 		d := startDeployment(t, 3)
 		d.replicateManifests()
 		daily := d.createDailyMachine()
 		requireSuccess(t, errors.Join(daily.revokeUser(7), d.root.denyPort(6667)))
-		d.uploadToDirectory(2, daily)
-		if d.pollEntry(d.gateway, daily.GetManifest().Directories[2]); !identitytest.IsRevoked(d.gateway.store.Get(), 7) {
-			t.Fatal("the gateway has not received the revocation")
-		}
+		d.runProcess(d.directories[2], func() { d.uploadToDirectory(2, daily) })
+		d.runProcess(d.gateway, func() { d.pollEntry(d.gateway, daily.GetManifest().Directories[2]) })
+		expectRevoked(t, d.gateway.store.Get(), 7)
 		// Under release eb34efd, a publication at directories 1 and 2 changes only the manifest.json of directory 1, which is then restored.
 		for _, node := range d.directories[:2] {
 			d.overwriteManifest(node, d.root.readSigned())
 		}
 		for _, node := range d.listNodes() {
-			d.startNode(node, nil)
+			if hasRollback {
+				requireSuccess(t, os.RemoveAll(filepath.Join(node.stateDirectory, "process.json"))) // That release removes it at its exit.
+			}
+			d.runProcess(node, func() { d.startNode(node, nil) })
 		}
-		d.replicateManifests()
-		expectRevoked(t, d.gateway.store.Get(), 7)
-	})
+		if d.replicateManifests(); identitytest.IsRevoked(d.gateway.store.Get(), 7) != hasRollback {
+			t.Errorf("user 7 is revoked: %t, after a rollback: %t", !hasRollback, hasRollback)
+		}
+	}
 }

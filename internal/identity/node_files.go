@@ -40,6 +40,33 @@ type publishedContent struct {
 	ForcedEpoch uint32  `json:"forced_epoch,omitempty"`
 }
 
+// readPublishedFile returns the zero value for an unusable file.
+func readPublishedFile(path string) (content publishedContent) {
+	if data, err := os.ReadFile(path); err != nil || decodeVersioned(data, &content) != nil {
+		return publishedContent{}
+	}
+	return content
+}
+
+func (c publishedContent) encodeJSON() []byte {
+	data, _ := json.Marshal(c) // It has only numbers.
+	return data
+}
+
+// HasUnpublishedManifest reports whether the node of stateDirectory has stored a manifest that it has not seen published.
+func HasUnpublishedManifest(stateDirectory string) bool {
+	content := readPublishedFile(filepath.Join(stateDirectory, publishedFileName))
+	return content.Stored != Version{} && content.Stored != content.Version
+}
+
+// MarkManifestPublished makes the node of stateDirectory, whose store must not be open, take its stored manifest for published.
+func MarkManifestPublished(stateDirectory string) error {
+	path := filepath.Join(stateDirectory, publishedFileName)
+	content := readPublishedFile(path)
+	content.Version = content.Stored
+	return WriteFileAtomically(path, content.encodeJSON())
+}
+
 func newNodeFiles(manifestFile *backgroundFile) *nodeFiles {
 	f := &nodeFiles{manifestFile: manifestFile, retainedPaths: map[string]bool{}}
 	if manifestFile.path != "" {
@@ -58,10 +85,7 @@ func (f *nodeFiles) getRetainedPath(retained storedManifest) string {
 
 // loadState returns the state of a node whose manifest.json holds stored.
 func (f *nodeFiles) loadState(stored storedManifest) nodeState {
-	var content publishedContent
-	if data, err := os.ReadFile(f.publishedFile.path); err != nil || decodeVersioned(data, &content) != nil {
-		content = publishedContent{}
-	}
+	content := readPublishedFile(f.publishedFile.path)
 	f.scheduledContent, f.written = content, stored.manifest
 	state := nodeState{complete: stored, published: stored, forcedEpoch: min(content.ForcedEpoch, stored.manifest.getEpoch())}
 	others := f.loadRetained(stored.manifest)
@@ -130,9 +154,8 @@ func (f *nodeFiles) storeVersions(state nodeState) {
 		f.publishedFile.RetryWrite()
 		return
 	}
-	data, _ := json.Marshal(content) // It has only numbers.
 	f.scheduledContent = content
-	f.publishedFile.scheduleWrite(data)
+	f.publishedFile.scheduleWrite(content.encodeJSON())
 }
 
 // writeManifests adds files before it replaces or removes any, so that the disk always has each published revocation.

@@ -54,10 +54,12 @@ type ProcessInfo struct {
 	FormatVersion int            `json:"format_version"`
 	PID           int            `json:"pid"`
 	AdminAddress  netip.AddrPort `json:"admin"`
+	// RecordsPublications is false for release eb34efd, which does not update published.json.
+	RecordsPublications bool `json:"records_publications"`
 }
 
 func writeProcessFile(path string, adminAddress netip.AddrPort) error {
-	content, err := json.Marshal(ProcessInfo{processFileVersion, os.Getpid(), adminAddress})
+	content, err := json.Marshal(ProcessInfo{processFileVersion, os.Getpid(), adminAddress, true})
 	if err != nil {
 		return err
 	}
@@ -80,8 +82,7 @@ func isUnlocked(directory string) bool {
 	return isAcquired
 }
 
-// ReadProcessInfo returns the ProcessInfo of the node that runs in stateDirectory. The port of a crashed node may now be another node's.
-func ReadProcessInfo(stateDirectory string) (ProcessInfo, error) {
+func readProcessFile(stateDirectory string) (ProcessInfo, error) {
 	path := filepath.Join(stateDirectory, processFileName)
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -91,8 +92,30 @@ func ReadProcessInfo(stateDirectory string) (ProcessInfo, error) {
 	if err := json.Unmarshal(content, &info); err != nil || info.FormatVersion != processFileVersion {
 		return ProcessInfo{}, fmt.Errorf("%s is not a JSON file with format_version %d", path, processFileVersion)
 	}
-	if isUnlocked(stateDirectory) {
+	return info, nil
+}
+
+// ReadProcessInfo returns the ProcessInfo of the node that runs in stateDirectory. The port of a crashed node may now be another node's.
+func ReadProcessInfo(stateDirectory string) (ProcessInfo, error) {
+	info, err := readProcessFile(stateDirectory)
+	if err == nil && isUnlocked(stateDirectory) {
 		return ProcessInfo{}, fmt.Errorf("no running node found in state directory %s: process %d has ended", stateDirectory, info.PID)
 	}
-	return info, nil
+	return info, err
+}
+
+// recoverFromRollback takes an unpublished manifest for published, unless the previous process would have recorded its publication.
+// Every release replaces the process file at its start, so that file identifies the previous process.
+func recoverFromRollback(stateDirectory string) error {
+	if previous, _ := readProcessFile(stateDirectory); !previous.RecordsPublications && identity.HasUnpublishedManifest(stateDirectory) {
+		return identity.MarkManifestPublished(stateDirectory)
+	}
+	return nil
+}
+
+// removeProcessFile keeps the file if the next recoverFromRollback needs it.
+func removeProcessFile(stateDirectory string) {
+	if !identity.HasUnpublishedManifest(stateDirectory) {
+		_ = os.Remove(filepath.Join(stateDirectory, processFileName)) // ReadProcessInfo detects a stale file.
+	}
 }
