@@ -79,7 +79,7 @@ func (r *Relay) pollManifest(ctx context.Context) {
 	})
 	isUrgent := func() (hasNoNetwork bool) {
 		r.loop.Call(func(now machine.Time) { hasNoNetwork = r.buildStatus(now).State == StateNoNetwork })
-		return hasNoNetwork
+		return hasNoNetwork && r.state.manifests.Get() != nil // The first download keeps its backoff, because each dial counts toward the data cap.
 	}
 	r.buildManifestFetcher().Poll(ctx, isUrgent, r.config.Logger)
 }

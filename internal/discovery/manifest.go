@@ -10,6 +10,7 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -129,19 +130,37 @@ func (f ManifestFetcher) Poll(ctx context.Context, isUrgent func() bool, logger 
 			}
 			fetchTime, lastError = time.Now(), err
 		}
-		announcements := f.Store.Announcements()
-		if isAnnounced = false; lastError != nil {
-			announcements = nil // They must not shorten the backoff.
-		}
-		select {
-		case <-ctx.Done():
-		case _, isAnnounced = <-announcements:
-		case <-time.After(getRetryDelay(lastError) + delay/2 + rand.N(delay)):
-			f.Store.RetryWrite()
-		}
+		isAnnounced = f.waitForFetch(ctx, getRetryDelay(lastError)+delay/2+rand.N(delay), lastError, isUrgent)
 	}
 	if err := f.Store.Flush(); err != nil {
 		logger.Warn("cannot store the manifest", "error", err)
+	}
+}
+
+// waitForFetch waits for at most delay after a Fetch that returned lastError, and reports whether an announcement ended the wait.
+func (f ManifestFetcher) waitForFetch(ctx context.Context, delay time.Duration, lastError error, isUrgent func() bool) bool {
+	announcements := f.Store.Announcements()
+	if lastError != nil {
+		announcements = nil // They must not shorten the backoff.
+	}
+	var checks <-chan time.Time
+	// A node can serve nothing without a manifest, and a failed dial adds no load to a directory.
+	if failure, isFailure := errors.AsType[*net.OpError](lastError); isFailure && failure.Op == "dial" && isUrgent != nil && f.Store.Get() == nil {
+		checks = time.Tick(minFetchDelay / 2)
+	}
+	for timeout := time.After(delay); ; {
+		select {
+		case <-ctx.Done():
+		case <-announcements:
+			return true
+		case <-timeout:
+			f.Store.RetryWrite()
+		case <-checks:
+			if !isUrgent() {
+				continue
+			}
+		}
+		return false
 	}
 }
 
