@@ -123,9 +123,12 @@ func (r *Replicator) pollDirectory(ctx context.Context, entry identity.Directory
 	if manifest.FindDirectoryIndex(identity.GetPublicKey(r.key)) >= 0 {
 		ownCount = 1
 	}
+	hasMajority := func(isMatch func(identity.Version) bool) bool {
+		return 2*(ownCount+r.countDirectories(manifest, isMatch)) > len(manifest.Directories)
+	}
 	agreement := identity.Agreement{
-		IsPublished:    2*(ownCount+r.countDirectories(manifest, func(other identity.Version) bool { return other == own })) > len(manifest.Directories),
-		HasKeyMajority: r.hasMajority(manifest, func(other identity.Version) bool { return other.Epoch == own.Epoch && manifest.DescendsFrom(other) }),
+		IsPublished:    hasMajority(func(other identity.Version) bool { return other == own }),
+		HasKeyMajority: hasMajority(func(other identity.Version) bool { return other.Epoch == own.Epoch && manifest.DescendsFrom(other) }),
 		IsUnanimous:    ownCount+r.countDirectories(manifest, manifest.DescendsFrom) == len(manifest.Directories),
 		ForcedEpoch:    findForcedEpoch(r.listReports(manifest), len(manifest.Directories)),
 	}

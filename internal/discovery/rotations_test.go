@@ -131,6 +131,45 @@ func TestReplicatorFollowsTheReplacedKeyOfTheOnlyDirectory(t *testing.T) {
 	expectRevoked(t, d.gateway.store.Get(), 7)
 }
 
+func TestDirectoryWithANewKeyRefusesARootRotationThatLacksARevocation(t *testing.T) {
+	d := startDeployment(t, 1)
+	node, stateDirectory := d.directories[0], d.directories[0].stateDirectory
+	d.createDailyMachine().publishRevocation(7)
+	requireSuccess(t, d.root.rotateRoot())
+	d.replaceDirectoryKey(node)
+	node.stateDirectory = stateDirectory
+	if d.startNode(node, nil); !errors.Is(node.store.Update(d.root.readSigned()), identity.ErrConflict) {
+		t.Error("the directory accepted the fork as its --manifest")
+	}
+}
+
+func TestUnpublishedRootRotationKeepsTheFlowLogAndTheDenyList(t *testing.T) {
+	d := startDeployment(t, 3)
+	outdated := d.root.copyMachine()
+	publishRetention := func(retention time.Duration) {
+		requireSuccess(t, errors.Join(d.root.UpdateManifest(func(manifest *identity.Manifest) error {
+			manifest.FlowLogRetention = retention
+			return nil
+		}), d.root.publishManifest(false)))
+		if d.replicateManifests(); d.gateway.store.Get().FlowLogRetention != retention {
+			t.Fatalf("the gateway's retention is %v, expected %v", d.gateway.store.Get().FlowLogRetention, retention)
+		}
+	}
+	requireSuccess(t, d.root.denyPort(6667))
+	publishRetention(3 * time.Hour)
+	publishRetention(2 * time.Hour)
+	requireSuccess(t, outdated.rotateRoot())
+	d.directories[0].stateDirectory = t.TempDir()
+	d.startNode(d.directories[0], outdated.readSigned())
+	d.gateway.store.Subscribe(func(manifest *identity.Manifest) {
+		if manifest.FlowLogRetention == 0 || !manifest.Policy.IsPortDenied(6667) {
+			t.Errorf("the gateway has the retention %v and the denied ports %v", manifest.FlowLogRetention, manifest.Policy.DeniedPorts)
+		}
+	})
+	d.replicateManifests()
+	publishRetention(time.Hour)
+}
+
 func TestOutdatedAnswerEndsNoFork(t *testing.T) {
 	d := startDeployment(t, 2)
 	d.replicateManifests()

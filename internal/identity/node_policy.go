@@ -140,6 +140,7 @@ func (n *nodePolicy) checkPublicUpdate(next *Manifest) error {
 // checkUpdate fails unless next may replace the accepted manifest.
 func (n *nodePolicy) checkUpdate(next *Manifest, source updateSource) error {
 	current := n.accepted.manifest
+	isDirectory := n.isDirectory() || next.FindDirectoryIndex(n.key) >= 0 // Only next lists a replaced key.
 	isAcceptable := source.isDecided || next.GetRevision() >= current.GetRevision() && next.Succeeds(n.complete.manifest)
 	switch {
 	case !next.HasPolicy():
@@ -151,10 +152,10 @@ func (n *nodePolicy) checkUpdate(next *Manifest, source updateSource) error {
 		isAcceptable = false // Format 1 has no hash.
 	case next.getEpoch() < current.getEpoch() || n.isPredecessor(next):
 		return current.describeRefusal(ErrOutdatedManifest, next)
-	case n.isDirectory() && source.isDecided:
+	case isDirectory && source.isDecided:
 		published := n.published.manifest
 		isAcceptable = published == nil || min(source.forcedEpoch, next.getEpoch()) > published.getEpoch() || next.HasRevocationsOf(published)
-	case n.isDirectory():
+	case isDirectory:
 		isAcceptable = isAcceptable && next.HasRevocationsOf(n.complete.manifest)
 	case next.RootChain.Len() > max(current.RootChain.Len(), 1):
 		isAcceptable = true // The replaced root key may have listed a majority of its own.
@@ -194,7 +195,7 @@ func (n *nodePolicy) recordRefusal(update storedManifest, cause error, source up
 
 // recordAgreement reports whether agreement, which is that with complete, may change what the node enforces.
 func (n *nodePolicy) recordAgreement(agreement Agreement) bool {
-	listCount, refusedMajority := len(n.listOtherPublished())+len(n.provisional), n.refusedMajority
+	listCount, published, refusedMajority := len(n.retained)+len(n.provisional), n.published.manifest, n.refusedMajority
 	n.forcedEpoch = min(max(n.forcedEpoch, agreement.ForcedEpoch), n.complete.manifest.getEpoch())
 	if agreement.IsPublished {
 		n.setPublished(n.complete)
@@ -210,7 +211,7 @@ func (n *nodePolicy) recordAgreement(agreement Agreement) bool {
 	if agreement.IsUnanimous {
 		clear(n.provisional)
 	}
-	return len(n.listOtherPublished())+len(n.provisional) < listCount || n.refusedMajority != refusedMajority
+	return len(n.retained)+len(n.provisional) < listCount || n.published.manifest != published || n.refusedMajority != refusedMajority
 }
 
 // buildEnforced returns the accepted manifest with all that the node enforces.
@@ -218,8 +219,6 @@ func (n *nodePolicy) buildEnforced(files *nodeFiles) storedManifest {
 	enforced, complete := storedManifest{manifest: new(*n.accepted.manifest), signed: n.accepted.signed}, n.complete.manifest
 	policy := &enforced.manifest.Policy
 	*policy, enforced.manifest.RevokedUsers = complete.Policy, complete.RevokedUsers
-	// A manifest without its policy may be a fork, which must not delete the flow log.
-	enforced.manifest.FlowLogRetention = complete.FlowLogRetention
 	for _, revocations := range n.provisional {
 		policy.Revocations.Add(revocations...)
 	}
@@ -231,9 +230,14 @@ func (n *nodePolicy) buildEnforced(files *nodeFiles) storedManifest {
 			}
 		}
 	}
+	published := cmp.Or(n.refusedMajority, n.published.manifest, complete)
 	if n.refusedMajority != nil {
-		policy.Restrictions = n.refusedMajority.Policy.Restrictions
+		policy.Restrictions = published.Policy.Restrictions
+	} else if !complete.Succeeds(published) {
+		policy.AddRestrictions(published.Policy.Restrictions)
 	}
+	// An unpublished manifest, or one without its policy, may be a fork, which must not delete the flow log.
+	enforced.manifest.FlowLogRetention = max(complete.FlowLogRetention, published.FlowLogRetention)
 	enforced.forkError = cmp.Or(n.describeFork(unmerged, files), files.loadError)
 	return enforced
 }

@@ -267,7 +267,7 @@ func (s *ManifestStore) RecordAgreement(version Version, agreement Agreement) {
 	if s.node == nil || s.Get().GetVersion() != version || !s.Get().HasPolicy() {
 		return
 	}
-	if s.node.recordAgreement(agreement) && s.GetForkError() != nil {
+	if s.node.recordAgreement(agreement) {
 		s.applyNodePolicy()
 	} else {
 		s.storeNodeState()

@@ -111,7 +111,9 @@ func (s ManifestSource) openStore(stateDirectory string, signingKey ed25519.Publ
 			err = nil
 		}
 		// The file stays in the node's configuration while newer manifests arrive over the network.
-		if err != nil && !errors.Is(err, identity.ErrOutdatedManifest) && !errors.Is(err, identity.ErrConflict) {
+		if errors.Is(err, identity.ErrConflict) {
+			logger.Warn("--manifest lacks a change of the stored manifest, and is ignored: `lirra network pull` adds that change", "path", s.ManifestPath)
+		} else if err != nil && !errors.Is(err, identity.ErrOutdatedManifest) {
 			return nil, nil, fmt.Errorf("--manifest %s: %w", s.ManifestPath, err)
 		}
 	}
