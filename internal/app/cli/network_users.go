@@ -99,6 +99,9 @@ func (n *networkCommands) newInviteCommand() *cobra.Command {
 			for _, name := range unknownNames {
 				command.PrintErrf("%q had no invitation on record. One with another spelling, or from another key, stays valid.\n", name)
 			}
+			if network.HasReplacedRootKey() {
+				command.PrintErrln("The root key was rotated. New invitations work only once that rotation is published.")
+			}
 			if options.Reissues {
 				return writeChangeNotice(command.ErrOrStderr(), network)
 			}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 
 // ReplacedManifestFileName keeps a manifest whose unpublished changes Import has discarded.
 const ReplacedManifestFileName = "manifest.replaced.json"
+
+// pulledManifestFileName keeps a manifest with a newer root key that Import could not merge, for RotateRoot.
+const pulledManifestFileName = "manifest.pulled.json"
 
 // merge describes the successor of base that ends a fork.
 type merge struct {
@@ -49,10 +53,15 @@ func (n *Network) Import(published []byte, forks ...[]byte) (hasDiverged bool, e
 	if err != nil {
 		return false, err
 	}
-	switch _, keyError := n.loadKey(policyRole, m.base.manifest); {
+	_, keyError := n.loadKey(policyRole, m.base.manifest)
+	needsMerge := len(m.ownRevocations) > 0 || m.isUndecided && len(m.forks) > 0
+	switch _, rootError := n.loadKey(rootRole, m.base.manifest); {
+	case rootError != nil && (m.repeatsRotation || needsMerge && keyError != nil) && m.base.manifest.RootChain.Len() > max(n.manifest.RootChain.Len(), 1):
+		err = errors.Join(fmt.Errorf("merge the conflicting changes: %w; copy the published keys here, or if the root key is lost run `lirra network rotate-root` with its successor", cmp.Or(keyError, rootError)),
+			identity.WriteFileAtomically(n.getPath(pulledManifestFileName), m.base.signed))
 	case m.repeatsRotation || keyError == nil && len(m.ownRevocations)+len(m.forks) > 0:
-		err = n.commitMerge(m)
-	case len(m.ownRevocations) > 0 || m.isUndecided && len(m.forks) > 0:
+		err = n.commitChange(n.signMerge(m))
+	case needsMerge:
 		err = fmt.Errorf("merge the conflicting changes: %w; copy the published key here, or run `lirra network rotate-policy-key` first", keyError)
 	case !isUpToDate:
 		err = n.storeManifest(m.base)
@@ -139,7 +148,22 @@ func (n *Network) addOwnChanges(m *merge, log changeLog) {
 	m.ownRevocations = own.Subtract(published)
 }
 
-func (n *Network) commitMerge(m merge) error {
+// prepareRootRotation returns the merge with the manifest that a failed Import has left, if only that names the key at successorPath.
+// Otherwise its base is the local manifest.
+func (n *Network) prepareRootRotation(successorPath string) (merge, error) {
+	signed, _ := os.ReadFile(n.getPath(pulledManifestFileName)) // verifyImports refuses the content of a missing file.
+	if pulled, err := n.verifyImports([][]byte{signed}); err == nil && pulled[0].manifest.RootChain.Len() > n.manifest.RootChain.Len() {
+		if _, err := successorRole.readKey(successorPath, pulled[0].manifest); err == nil {
+			m := merge{base: pulled[0]}
+			log, err := n.loadChangeLog()
+			n.addOwnChanges(&m, log)
+			return m, errors.Join(err, identity.WriteFileAtomically(n.getPath(ReplacedManifestFileName), n.signed))
+		}
+	}
+	return merge{base: n.signedManifest}, nil
+}
+
+func (n *Network) signMerge(m merge) (signedManifest, error) {
 	editPolicy := func(policy *identity.Policy) error {
 		policy.Revocations.Add(m.ownRevocations...)
 		for _, fork := range m.forks {
@@ -150,9 +174,9 @@ func (n *Network) commitMerge(m merge) error {
 		return nil
 	}
 	if !m.repeatsRotation {
-		return n.commitPolicyChange(m.base, editPolicy)
+		return n.signPolicyChange(m.base, editPolicy)
 	}
-	return n.commitManifestChange(m.base.manifest, func(manifest *identity.Manifest) error {
+	return n.signManifestChange(m.base.manifest, func(manifest *identity.Manifest) error {
 		return errors.Join(editPolicy(&manifest.Policy), n.repeatRotation(manifest))
 	})
 }

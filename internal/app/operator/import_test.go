@@ -184,3 +184,20 @@ func TestInvitationWithoutAPullAfterARevocationByIDIsValid(t *testing.T) {
 		revoking.expectResults(t, time.Now(), nil, inviting.inviteUser("alice", InviteOptions{}))
 	})
 }
+
+func TestRootRotationMergesABackupThatLacksTheCurrentRootKey(t *testing.T) {
+	for _, rotatesPolicyKey := range []bool{false, true} {
+		published := createNetwork(t)
+		invitation := published.inviteUser("alice", InviteOptions{})
+		restored := openCopy(t, published.directory, SuccessorKeyFileName)
+		identitytest.RequireValue(published.RotateRoot(published.getPath(SuccessorKeyFileName)))
+		if requireSuccess(t, restored.revokeNames("alice")); rotatesPolicyKey {
+			requireSuccess(t, restored.RotatePolicyKey())
+		}
+		_, err := restored.Import(published.signed)
+		expectError(t, err, "rotate-root")
+		_, err = restored.RotateRoot(published.getPath(SuccessorKeyFileName))
+		requireSuccess(t, errors.Join(err, identity.NewStaticManifestStore(published.manifest).Update(restored.signed)))
+		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
+	}
+}

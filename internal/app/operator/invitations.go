@@ -127,21 +127,22 @@ func (n *Network) recordInvitations(users []User, addedCount int, revocations []
 	if len(revocations) == 0 {
 		return n.storeUsers(users)
 	}
-	if _, err := n.loadKey(policyRole, n.manifest); err != nil && n.manifest.PolicyKey != nil {
+	// The change log comes first, so that it cannot take the space that the removal needs.
+	next, err := n.signRevocations(revocations)
+	if err != nil {
 		return fmt.Errorf("revoke the earlier invitations: %w", err)
 	}
 	if err := n.storeUsers(users); err != nil {
 		return err
 	}
-	err := n.addRevocations(revocations)
-	if err != nil {
+	if err = n.storeManifest(next); err != nil {
 		err = errors.Join(err, n.storeUsers(users[:len(users)-addedCount]))
 	}
 	return err
 }
 
-func (n *Network) addRevocations(revocations []identity.Revocation) error {
-	return n.updatePolicy(func(policy *identity.Policy) error {
+func (n *Network) signRevocations(revocations []identity.Revocation) (signedManifest, error) {
+	return n.signPolicyChange(n.signedManifest, func(policy *identity.Policy) error {
 		policy.Revocations.Add(revocations...)
 		return nil
 	})
@@ -215,5 +216,5 @@ func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 		invalidCount++
 		revocations = append(revocations, buildRevocations(n.listUnrecorded(users, nil, derivedIDs...), now.Add(maxClockSkew))...)
 	}
-	return invalidCount, n.addRevocations(revocations)
+	return invalidCount, n.commitChange(n.signRevocations(revocations))
 }

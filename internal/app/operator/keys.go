@@ -167,26 +167,35 @@ func (n *Network) appendRoot(manifest *identity.Manifest, root ed25519.PrivateKe
 // RotateRoot replaces the root key with its successor, which the file at successorPath holds, and replaces the
 // policy key. The previous root key becomes the issuer with the returned name, so that its invitations stay valid.
 func (n *Network) RotateRoot(successorPath string) (issuerName string, err error) {
-	if n.manifest.RootChain == nil {
+	m, err := n.prepareRootRotation(successorPath)
+	if err != nil {
+		return "", err
+	} else if m.base.manifest.RootChain == nil {
 		return "", errors.New("the manifest names no successor yet: run `lirra network rotate-policy-key` and publish first")
 	}
-	root, err := successorRole.readKey(successorPath, n.manifest)
+	root, err := successorRole.readKey(successorPath, m.base.manifest)
 	if err != nil {
 		return "", err
 	}
-	issuerName = fmt.Sprint(retiredRootPrefix, n.manifest.RootChain.Len())
-	err = n.UpdateManifest(func(manifest *identity.Manifest) error {
+	issuerName = fmt.Sprint(retiredRootPrefix, m.base.manifest.RootChain.Len())
+	err = n.commitChange(n.signManifestChange(m.base.manifest, func(manifest *identity.Manifest) error {
 		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: issuerName, Key: manifest.RootKey})
+		manifest.Policy.Revocations.Add(m.ownRevocations...)
 		manifest.Policy.Revocations.RestoreIssuer(manifest.RootKey) // A discarded fork may have removed it.
 		return errors.Join(identity.SaveNodeKey(n.getPath(RootKeyFileName+newSuffix), root), n.appendRoot(manifest, root.Signing))
-	})
-	if err != nil {
+	}))
+	if err == nil {
+		_ = os.Remove(n.getPath(pulledManifestFileName)) // A remaining file is ignored, because its root chain is not the longer one.
+	} else if stored, readError := ReadNetwork(n.directory); readError == nil {
 		// The write may have failed after its rename, so only the stored manifest shows which keys are needed.
-		if stored, readError := ReadNetwork(n.directory); readError == nil {
-			err = errors.Join(err, stored.removeSuccessorCopy())
-		}
+		err = errors.Join(err, stored.removeSuccessorCopy())
 	}
 	return issuerName, err
+}
+
+// HasReplacedRootKey reports whether the state directory has the previous root key, which the operator deletes after publishing a rotation.
+func (n *Network) HasReplacedRootKey() bool {
+	return identity.HasAnyFile(n.directory, RootKeyFileName+oldSuffix)
 }
 
 // removeSuccessorCopy removes the copy of the offline successor key that an uncommitted RotateRoot has left.

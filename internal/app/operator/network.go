@@ -3,6 +3,7 @@
 package operator
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -135,14 +136,14 @@ var errNoPolicy = errors.New("the manifest lacks its policy, as a sender's or re
 // UpdateManifest passes a copy of the manifest with the next serial to edit, and signs and stores the result.
 // It needs the root key and the policy key. It converts a manifest of format 1.
 func (n *Network) UpdateManifest(edit func(*identity.Manifest) error) error {
-	return n.commitManifestChange(n.manifest, edit)
+	return n.commitChange(n.signManifestChange(n.manifest, edit))
 }
 
-func (n *Network) commitManifestChange(parent *identity.Manifest, edit func(*identity.Manifest) error) error {
+func (n *Network) signManifestChange(parent *identity.Manifest, edit func(*identity.Manifest) error) (signedManifest, error) {
 	next := parent.BuildSuccessor()
 	next.Serial = next.Policy.Serial
 	if err := edit(&next); err != nil {
-		return err
+		return signedManifest{}, err
 	}
 	next.ApplyIssuerRemovals()
 	root, err := n.loadKey(rootRole, &next)
@@ -150,43 +151,43 @@ func (n *Network) commitManifestChange(parent *identity.Manifest, edit func(*ide
 		err = n.startRootChain(&next, root)
 	}
 	if err != nil {
-		return err
+		return signedManifest{}, err
 	}
 	signed, err := identity.SignManifest(next, root)
 	if err != nil {
-		return err
+		return signedManifest{}, err
 	}
-	return n.commitPolicy(parent, &next, signed)
+	return n.signPolicy(parent, &next, signed)
 }
 
 // updatePolicy is UpdateManifest for a change that needs only the policy key.
 func (n *Network) updatePolicy(edit func(*identity.Policy) error) error {
-	return n.commitPolicyChange(n.signedManifest, edit)
+	return n.commitChange(n.signPolicyChange(n.signedManifest, edit))
 }
 
-func (n *Network) commitPolicyChange(parent signedManifest, edit func(*identity.Policy) error) error {
+func (n *Network) signPolicyChange(parent signedManifest, edit func(*identity.Policy) error) (signedManifest, error) {
 	next := parent.manifest.BuildSuccessor()
 	if err := edit(&next.Policy); err != nil {
-		return err
+		return signedManifest{}, err
 	}
 	// A gateway of release eb34efd learns of an issuer's removal only from the manifest.
 	if _, err := n.loadKey(rootRole, &next); next.RootChain == nil || err == nil && len(next.ListIssuers()) < len(next.Issuers) {
-		return n.commitManifestChange(parent.manifest, func(manifest *identity.Manifest) error {
+		return n.signManifestChange(parent.manifest, func(manifest *identity.Manifest) error {
 			manifest.Policy = next.Policy
 			return nil
 		})
 	}
-	return n.commitPolicy(parent.manifest, &next, parent.signed)
+	return n.signPolicy(parent.manifest, &next, parent.signed)
 }
 
-// commitPolicy signs the policy of next, whose manifest envelope holds, and stores both.
-func (n *Network) commitPolicy(parent, next *identity.Manifest, envelope []byte) error {
+// signPolicy signs the policy of next, whose manifest envelope holds, and logs the change.
+func (n *Network) signPolicy(parent, next *identity.Manifest, envelope []byte) (signedManifest, error) {
 	if !parent.HasPolicy() {
-		return fmt.Errorf("%s: %w", n.GetManifestPath(), errNoPolicy)
+		return signedManifest{}, fmt.Errorf("%s: %w", n.GetManifestPath(), errNoPolicy)
 	}
 	key, err := n.loadKey(policyRole, next)
 	if err != nil {
-		return err
+		return signedManifest{}, err
 	}
 	if len(next.Policy.Revocations) > minPrunedCount {
 		next.Policy.Revocations.RemoveExpired(time.Now())
@@ -194,25 +195,39 @@ func (n *Network) commitPolicy(parent, next *identity.Manifest, envelope []byte)
 	next.Policy.PostdatedTimes = listPostdatedTimes(&parent.Policy, &next.Policy, time.Now())
 	signed, err := identity.SignPolicy(envelope, next.Policy, key)
 	if err != nil {
-		return err
+		return signedManifest{}, err
 	}
 	decoded, err := identity.VerifyManifest(signed, nil)
 	if err != nil {
-		return err
+		return signedManifest{}, err
 	} else if !decoded.HasRevocationsOf(parent) {
-		return fmt.Errorf("policy %d lacks a revocation of its predecessor", next.Policy.Serial)
+		return signedManifest{}, fmt.Errorf("policy %d lacks a revocation of its predecessor", next.Policy.Serial)
 	}
-	if err := n.recordChange(parent, decoded); err != nil {
-		return err
+	return signedManifest{decoded, signed}, n.recordChange(parent, decoded)
+}
+
+// commitChange stores next, unless signing it has failed with signError.
+func (n *Network) commitChange(next signedManifest, signError error) error {
+	if signError != nil {
+		return signError
 	}
-	return n.storeManifest(signedManifest{decoded, signed})
+	return n.storeManifest(next)
 }
 
 // storeManifest is the one write that commits a change.
 func (n *Network) storeManifest(next signedManifest) error {
-	if err := identity.WriteFileAtomically(n.GetManifestPath(), next.signed); err != nil {
-		return err
+	err := identity.WriteFileAtomically(n.GetManifestPath(), next.signed)
+	if err != nil {
+		// The write may have failed after its rename.
+		if stored, _ := os.ReadFile(n.GetManifestPath()); !bytes.Equal(stored, next.signed) {
+			return err
+		}
 	}
-	n.signedManifest = next
-	return n.promoteKeyFiles()
+	if n.signedManifest = next; err == nil {
+		err = n.promoteKeyFiles()
+	}
+	if err != nil {
+		return fmt.Errorf("the change is stored as manifest %d, but: %w", next.manifest.GetLatestSerial(), err)
+	}
+	return nil
 }

@@ -2,12 +2,14 @@ package operator
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/testing/knownbug"
 )
 
 func readTestFile(path string) string { return string(identitytest.RequireValue(os.ReadFile(path))) }
@@ -92,4 +94,32 @@ func TestDirectoryAcceptsAConvertedRevocationThatWasRepeatedAfterItsOverflow(t *
 	requireSuccess(t, store.Update(network.SignChange(store.GetSigned(), func(manifest *identity.Manifest) {
 		manifest.Policy.Revocations[0].IssuedBefore = identity.NewTimestamp(time.Now())
 	})))
+}
+
+func TestReissueWritesTheChangeLogBeforeTheUsers(t *testing.T) {
+	network := createNetwork(t)
+	network.inviteUser("alice", InviteOptions{})
+	// The link keeps the inode in use. A rollback would replace users.json, for which the disk may have no space left.
+	requireSuccess(t, errors.Join(os.Link(network.getPath(usersFileName), network.getPath("link")), os.Mkdir(network.getPath(changeLogFileName), 0o700)))
+	_, err := network.InviteUsers([]string{"alice"}, InviteOptions{Reissues: true})
+	expectError(t, err, changeLogFileName)
+	if !os.SameFile(identitytest.RequireValue(os.Stat(network.getPath(usersFileName))), identitytest.RequireValue(os.Stat(network.getPath("link")))) {
+		t.Errorf("the failed command replaced %s", usersFileName)
+	}
+}
+
+func TestErrorAfterTheCommitSaysThatTheChangeIsStored(t *testing.T) {
+	network := createNetwork(t)
+	requireSuccess(t, os.Mkdir(network.getPath(PolicyKeyFileName+oldSuffix), 0o700))
+	expectError(t, network.RotatePolicyKey(), "is stored")
+}
+
+func TestInvitationWorksBeforeARootRotationIsPublished(t *testing.T) {
+	knownbug.ExpectFailure(t, "procedure-8", "not of this network", func(t *testing.T) {
+		published := createNetwork(t)
+		rotated := openCopy(t, published.directory)
+		identitytest.RequireValue(rotated.RotateRoot(rotated.getPath(SuccessorKeyFileName)))
+		rotated.inviteUser("alice", InviteOptions{})
+		requireSuccess(t, identitytest.RequireValue(rotated.ListUsers())[0].Check(published.manifest, time.Now()))
+	})
 }
