@@ -3,7 +3,10 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"net/netip"
 	"syscall"
 	"testing"
@@ -78,6 +81,25 @@ func TestTUNLeavesOtherPacketsUnmarked(t *testing.T) {
 		nft 'table ip firewall { chain rules { type filter hook prerouting priority mangle; tcp dport 80 mark != 0 drop; }; }'`)
 	d.startTunnel("")
 	requireText(t, d.router.runScript("curl -fsS %s", d.user.startOrigin(d.user.getAddress(80).String())), "Hello")
+}
+
+func TestTUNResetsAnEarlierDownloadBehindAStrictFilter(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	d.user.runScript("echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter")
+	listener := d.origin.listenTCP(":7000")
+	client, err := d.user.dialAddress(t.Context(), "tcp", d.origin.getAddress(7000).String())
+	requireSuccess(t, err)
+	defer client.Close()
+	requireSuccess(t, client.(*net.TCPConn).SetKeepAlive(false))
+	origin, err := listener.Accept()
+	requireSuccess(t, err)
+	defer origin.Close()
+	d.startTunnel("")
+	_, err = origin.Write([]byte("data"))
+	requireSuccess(t, errors.Join(err, client.SetReadDeadline(time.Now().Add(20*time.Second))))
+	if _, err := io.ReadAll(client); !errors.Is(err, syscall.ECONNRESET) {
+		t.Errorf("the download ended with %v, expected a reset", err)
+	}
 }
 
 func TestTUNLeavesTheSubnetOfADHCPv6AddressDirect(t *testing.T) {
