@@ -23,4 +23,5 @@
   It still does unless that directory takes them for published, and then `--force` is the documented command.
 - **Rejected.** Signing the override into the policy: `publish --force` would need a key, and the root machine may be offline.
   Letting `pull` keep its own copies of pulled revocations after an unforced rotation: if the only directory is replaced after `--force`, it would sign the leaked key's revocations again.
-- **Open.** While all directories run `eb34efd`, every rotation counts as forced. `TestUnforcedRotationAtOnlyLegacyDirectoriesErasesNoRevocation` is marked as expected to fail.
+- **Open.** While all directories run `eb34efd`, every rotation counts as forced. That release neither records `--force` nor compares revocations, so a gateway gets the same bytes with and without it.
+  The opposite rule would leave no remedy against a leaked key. Only upgrading a directory adds the missing fact. `TestUnforcedRotationAtOnlyLegacyDirectoriesErasesNoRevocation` is marked as expected to fail.

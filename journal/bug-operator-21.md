@@ -10,4 +10,6 @@
   directories into one for every user who reconnects or fails over. It would also break the promise that a sender's first start needs one directory.
 - **Restored disks.** If a gateway and a majority of the directories have all lost a change and reach no node that has it, nothing
   tells them that it existed. Waiting for every directory would prevent a gateway's start whenever one is down.
+- **A disk lost during a race.** If a directory loses the winner with its disk while the loser's `publish` still runs, it confirms the loser, and both commands succeed.
+  The bans and denials of the loser can then be lost. Nothing tells that directory what it had. Seed 10036 of `TestRandomOperationsLoseNoPublishedChange` shows it, and is marked as expected to fail.
 - **Test.** `TestGatewayInAMinorityPartitionRefusesARevokedUser` and `TestRestoredMajorityConfirmsNoGatewayThatLacksARevocation`, marked as expected to fail.

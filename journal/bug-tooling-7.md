@@ -4,5 +4,5 @@
 - **Symptom.** A partitioned gateway served a revoked user for 145 s without that alert.
 - **Cause.** The rule fired only for a lower serial, and `--force` can lower that of the directories.
 - **Fix.** It fires for any difference. It still misses a fork with an equal serial, until the next change.
-- **Test.** Only the tester's script, which runs Prometheus. The project has no evaluator for the rules.
+- **Test.** `TestManifestAlertFiresForAnyDifferenceOfSerials` evaluates the rule's expression itself. The tester's script ran Prometheus.
 - **Cost.** None measured. `!=` was rejected, because it holds for the NaN that the rule gets while no directory is scraped.

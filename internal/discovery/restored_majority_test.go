@@ -29,3 +29,7 @@ func TestRestoredMajorityRegainsARevocationFromTheIntactDirectory(t *testing.T) 
 func TestRestoredMajorityConfirmsNoGatewayThatLacksARevocation(t *testing.T) {
 	knownbug.ExpectFailure(t, "known-5", "does not revoke user 7", func(t *testing.T) { checkRestoredMajority(t, false) })
 }
+
+func TestDirectoryRestoredDuringARaceLosesNoPublishedDenial(t *testing.T) {
+	knownbug.AllowFailure(t, "known-5", "the published denial of port 3 is lost", func(t *testing.T) { runRandomOperations(t, 10036) })
+}
