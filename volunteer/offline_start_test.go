@@ -20,3 +20,13 @@ func TestStartWithoutAManifestUsesTheStoredNetworkString(t *testing.T) {
 	config.Network = ""
 	waitForState(t, startRelay(t, config), StateNoDemand)
 }
+
+func TestStartWithAnEmptyManifestUsesTheStoredNetworkString(t *testing.T) {
+	config := startNetwork(t).config
+	closeRelay(t, startRelay(t, config))
+	if err := os.WriteFile(filepath.Join(config.StateDirectory, identity.ManifestFileName), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	config.Network = ""
+	waitForState(t, startRelay(t, config), StateNoDemand)
+}

@@ -1,9 +1,9 @@
 package volunteer
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
@@ -60,15 +60,16 @@ func openStateDirectory(config *Config) (*stateDirectory, error) {
 	return s, nil
 }
 
-// openManifestStore uses the stored network string if there is neither a configured one nor a manifest.
+// openManifestStore uses the stored network string if there is neither a configured one nor a valid manifest.
 func (s *stateDirectory) openManifestStore(config *Config) (err error) {
 	path := filepath.Join(config.StateDirectory, identity.ManifestFileName)
-	if _, err := os.Stat(path); config.Network == "" && errors.Is(err, fs.ErrNotExist) {
-		if s.settings.stored.Network == "" {
-			return fmt.Errorf("a network string is required: state directory %s has no manifest", config.StateDirectory)
-		} else if s.network, err = identity.ParseNetwork(s.settings.stored.Network); err != nil {
-			return fmt.Errorf("settings file %s: %w", s.settings.path, err)
-		}
+	if s.manifests, err = s.network.OpenStore(path); config.Network != "" || err == nil && s.manifests.Get() != nil {
+		return err
+	}
+	if s.settings.stored.Network == "" {
+		return cmp.Or(err, fmt.Errorf("a network string is required: state directory %s has no manifest", config.StateDirectory))
+	} else if s.network, err = identity.ParseNetwork(s.settings.stored.Network); err != nil {
+		return fmt.Errorf("settings file %s: %w", s.settings.path, err)
 	}
 	s.manifests, err = s.network.OpenStore(path)
 	return err

@@ -1,6 +1,7 @@
 package discovery_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"lirra.example/lirra/internal/app/lifecycle"
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
 	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/wire"
@@ -141,5 +143,16 @@ func TestRevocationStoredBeforeARollbackAndPublishedDuringItSurvivesAFork(t *tes
 		if d.replicateManifests(); identitytest.IsRevoked(d.gateway.store.Get(), 7) != hasRollback {
 			t.Errorf("user 7 is revoked: %t, after a rollback: %t", !hasRollback, hasRollback)
 		}
+	}
+}
+
+func TestSenderInAGatewaysStateDirectoryKeepsItsPolicy(t *testing.T) {
+	d := startDeployment(t, 1)
+	requireSuccess(t, identity.SaveNodeKey(filepath.Join(d.gateway.stateDirectory, identity.NodeKeyFileName), d.gateway.key))
+	expected := d.gateway.readStored()
+	store := identitytest.RequireValue(identity.OpenManifestStore(filepath.Join(d.gateway.stateDirectory, identity.ManifestFileName), nil))
+	requireSuccess(t, errors.Join(d.root.RotatePolicyKey(), store.Update(identity.StripPolicy(d.root.readSigned())), store.Flush()))
+	if !bytes.Equal(d.gateway.readStored(), expected) {
+		t.Error("the sender replaced the gateway's manifest")
 	}
 }

@@ -38,7 +38,8 @@ type storedManifest struct {
 // the background, so that a full or slow disk delays no revocation and no failover. It is safe for concurrent use.
 type ManifestStore struct {
 	backgroundFile
-	current atomic.Pointer[storedManifest]
+	hasNodeKeyFile bool
+	current        atomic.Pointer[storedManifest]
 	// report holds the result of nodePolicy.buildReport, or nil. It is stored before current.
 	report atomic.Pointer[VersionReport]
 	// announcedRevision is the highest that a directory has announced since the last TakeAnnouncement.
@@ -74,7 +75,7 @@ func (n Network) OpenStore(path string) (*ManifestStore, error) {
 		// The file may hold unpublished revocations.
 		store.writeError = fmt.Errorf("%s belongs to `lirra network`, so this node does not update it: give the node its own state directory", path)
 	} else {
-		store.path = path
+		store.path, store.hasNodeKeyFile = path, HasAnyFile(filepath.Dir(path), NodeKeyFileName)
 	}
 	return store, nil
 }
@@ -241,7 +242,10 @@ func (s *ManifestStore) applyUpdate(signed []byte, decided Version, source updat
 			return nil
 		}
 	}
-	s.scheduleWrite(signed)
+	// `lirra connect` takes no lock, and the file of a gateway or directory holds its revocations.
+	if next.HasPolicy() || !s.hasNodeKeyFile {
+		s.scheduleWrite(signed)
+	}
 	s.setCurrent(update)
 	return nil
 }
