@@ -9,9 +9,28 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/simulation"
 )
 
-// bottleneck is one FIFO queue with a fixed cost per datagram. It exists from second 20 on.
+// datagramQueue is a FIFO queue with a fixed cost per datagram. Worlds that share one need a ThreadCount of 1.
+type datagramQueue struct {
+	cost, limit                time.Duration
+	idleAt                     machine.Time
+	offeredCount, droppedCount int
+}
+
+// enqueueDatagram calls forward when the datagram leaves the queue, unless the queue is full.
+func (q *datagramQueue) enqueueDatagram(world *simulation.World, forward func(machine.Time)) {
+	now := world.Now()
+	if q.offeredCount++; q.idleAt.Sub(now) > q.limit {
+		q.droppedCount++
+		return
+	}
+	q.idleAt = max(q.idleAt, now).Add(q.cost)
+	world.Schedule(q.idleAt.Sub(now), forward)
+}
+
+// bottleneck is one datagramQueue that exists from second 20 on.
 type bottleneck struct {
 	// At peak load, a cell exchanges about 93 datagrams per user and second, and its gateway about 42.
 	datagramsPerUserSecond int
@@ -24,19 +43,15 @@ func isGatewayAddress(address netip.AddrPort) bool {
 	return octets[0] == operatorOctet && octets[1] == gatewayNetwork
 }
 
-// installFilters needs a ThreadCount of 1, because all worlds share the queue.
 func (b bottleneck) installFilters(f *fleet) {
-	var idleAt machine.Time
-	cost := time.Second / time.Duration(b.datagramsPerUserSecond*f.Scenario.Population.UserCount)
+	queue := datagramQueue{cost: time.Second / time.Duration(b.datagramsPerUserSecond*f.Scenario.Population.UserCount), limit: b.queueLimit}
 	for _, world := range f.group.Worlds {
 		world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
 			if b.isGatewayOnly && !isGatewayAddress(source) && !isGatewayAddress(destination) {
 				return true
 			}
-			if now := world.Now(); idleAt.Sub(now) <= b.queueLimit {
-				idleAt, datagram = max(idleAt, now).Add(cost), slices.Clone(datagram)
-				world.Schedule(idleAt.Sub(now), func(machine.Time) { world.Inject(source, destination, datagram) })
-			}
+			datagram = slices.Clone(datagram)
+			queue.enqueueDatagram(world, func(machine.Time) { world.Inject(source, destination, datagram) })
 			return false
 		}
 	}
