@@ -17,6 +17,8 @@ const (
 	scarcePressure = 0.35
 	// Refusals start above a pressure of 1, and then hold it at targetPressure, where accepted streams keep up.
 	targetPressure = 0.5
+	// Refusals end below minPressure.
+	minPressure = targetPressure / 3
 	// ampleSessionRate is the share at which a backlogged session is served well, however many there are.
 	ampleSessionRate = 4 * wire.Mbit
 	// lightShare is the part of an equal share of the load below which a user is a lightUser.
@@ -57,7 +59,9 @@ type overloadController struct {
 	// pressure is the backlog relative to that of a saturated cell.
 	pressure float64
 	// excessCount counts the consecutive updates with a pressure above 1.
-	excessCount   int
+	excessCount int
+	// reliefCount counts the consecutive updates in which the cell needed no refusals.
+	reliefCount   int
 	admittedCount int
 	admittedRate  float64
 	// onsetRate is admittedRate at the start of the refusals.
@@ -81,8 +85,8 @@ func (c *overloadController) update(totals relaystate.Totals, status Status, can
 	if float64(totals.Load) > uploadLoadShare*float64(totals.Capacity) {
 		backloggedCount += status.uploadingCount
 	}
-	pressure := float64(backloggedCount) / (minSaturatedSessionCount + saturatedSessionsPerRelay*float64(totals.RelayCount))
-	change := (pressure - c.pressure) / 4
+	saturatedCount := minSaturatedSessionCount + saturatedSessionsPerRelay*float64(totals.RelayCount)
+	change := (float64(backloggedCount)/saturatedCount - c.pressure) / 4
 	c.pressure += change
 	c.admittedRate += (float64(c.admittedCount)/relaystate.UpdateInterval.Seconds() - c.admittedRate) / 16
 	c.attemptRate += (float64(c.attemptCount)/relaystate.UpdateInterval.Seconds() - c.attemptRate) / 4
@@ -93,13 +97,19 @@ func (c *overloadController) update(totals relaystate.Totals, status Status, can
 	if c.excessCount++; c.pressure <= 1 || hasDemandEnded {
 		c.excessCount = 0
 	}
+	lacksCapacity := totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate.Scale(max(float64(backloggedCount), saturatedCount))
+	// Refusals cannot reduce the backlog of sessions that wait for their own links, so that backlog must not sustain them below the pressure of their onset.
+	hasBacklog := c.pressure > 1 || float64(backloggedCount-status.accessLimitedCount)/saturatedCount >= minPressure
+	if c.reliefCount++; lacksCapacity && hasBacklog {
+		c.reliefCount = 0
+	}
 
 	rate := c.limit.PerSecond
 	switch {
-	case rate == 0 && c.excessCount > c.getOnsetCount(canShed) && totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate*wire.Rate(backloggedCount):
+	case rate == 0 && c.excessCount > c.getOnsetCount(canShed) && lacksCapacity:
 		c.onsetRate = c.admittedRate
 		rate = c.admittedRate * math.Exp(-proportionalGain*(min(c.pressure, 1.2)-targetPressure))
-	case rate == 0 || c.pressure < targetPressure/3 || hasDemandEnded:
+	case rate == 0 || c.pressure < minPressure || hasDemandEnded || c.reliefCount > onsetUpdateCount:
 		c.limit, c.lightRate = machine.RateLimit{}, 0
 		return
 	default:

@@ -57,3 +57,36 @@ func TestSaturatedCellAdmitsLightUser(t *testing.T) {
 		n.require(saturatedCount >= 10 && refusedCount >= 100, "%d requests met a saturated cell and %d opens were refused", saturatedCount, refusedCount)
 	})
 }
+
+func TestRefusalsEndWhileUsersFillTheirOwnLinks(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		n, fastLink := newNetwork(t, networkConfig{seed: 2 * seed}), link.Config{Delay: 5 * time.Millisecond}
+		for range 16 {
+			n.addRelay(fastLink, wire.Mbit, hostile.Config{})
+		}
+		n.world.RunFor(3 * time.Second)
+		for range 8 {
+			user := n.addUser(link.Config{Delay: 10 * time.Millisecond, DownlinkRate: 750 * wire.Kbit, QueueDuration: 200 * time.Millisecond})
+			for range 30 {
+				user.openFlow(planDownload(1 << 20))
+			}
+		}
+		sendRequests := func(duration time.Duration) (requests []*flow) {
+			const interval = 100 * time.Millisecond
+			for index := range int(duration / interval) {
+				requests = append(requests, n.users[index%8].openFlow(planDownload(100)))
+				n.world.RunFor(interval)
+			}
+			return requests
+		}
+		surge := n.addUser(fastLink).openFlow(planDownload(25_000_000))
+		sendRequests(20 * time.Second)
+		n.require(surge.gateway.Machine.GetStatus().Saturated, "the surge has not saturated the cell")
+		sendRequests(10 * time.Second)
+		surge.expectSuccess(time.Second)
+		sendRequests(10 * time.Second)
+		for _, f := range sendRequests(10 * time.Second) {
+			f.expectSuccess(maxStall)
+		}
+	})
+}

@@ -16,8 +16,8 @@ import (
 const (
 	maxStall    = 10 * time.Second
 	maxEviction = 15 * time.Second
-	// maxOpenDuration allows one stall to find a gateway and one after the open is transmitted.
-	maxOpenDuration = 2 * maxStall
+	// maxOpenDuration is the bound of docs/guarantees.md.
+	maxOpenDuration = 19 * time.Second
 	checkInterval   = 50 * time.Millisecond
 )
 
@@ -74,6 +74,7 @@ var overloadTests = []string{
 	"TestOpensWaitAtTheFlowLimitOnlyWhileFlowsEnd",
 	"TestRandomFaultsWithEarlyDataAndLittleMemory",
 	"TestRefusalMovesOnlyLaterOpensToAnotherGateway",
+	"TestRefusalsEndWhileUsersFillTheirOwnLinks",
 	"TestSaturatedCellAdmitsLightUser",
 	"TestUsersWithManyFlowsLeaveRoomForOthers",
 }
