@@ -34,10 +34,10 @@ func TestDatagramExpiresDuringAnOutageOverTCP(t *testing.T) {
 		})
 		d.router.runScript("nft 'table ip outage { chain rules { type filter hook forward priority filter; ip saddr %s drop; }; }'", d.user.ip)
 		sendDatagram("during")
-		d.router.runScript("sleep 2; nft delete table ip outage")
+		d.router.runScript("sleep 1.1; nft delete table ip outage")
 		for text, err := receiveDatagram(3 * time.Second); err == nil; text, err = receiveDatagram(3 * time.Second) {
 			if text == "during" {
-				t.Fatal("a datagram arrived after the outage of 2 s, expected its expiry")
+				t.Fatal("a datagram arrived after the outage of 1.1 s, expected its expiry")
 			}
 		}
 	})
