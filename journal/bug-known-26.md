@@ -1,6 +1,11 @@
 # known-26: a flash crowd causes more lookups than planned (open)
 
-**Found by** fleet runs of `flash-crowd.toml`. The cause is not known. Two guesses were wrong, in one run each at scale 0.1 and seed 1:
+**Found by** fleet runs of `flash-crowd.toml`.
+
+**Cause.** The metric also counts the relays that a gateway offers through a session. Of 218 events in one run, where the limit allows 148, about 196 were offers after the three bursts.
+Only 20 were requests to a directory. A lower quota of offers has not been tried.
+
+Two earlier guesses were wrong, in one run each at scale 0.1 and seed 1:
 
 | Version | Lookups per user and second (limit 0.0033) |
 |---|---|
