@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -38,6 +39,7 @@ type Log struct {
 	directory    string
 	maxBytes     int64
 	getRetention func() time.Duration
+	unwritten    unwrittenFile
 
 	mutex           sync.Mutex
 	pending         []Record
@@ -50,7 +52,9 @@ type Log struct {
 
 // New returns the log in directory. While getRetention returns zero, it records and keeps nothing.
 func New(directory string, maxBytes int64, getRetention func() time.Duration) *Log {
-	return &Log{directory: directory, maxBytes: maxBytes, getRetention: getRetention, recentDatagrams: lru.New[Record, struct{}](maxRecentDatagramCount)}
+	log := &Log{directory: directory, maxBytes: maxBytes, getRetention: getRetention, recentDatagrams: lru.New[Record, struct{}](maxRecentDatagramCount)}
+	log.unwritten = newUnwrittenFile(directory)
+	return log
 }
 
 // Add queues record with the current time. It never waits for the disk. A nil Log discards it.
@@ -128,8 +132,10 @@ func (l *Log) flush(now time.Time) {
 	l.mutex.Unlock()
 	var unwritten []Record
 	var writeError error
-	if len(records) > 0 && retention > 0 {
-		unwritten, writeError = appendRecords(l.directory, records, retention, l.maxBytes)
+	if retention > 0 {
+		unwritten, writeError = l.writeRecords(records, retention)
+	} else {
+		writeError = l.unwritten.removeFile()
 	}
 	evictedStart, removeError := removeOldSegments(l.directory, now, retention, l.maxBytes)
 	l.mutex.Lock()
@@ -144,4 +150,13 @@ func (l *Log) flush(now time.Time) {
 			l.queueRecord(record)
 		}
 	}
+}
+
+// writeRecords is appendRecords, and stores the period of the unwritten records. The first call also appends the period that the previous process has left.
+func (l *Log) writeRecords(records []Record, retention time.Duration) (unwritten []Record, err error) {
+	marks, readError := l.unwritten.takeInheritedMarks()
+	if unwritten = slices.Insert(records, 0, marks...); len(unwritten) > 0 {
+		unwritten, err = appendRecords(l.directory, unwritten, retention, l.maxBytes)
+	}
+	return unwritten, cmp.Or(err, readError, l.unwritten.storePeriod(unwritten))
 }

@@ -111,3 +111,45 @@ func TestSizeLimitRemovesTheOldestRecordsAndWarns(t *testing.T) {
 		}
 	})
 }
+
+func TestSearchReportsUnwrittenRecords(t *testing.T) {
+	for _, isRestarted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			directory, getRetention := t.TempDir(), func() time.Duration { return 24 * time.Hour }
+			log := New(directory, 1<<30, getRetention)
+			log.Add(Record{User: 1})
+			log.flush(time.Now())
+			time.Sleep(time.Hour)
+			// A dangling link with the next segment's name fails each write, as a full disk does.
+			start := time.Now().UTC()
+			blockedPath := newSegment(directory, start).path
+			if err := os.Symlink(filepath.Join(directory, "missing", "file"), blockedPath); err != nil {
+				t.Fatal(err)
+			}
+			log.Add(Record{User: 2})
+			time.Sleep(time.Hour)
+			log.Add(Record{User: 3})
+			expectRecord := func(expected Record) {
+				t.Helper()
+				log.flush(time.Now())
+				if records := searchAll(t, directory, time.Now(), time.Now()); !slices.Equal(records, []Record{expected}) {
+					t.Fatalf("isRestarted = %t: the search returned %v, expected %v", isRestarted, records, expected)
+				}
+				if isRestarted {
+					log = New(directory, 1<<30, getRetention)
+				}
+			}
+			expected := Record{Time: start, LostUntil: time.Now().UTC()}
+			expectRecord(expected)
+			expectRecord(expected)
+			if err := os.Remove(blockedPath); err != nil {
+				t.Fatal(err)
+			}
+			if !isRestarted {
+				expected = Record{Time: time.Now().UTC(), User: 3}
+			}
+			expectRecord(expected)
+			expectRecord(expected)
+		})
+	}
+}

@@ -125,9 +125,17 @@ func removeOldSegments(directory string, now time.Time, retention time.Duration,
 // Search returns the records in directory from start to end whose destination isMatch accepts, and the marks of those that were lost.
 // It also returns the time of the first record in the log, or zero.
 func Search(directory string, start, end time.Time, isMatch func(netip.AddrPort) bool) (records []Record, logStart time.Time, err error) {
+	// A record that is written during the search is either within this period or in a segment that is read later.
+	marks, markError := new(newUnwrittenFile(directory)).readMarks()
 	segments, err := listSegments(directory)
 	if len(segments) == 0 {
 		return nil, time.Time{}, err
+	}
+	addRecord := func(record Record) bool {
+		if !cmp.Or(record.LostUntil, record.Time).Before(start) && !record.Time.After(end) {
+			records = append(records, record)
+		}
+		return true
 	}
 	for index, segment := range segments {
 		if logStart.IsZero() {
@@ -140,14 +148,12 @@ func Search(directory string, start, end time.Time, isMatch func(netip.AddrPort)
 		if segment.startTime.Truncate(maxSegmentDuration).After(end) || index+1 < len(segments) && segments[index+1].startTime.Add(maxSegmentDuration).Before(start) {
 			continue
 		}
-		err = errors.Join(err, segment.readRecords(isMatch, func(record Record) bool {
-			if !cmp.Or(record.LostUntil, record.Time).Before(start) && !record.Time.After(end) {
-				records = append(records, record)
-			}
-			return true
-		}))
+		err = errors.Join(err, segment.readRecords(isMatch, addRecord))
 	}
-	return records, logStart, err
+	for _, mark := range marks {
+		addRecord(mark)
+	}
+	return records, logStart, errors.Join(err, markError)
 }
 
 // findDestination reads one field of an encoded Record, in a small part of the time that decoding it takes.
