@@ -40,3 +40,17 @@ On 4,000 more of the two tests that forbid evictions on slow links, 1 failed bef
 
 **Tests.** `TestSuddenBottleneckAtTheGatewayResetsNoFlow` (293 resets before), `TestProbeBehindAGrowingQueueIsNotRepeated` and `TestUnansweredChecksOfAListedEndpointAreNotRepeated`.
 `TestSevereBottleneckResetsNoFlow` is marked as expected to fail.
+
+## Loss at the gateway's link (open)
+
+A full queue that many sessions share has a constant delay, which no session's pause changes. Each takes it for a longer route, then takes up to 15% of loss for random, and reacts only above twice that.
+Loss in `TestDownloadsSurviveSaturatedGatewayLink`, seeds 0 to 5 (limit 3%):
+
+| Attempt | Queue of 200 ms: 6, 12 and 20 users | Queue of 60 ms |
+|---|---|---|
+| Count the route's delay as a queue when classifying loss | 0.3, 5.4, 3.2% | 5.3, 14, 35% |
+| Also discard the longer route at an overflow, and accept none for 6 s | 0.9, 3.4, 6.1% | 2.3, 10, 5.6% |
+| Also yield below half of the peak rate above 10% loss | 0.9, 3.3, 2.6% | 2.3, 5.7, 14% |
+| Instead, a tenfold limit on the cell's pacing penalty, from 32 relays on | 0.1, 11, 16% | 5.3, 14, 14% |
+
+None meets the limit, and none was kept. By reading, the first three would also take random loss on a longer route for overflows.
