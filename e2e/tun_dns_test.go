@@ -89,6 +89,19 @@ func TestTUNAnswersALocalCacheThatBindsItsQueries(t *testing.T) {
 	checkLeaks(sender.stopGracefully)
 }
 
+func TestTUNRedirectsASocketOnlyWhileItRuns(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	d.user.writeFile("resolv.conf", "nameserver fe80::1%wan\n")
+	for range 2 {
+		sender := d.startTunnel("")
+		requireText(t, d.user.runScript("dig +short -b '::#5000' origin.test"), d.origin.ip.String())
+		sender.stopGracefully()
+		if entries := d.user.runScript("conntrack -L -f ipv6 -p udp --dport 53 2>/dev/null"); entries != "" {
+			t.Fatalf("the redirection remains: %s", entries)
+		}
+	}
+}
+
 func TestTUNDoesNotAnswerForACommentedNameServer(t *testing.T) {
 	d := newTUNDeployment(t, "eu")
 	server := d.addPublicHost()

@@ -83,6 +83,15 @@ func TestTUNLeavesOtherPacketsUnmarked(t *testing.T) {
 	requireText(t, d.router.runScript("curl -fsS %s", d.user.startOrigin(d.user.getAddress(80).String())), "Hello")
 }
 
+func TestTUNAcceptsNoConnectionFromTheInternetBehindAStrictFilter(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	d.user.runScript("echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter; echo 1 >/proc/sys/net/ipv4/tcp_fwmark_accept")
+	url := d.user.startOrigin(d.user.getAddress(80).String())
+	requireText(t, d.origin.runScript("curl -fsS %s", url), "Hello")
+	d.startTunnel("")
+	d.origin.requireFailure("curl -fsS --max-time 2 " + url)
+}
+
 func TestTUNResetsAnEarlierDownloadBehindAStrictFilter(t *testing.T) {
 	d := newTUNDeployment(t, "eu")
 	d.user.runScript("echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter")
@@ -97,7 +106,7 @@ func TestTUNResetsAnEarlierDownloadBehindAStrictFilter(t *testing.T) {
 	d.startTunnel("")
 	_, err = origin.Write([]byte("data"))
 	requireSuccess(t, errors.Join(err, client.SetReadDeadline(time.Now().Add(20*time.Second))))
-	if _, err := io.ReadAll(client); !errors.Is(err, syscall.ECONNRESET) {
+	if _, err := io.ReadAll(client); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.ECONNABORTED) {
 		t.Errorf("the download ended with %v, expected a reset", err)
 	}
 }

@@ -2,6 +2,6 @@
 
 - **Found by** the tester of real applications. `eb34efd` reset them.
 - **Cause.** The sender resets such a connection when its next acknowledgment enters the device. Since only the packets for the sender's own sockets were marked, the filter dropped the origin's segments, and nothing was acknowledged.
-- **Fix.** A packet for this machine is also marked if only the tunnel's route makes it fail that filter.
-- **Not done.** Aborting all earlier connections at the start would also end them if that start then failed, as on a port in use.
-- **Test.** `TestTUNResetsAnEarlierDownloadBehindAStrictFilter`.
+- **Failed attempt**, `490121c`. Marking every packet that the filter would drop let replies leave beside the tunnel where marks are copied to connections (host-2), and admitted packets for the tunnel's own address (host-4). The tester of that change found both.
+- **Fix.** Behind such a filter, the sender aborts those connections once its start has succeeded. A start that fails, as on a port in use, leaves them alone. Containers' connections are not aborted.
+- **Tests.** `TestTUNResetsAnEarlierDownloadBehindAStrictFilter`, `TestTUNAcceptsNoConnectionFromTheInternetBehindAStrictFilter`.

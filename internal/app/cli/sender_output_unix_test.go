@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/sender/client/clienttest"
+	"lirra.example/lirra/internal/testing/knownbug"
 )
 
 func TestConnectOutputEndsWhileAnotherStreamSharesIt(t *testing.T) {
@@ -33,6 +34,21 @@ func TestConnectOutputEndsWhileAnotherStreamSharesIt(t *testing.T) {
 		}
 		_, _ = reader.Close(), duplicate.Close()
 	}
+}
+
+func TestConnectOutputEndsWhileAFilterHoldsItsSocket(t *testing.T) {
+	knownbug.ExpectFailure(t, "host-3", "expected EOF", func(t *testing.T) {
+		listener := clienttest.RequireValue(net.ListenTCP("tcp", net.TCPAddrFromAddrPort(clienttest.LoopbackAddress)))
+		defer listener.Close()
+		client, filterInput := clienttest.RequireValue(net.Dial("tcp", listener.Addr().String())), clienttest.RequireValue(listener.AcceptTCP())
+		defer client.Close()
+		defer filterInput.Close()
+		clienttest.RequireValue(0, newConnectOutput(os.Stdin, clienttest.RequireValue(filterInput.File()), os.Stderr).Close())
+		clienttest.RequireValue(0, client.SetReadDeadline(time.Now().Add(time.Second)))
+		if _, err := io.ReadAll(client); err != nil {
+			t.Errorf("the client got %v, expected EOF", err)
+		}
+	})
 }
 
 func TestConnectOutputResetsATCPSocketUnlessItIsClosed(t *testing.T) {

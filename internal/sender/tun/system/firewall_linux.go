@@ -104,6 +104,9 @@ func (f *firewall) installRules(config firewallConfig) error {
 	if err := batch.Flush(); err != nil {
 		return fmt.Errorf("install the nftables table %s: %w", firewallTable.Name, err)
 	}
+	if config.redirectPorts != f.installed.redirectPorts {
+		deleteTrackedQueries()
+	}
 	if config.hasStrictReversePathFilter {
 		if err := os.WriteFile("/proc/sys/net/ipv4/conf/all/src_valid_mark", []byte("1"), 0); err != nil {
 			return fmt.Errorf("rp_filter=1 requires src_valid_mark=1: %w", err)
@@ -155,14 +158,10 @@ func addReversePathChains(batch *nftables.Conn, config firewallConfig, hasSocket
 		addRule(isFromDevice, matchValue(binary.BigEndian.AppendUint16(nil, port), sourcePort), setMark(tunnelMark))
 	}
 	addRule(isFromDevice, accept)
-	needsMark := matchValue(binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL), &expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true})
 	if hasSocketExpression {
 		addRule(matchValue(binary.NativeEndian.AppendUint32(nil, bypassMark), &expr.Socket{Key: expr.SocketKeyMark, Register: register}), setMark(bypassMark))
-		// A connection from before the tunnel is reset only once it answers a segment, which the filter would drop.
-		needsMark = append(needsMark, matchValue([]byte(deviceName+"\x00"), &expr.Fib{Register: register, FlagSADDR: true, ResultOIFNAME: true})...)
-	}
-	if config.hasStrictReversePathFilter {
-		addRule(needsMark, setMark(bypassMark))
+	} else if config.hasStrictReversePathFilter {
+		addRule(matchValue(binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL), &expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true}), setMark(bypassMark))
 	}
 	// The mark would route a container's answer back to the device.
 	addChain(batch, "prerouting_end", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityLast)(matchMark(tunnelMark), setMark(0))

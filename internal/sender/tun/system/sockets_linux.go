@@ -119,12 +119,38 @@ func destroySockets(isSelected func(rewrite.Endpoints) bool) (remaining []rewrit
 	return remaining
 }
 
+func isCarried(endpoints rewrite.Endpoints) bool {
+	return hasDeviceSource(endpoints) || endpoints.Destination.Port() != 0 && isRoutedToDevice(endpoints.Destination.Addr())
+}
+
+// listFilteredConnections returns the open connections whose segments a strict reverse path filter drops, given the tunnel's routes.
+// Without that filter, a connection from before the tunnel gets a reset when it acknowledges its next segment.
+func listFilteredConnections() map[rewrite.Endpoints]bool {
+	if !hasStrictReversePathFilter() {
+		return nil
+	}
+	isFiltered := map[rewrite.Endpoints]bool{}
+	sockets, _ := listSockets(unix.IPPROTO_TCP)
+	for _, socket := range sockets {
+		if socket.Source.Addr().Is4() && isCarried(socket.Endpoints) {
+			isFiltered[socket.Endpoints] = true
+		}
+	}
+	return isFiltered
+}
+
+// deleteTrackedQueries makes the current NAT rules apply to sockets that have already sent a DNS query.
+func deleteTrackedQueries() {
+	filter := new(netlink.ConntrackFilter)
+	_, _ = filter.AddProtocol(unix.IPPROTO_UDP), filter.AddPort(netlink.ConntrackOrigDstPort, tun.DNSPort) // They fail only if repeated.
+	for family := range familyAddresses {
+		_, _ = netlink.ConntrackDeleteFilters(netlink.ConntrackTable, netlink.InetFamily(family), filter) // The kernel may track nothing.
+	}
+}
+
 // abortConnections fails the applications' connections that no reset has reached, because the sender
 // and its supervisor died together. It needs the tunnel's routes, and nothing else may read device.
 func abortConnections(device rewrite.Device) {
-	isCarried := func(endpoints rewrite.Endpoints) bool {
-		return hasDeviceSource(endpoints) || endpoints.Destination.Port() != 0 && isRoutedToDevice(endpoints.Destination.Addr())
-	}
 	remaining := destroySockets(isCarried)
 	flows, _ := listTrackedFlows(unix.IPPROTO_TCP)
 	for _, flow := range flows {

@@ -25,6 +25,9 @@ const repairInterval = 2 * time.Second
 
 // Tunnel is the TUN device of this machine, with its routes and rules.
 type Tunnel struct {
+	// filteredConnections are aborted only by StartStack, so that they survive a start that fails.
+	filteredConnections map[rewrite.Endpoints]bool
+
 	device rewrite.Device
 	logger *slog.Logger
 	// wasBlocked means that a crashed sender's rules existed, which only an explicit stop may remove.
@@ -68,6 +71,7 @@ func OpenTunnel(logger *slog.Logger) (*Tunnel, error) {
 	if hasCrashed {
 		abortConnections(device)
 	}
+	t.filteredConnections = listFilteredConnections()
 	configureResolved(logger)
 	t.tasks.Go(t.repairRules)
 	return t, nil
@@ -107,6 +111,9 @@ func (t *Tunnel) GetError() error { return *cmp.Or(t.repairError.Load(), new(err
 
 // StartStack carries the device's traffic through opener until Close.
 func (t *Tunnel) StartStack(opener *client.Opener, server *proxy.Server) error {
+	if len(t.filteredConnections) > 0 {
+		rewrite.ResetConnections(t.device, destroySockets(func(endpoints rewrite.Endpoints) bool { return t.filteredConnections[endpoints] }))
+	}
 	translator := newSupervisor(t.device, t.logger)
 	stack, err := tun.StartStack(t.lifetime, tun.Config{
 		Device: t.device, Translator: translator, Opener: opener, Server: server, IsSystemResolver: isSystemResolver, ClassifyUDPSources: classifyUDPSources,
@@ -130,6 +137,7 @@ func (t *Tunnel) Close(isRequested bool) (err error) {
 	t.tasks.Wait()
 	if isRequested || t.stack == nil && !t.wasBlocked {
 		err = errors.Join(removeRoutes(), removeFirewall())
+		deleteTrackedQueries()
 	} else {
 		t.logger.Warn("traffic stays blocked until the sender runs again, or until 'lirra sender restore-network'")
 	}
