@@ -60,7 +60,7 @@ func TestInvitationsAreIssuedExpiredAndRevokedWhileTheRootKeyIsOffline(t *testin
 	d.origin.writeFile("outdated.json", d.operator.readFile(manifestPath))
 	d.origin.requireFailure("lirra network publish --manifest outdated.json", "lirra network pull")
 	d.operator.writeFile("published.json", online.readFile(manifestPath))
-	d.operator.runScript("lirra network pull --manifest published.json; lirra network remove-issuer sign-up")
+	d.operator.runScript("lirra network pull --manifest published.json")
 	d.publishManifest()
 	requireReset(t, flow)
 }
