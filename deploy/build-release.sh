@@ -21,11 +21,11 @@ version=${VERSION:-$(git describe --tags --match 'v*' --always --dirty 2>/dev/nu
 staging_directory=$(mktemp -d)
 trap 'rm -rf "$staging_directory"' EXIT
 
-# usage: build_program SYSTEM COMMAND OUTPUT_PATH [GO_FLAG...]
+# usage: [linker_flags=FLAGS] build_program SYSTEM COMMAND OUTPUT_PATH [GO_FLAG...]
 build_program() {
 	# Most MIPS routers have no floating-point unit. Omitting DWARF shortens the compilation.
 	CGO_ENABLED=0 GOOS=$1 GOARCH=${architecture%v7} GOARM=7 GOMIPS=softfloat \
-		go build -trimpath -gcflags=all=-dwarf=false -ldflags="-s -w -X main.version=$version" "${@:4}" -o "$3" "./cmd/$2"
+		go build -trimpath -gcflags=all=-dwarf=false -ldflags="-s -w -X main.version=$version ${linker_flags:-}" "${@:4}" -o "$3" "./cmd/$2"
 }
 
 # usage: print_control_file PACKAGE ARCHITECTURE DESCRIPTION
@@ -66,6 +66,9 @@ build_debian_package() {
 build_openwrt_package() {
 	# Inlining only where packets are forwarded saves 0.7 MB, and omitting HTTP/2 as much again.
 	local inlined_flags=(-gcflags={runtime,internal/...,sync/...,net/netip,encoding/binary,math/bits,./internal/{netio/...,relay,wire,machine,fifo}}=-dwarf=false)
+	# The linker pads each segment for pages of 64 KiB. Padding for 16 KiB saves 0.15 MB, and postinst checks that the program runs.
+	local linker_flags=
+	[[ $architecture != mipsle ]] || linker_flags="-R 16384"
 	build_program linux lirra-relay "$root/data/usr/bin/lirra" -tags nethttpomithttp2 -gcflags="all=-dwarf=false -l" "${inlined_flags[@]}"
 	install -D deploy/openwrt/lirra.init "$root/data/etc/init.d/lirra"
 	install -D -m 644 deploy/openwrt/lirra.uci "$root/data/etc/config/lirra"
