@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/transport"
@@ -24,6 +25,7 @@ func (f earlyFlow) connectClient() machine.Socket {
 
 func (f earlyFlow) HandleFlowOpened(now machine.Time, handle *transport.Flow) {
 	if f.client.socket == nil {
+		f.hasMovedBeforeFastOpen = handle != f.firstAttempt
 		handle.Attach(now, f.connectClient())
 	}
 }
@@ -38,7 +40,8 @@ func (u *userNode) openEarlyFlow(plan flowPlan) *flow {
 	f := earlyFlow{u.addFlow(plan)}
 	f.isEarly = true
 	u.host.Post(func(now machine.Time) {
-		if f.handle = u.sender.Open(now, f.getTarget(), f); !u.usesFastOpen {
+		f.handle = u.sender.Open(now, f.getTarget(), f)
+		if f.firstAttempt = f.handle.Flow; !u.usesFastOpen {
 			f.handle.Attach(now, f.connectClient())
 		}
 	})
@@ -112,5 +115,27 @@ func TestOpensLostInAnOutageKeepNoCredit(t *testing.T) {
 		user.openEarlyFlow(planUpload(500)).expectSuccess(maxStall)
 		f := user.openEarlyFlow(planUpload(500))
 		f.waitUntil(3*longLinkDelay, "the response", func() bool { return f.client.readBytes == f.origin.writeBytes })
+	})
+}
+
+// An open without a credit carries no data, so it can move. The next gateway's credit then opens it before that gateway connects.
+func TestMovedOpenSendsEarlyDataOnlyToTheSecondGateway(t *testing.T) {
+	cluster{gatewayCount: 2}.runTest(t, func(n *network, user *userNode) {
+		// The routes keep a session with credits at each gateway.
+		user.usesFastOpen, user.routes = true, []sender.Route{{Domain: "a.example", Region: "region-0"}, {Domain: "b.example", Region: "region-1"}}
+		user.restartSender()
+		first := user.openEarlyFlow(planUpload(500)).expectSuccess(maxStall).gateway
+		n.world.RunFor(time.Second)
+		user.allowFailures(0)
+		user.dropInbound(500 * time.Millisecond)
+		for range transport.OpenCreditCount {
+			user.openEarlyFlow(idlePlan)
+		}
+		f := user.openEarlyFlow(planUpload(500))
+		f.waitUntil(400*time.Millisecond, "the first connect", func() bool { return f.origin.socket != nil })
+		withdrawn := f.origin.socket
+		first.Process.Kill()
+		f.expectSuccess(maxStall)
+		n.require(f.gateway != first && withdrawn.GetReceivedBytes() == 0, "expected bytes only at the second gateway: %v", f)
 	})
 }

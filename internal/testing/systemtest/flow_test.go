@@ -46,6 +46,9 @@ type flow struct {
 	handle         *sender.Flow
 	// isEarly is set if a refusal reaches the client as a reset.
 	isEarly bool
+	// hasMovedBeforeFastOpen is set if the second attempt gave the client its socket, which may precede that attempt's connect.
+	hasMovedBeforeFastOpen bool
+	firstAttempt           *transport.Flow
 	// gateway serves the flow. dialingGateways adds those from which its open was withdrawn.
 	gateway         *deployment.Gateway
 	dialingGateways []*simulation.Process

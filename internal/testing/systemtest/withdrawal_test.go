@@ -12,9 +12,10 @@ import (
 func (f *flow) recordConnect(source *deployment.Gateway) {
 	n := f.network
 	n.require(!slices.Contains(f.dialingGateways, source.Process) && len(f.dialingGateways) < 2, "second connect: %v", f)
-	n.require(source != f.gateway || f.client.socket == nil, "a restarted gateway connected an open flow again: %v", f)
+	isAnswered := f.client.socket != nil && !f.hasMovedBeforeFastOpen
+	n.require(source != f.gateway || !isAnswered, "a restarted gateway connected an open flow again: %v", f)
 	f.dialingGateways = append(f.dialingGateways, source.Process)
-	if f.gateway != nil && source != f.gateway && (f.client.socket != nil || f.user.getStatus().Gateway != n.deployment.Manifest.FindGateway(source.ID).Name) {
+	if f.gateway != nil && source != f.gateway && (isAnswered || f.user.getStatus().Gateway != n.deployment.Manifest.FindGateway(source.ID).Name) {
 		return
 	}
 	if f.gateway = source; f.origin.socket != nil {

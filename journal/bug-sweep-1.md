@@ -1,0 +1,7 @@
+# sweep-1: the checker took a moved open for a request on two connections
+
+- **Found by** a search of 20,000 new seeds.
+- **Symptom.** At e5d38c9, seed 80005853 of `TestRandomFaultsWithEarlyDataAndLittleMemory` reported "bytes reached the origin on two connections".
+- **Cause.** The checker. An open without data moved to a second gateway, whose credit gave the client its socket before that gateway connected. `recordConnect` took the socket for the first gateway's answer, and so forbade bytes on the second connection.
+- **Fix.** A socket from the second attempt's credit is no answer. The withdrawn connection must still receive no byte. With only this change the seed passes at e5d38c9.
+- **Test.** `TestMovedOpenSendsEarlyDataOnlyToTheSecondGateway` fails for 4 of 4 seeds with the old checker, and for none of 30 with the new one.
