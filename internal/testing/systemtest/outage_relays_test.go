@@ -1,0 +1,68 @@
+package systemtest
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/hostile"
+	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestOutageBeyondTheNATTimeoutEvictsNoRelay(t *testing.T) {
+	knownbug.AllowFailure(t, "trace-5", "violation: [0-9]+ relays, evictions", func(t *testing.T) {
+		runSeeds(t, 10, func(t *testing.T, seed uint64) {
+			n := newNetwork(t, networkConfig{seed: seed})
+			for index := range 24 {
+				config := controlLink
+				if index >= 4 {
+					config.NAT = link.NATConfig{Kind: wire.ReachabilityCone, Filtering: true, IdleTimeout: 30 * time.Second}
+				}
+				n.addRelay(config, 2*wire.Mbit, hostile.Config{})
+			}
+			n.world.RunFor(5 * time.Second)
+			user := n.addUser(link.Config{Delay: 25 * time.Millisecond, NAT: link.NATConfig{Kind: wire.ReachabilityCone, Filtering: true, IdleTimeout: 5 * time.Minute}})
+			idle := user.openIdleFlow()
+			n.world.RunFor(25 * time.Second)
+			outage := drawBetween(n, 20*time.Second, 40*time.Second)
+			n.logEvent("outage of %v", outage)
+			user.partitionLink(outage)
+			n.world.RunFor(outage + 2*maxStall)
+			idle.expectEcho()
+			destination := user.getStatus().Destinations[0]
+			n.require(len(destination.Evictions) == 0 && len(destination.Relays) >= 6, "%d relays, evictions: %v", len(destination.Relays), destination.Evictions)
+		})
+	})
+}
+
+func TestIdleFlowSurvivesUplinkOutageBesideUnrequestedReceipts(t *testing.T) {
+	knownbug.AllowFailure(t, "trace-2", "violation: failure without a cause", func(t *testing.T) {
+		runSeeds(t, 10, func(t *testing.T, seed uint64) {
+			n := newNetwork(t, networkConfig{seed: seed})
+			attached := map[netip.Addr]wire.Signal{}
+			n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+				if signal, err := wire.ParseSignal(datagram); err == nil && signal.Type == wire.TypeAttached {
+					attached[source.Addr()] = signal
+				}
+				return n.filterDatagram(source, destination, datagram)
+			}
+			idle := n.connectIdleFlow(10, drawOne(n, 50*time.Millisecond, 200*time.Millisecond))
+			source := drawOne(n, idle.user.listWindowRelays()...)
+			signal := attached[source.link.Address]
+			signal.Type = drawOne(n, wire.TypeReceipt, wire.TypeAttached)
+			outage, interval := drawBetween(n, 12*time.Second, 18*time.Second), drawOne(n, 100*time.Millisecond, time.Second, 3*time.Second)
+			n.logEvent("outage of %v, a signal every %v", outage, interval)
+			idle.user.dropOutbound(outage)
+			for range (outage + maxStall) / interval {
+				source.host.Post(func(machine.Time) {
+					source.host.Send(signal.ObservedAddress, signal.Append(source.host.GetSendBuffer()))
+				})
+				n.world.RunFor(interval)
+			}
+			idle.expectEcho()
+		})
+	})
+}
