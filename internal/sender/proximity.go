@@ -140,7 +140,7 @@ func (s *Sender) finishMeasurement(now machine.Time) {
 		if e.active != nil && p.preference.GetRank(placement.GetRegionID(e.active.gateway.Region)) == 0 {
 			e.active.window.StartLookup(now)
 		} else {
-			e.active, e.assignment.requestAt = nil, 0
+			e.active, e.next, e.assignment.requestAt = nil, nil, 0
 		}
 	}
 }

@@ -48,3 +48,20 @@ func TestFirstAssignmentServesIfTheDirectoryDiesDuringTheMeasurement(t *testing.
 		})
 	})
 }
+
+// The loss of two rounds delays the end of the measurement until a directory has assigned the other gateway.
+func TestFailoverDuringTheFirstMeasurementLeavesAGateway(t *testing.T) {
+	cluster{gatewayCount: 2}.runTest(t, func(n *network, _ *userNode) {
+		distant := n.deployment.Gateways[0]
+		config := n.buildDistantLink(distant)
+		distant.Process.Kill()
+		for range 20 {
+			n.addUser(config).dropInbound(1200 * time.Millisecond)
+			n.world.RunFor(150 * time.Millisecond)
+		}
+		n.world.RunFor(2 * maxStall)
+		for _, user := range n.users {
+			user.openFlow(planDownload(100)).expectSuccess(maxStall)
+		}
+	})
+}
