@@ -25,7 +25,7 @@ func (f earlyFlow) connectClient() machine.Socket {
 
 func (f earlyFlow) HandleFlowOpened(now machine.Time, handle *transport.Flow) {
 	if f.client.socket == nil {
-		f.hasMovedBeforeFastOpen = handle != f.firstAttempt
+		f.hasMovedBeforeFastOpen = handle != f.firstAttempt && handle.HasOpenCredit()
 		handle.Attach(now, f.connectClient())
 	}
 }
