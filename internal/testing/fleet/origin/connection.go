@@ -92,8 +92,6 @@ func (c *connection) handleFailure(now machine.Time) {
 	}
 	if c.server.usesProxy() {
 		c.server.recorder.RecordInvalid("a connection from the origin proxy ended before its last report")
-	} else if c.exchange == nil && c.tagLength > 0 {
-		c.recordPartialTag()
 	}
 	c.releaseSocket(c.socket.Reset)
 }
@@ -145,8 +143,12 @@ func (c *connection) recordTag(now machine.Time) {
 	}
 }
 
-// recordPartialTag counts the bytes of a connection that failed within its tag as progress, if only one unconnected flow starts with them.
+// recordPartialTag counts the bytes of an incomplete tag as progress, if only one unconnected flow starts with them.
+// It runs at each read, because the flow may end at its sender long before the connection does.
 func (c *connection) recordPartialTag() {
+	if c.server.usesProxy() {
+		return
+	}
 	var matches []*Exchange
 	for tag, exchange := range c.server.exchanges {
 		if exchange.connection == nil && exchange.Monitor.Upload.HasPendingBytes() && bytes.HasPrefix(binary.BigEndian.AppendUint32(nil, tag), c.tag[:c.tagLength]) {
@@ -168,6 +170,7 @@ func (c *connection) receiveUpload(now machine.Time, data []byte) {
 			c.tagTimes[c.tagLength+index] = now
 		}
 		if c.tagLength += count; c.tagLength < checker.TagSize {
+			c.recordPartialTag()
 			return
 		}
 		if c.exchange = c.server.claimExchange(now, binary.BigEndian.Uint32(c.tag[:])); c.exchange == nil {

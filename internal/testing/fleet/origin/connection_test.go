@@ -86,9 +86,7 @@ func TestPartialTagIsProgressOnlyForItsFlow(t *testing.T) {
 		if _, err := local.Write([][]byte{{exchange.Monitor.Upload.Payload.GetBytes(0, 1)[0] ^ mask}}); err != nil {
 			t.Fatal(err)
 		}
-		world.RunFor(time.Second)
-		local.Reset()
-		world.RunFor(8 * time.Second)
+		world.RunFor(9 * time.Second)
 		exchange.Monitor.RecordEnd(world.Now(), "")
 		if incidents := server.recorder.Finish().Incidents; (len(incidents) > 0) != expectsStall {
 			t.Errorf("mask %d: incidents = %q, expected a stall: %t", mask, incidents, expectsStall)

@@ -1,0 +1,6 @@
+# known-9: stalls of over 10 s with a starved gateway
+
+**Found by** fleet runs of `gateway-starved.toml`. At scale 0.3, 3 of 5 seeds showed it at `e5d38c9` (up to 13.2 s), and 1 of 6 at `eb34efd` (11.1 s).
+
+**False alarms.** The three stalls at `e5d38c9` were uploads that had delivered one to three bytes. The checker counted an incomplete tag only when the origin's connection ended,
+which a paused gateway delays beyond the flow's end. It now counts each read. The longest stall of those seeds is then 9.45 s. `TestPartialTagIsProgressOnlyForItsFlow` shows it.
