@@ -49,3 +49,18 @@ func TestMessageAfterATailInAProgressRequestIsAnnounced(t *testing.T) {
 		}
 	}
 }
+
+// The bytes may have been written seconds before the reset, and the reset may be lost.
+func TestUploadThatArrivesAfterAStallResetIsNotConfirmed(t *testing.T) {
+	pair := newTestPair(t)
+	pair.gateway.socket.isSource = false
+	pair.runSteps(2000, nil)
+	gateway := pair.gateway.session
+	gateway.flows[0].Fail(pair.now, wire.ReasonStalled)
+	gateway.serviceFlows(pair.now)
+	number := pair.sender.session.paths[0].nextNumber
+	pair.injectFrames(append(wire.AppendSegmentHeader(nil, wire.FrameStreamTail, 0, 0), "request"...))
+	if gateway.GetCloseReason() != wire.ReasonNone || !gateway.paths[0].received.isNew(number) {
+		t.Errorf("packet %d is confirmed, or the session has ended with %v", number, gateway.GetCloseReason())
+	}
+}
