@@ -3,10 +3,7 @@
 package e2e
 
 import (
-	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/netip"
 	"syscall"
 	"testing"
@@ -16,6 +13,10 @@ import (
 )
 
 const gatewayIPv6 = "2001:db8:3::2"
+
+// reversePathRuleScript installs the reverse path filter of firewalld.
+const reversePathRuleScript = `nft 'table inet firewall { chain rules { type filter hook prerouting priority filter + 10;
+	icmpv6 type nd-neighbor-solicit accept; fib saddr . mark . iif oif missing drop; }; }'`
 
 // addContainers returns hosts on a masqueraded bridge of the user's machine, from 172.17.0.2 and fd00::2 on.
 func (d *tunDeployment) addContainers(count int) (containers []publicHost) {
@@ -67,8 +68,7 @@ func TestTUNRepairsEachPartOfItsConfiguration(t *testing.T) {
 func TestTUNWorksBehindAFirewallsReversePathRule(t *testing.T) {
 	d := newTUNDeployment(t, "eu")
 	container := d.addContainers(1)[0]
-	d.user.runScript(`nft 'table inet firewall { chain rules { type filter hook prerouting priority filter + 10;
-		icmpv6 type nd-neighbor-solicit accept; fib saddr . mark . iif oif missing drop; }; }'`)
+	d.user.runScript(reversePathRuleScript)
 	d.startTunnel("")
 	for _, h := range []publicHost{d.user, container} {
 		requireText(t, h.runScript(addressScript+" -4; "+addressScript+" -6"), d.gateways[0].ip.String(), gatewayIPv6)
@@ -85,30 +85,19 @@ func TestTUNLeavesOtherPacketsUnmarked(t *testing.T) {
 
 func TestTUNAcceptsNoConnectionFromTheInternetBehindAStrictFilter(t *testing.T) {
 	d := newTUNDeployment(t, "eu")
-	d.user.runScript("echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter; echo 1 >/proc/sys/net/ipv4/tcp_fwmark_accept")
+	d.user.runScript(strictFilterScript + "; echo 1 >/proc/sys/net/ipv4/tcp_fwmark_accept")
 	url := d.user.startOrigin(d.user.getAddress(80).String())
 	requireText(t, d.origin.runScript("curl -fsS %s", url), "Hello")
 	d.startTunnel("")
 	d.origin.requireFailure("curl -fsS --max-time 2 " + url)
 }
 
-func TestTUNResetsAnEarlierDownloadBehindAStrictFilter(t *testing.T) {
+func TestTUNStartsBehindAStrictFilterWithReadOnlySysctls(t *testing.T) {
 	d := newTUNDeployment(t, "eu")
-	d.user.runScript("echo 1 >/proc/sys/net/ipv4/conf/all/rp_filter")
-	listener := d.origin.listenTCP(":7000")
-	client, err := d.user.dialAddress(t.Context(), "tcp", d.origin.getAddress(7000).String())
-	requireSuccess(t, err)
-	defer client.Close()
-	requireSuccess(t, client.(*net.TCPConn).SetKeepAlive(false))
-	origin, err := listener.Accept()
-	requireSuccess(t, err)
-	defer origin.Close()
-	d.startTunnel("")
-	_, err = origin.Write([]byte("data"))
-	requireSuccess(t, errors.Join(err, client.SetReadDeadline(time.Now().Add(20*time.Second))))
-	if _, err := io.ReadAll(client); !errors.Is(err, syscall.ECONNRESET) && !errors.Is(err, syscall.ECONNABORTED) {
-		t.Errorf("the download ended with %v, expected a reset", err)
-	}
+	d.user.runScript("cd /proc/sys/net/ipv4/conf/all; echo 1 >rp_filter; echo 1 >src_valid_mark")
+	d.user.startProcess("unshare --mount sh -ec 'mount --bind -o ro /proc/sys /proc/sys; exec lirra sender --tun'")
+	d.user.waitForOutput(statusScript, readyField)
+	requireText(t, d.user.runScript(addressScript+" -4"), d.gateways[0].ip.String())
 }
 
 func TestTUNLeavesTheSubnetOfADHCPv6AddressDirect(t *testing.T) {

@@ -21,6 +21,8 @@ import (
 // register is the one that all expressions use.
 const register = 1
 
+const sourceMarkPath = "/proc/sys/net/ipv4/conf/all/src_valid_mark"
+
 var (
 	firewallTable = &nftables.Table{Name: "lirra", Family: nftables.TableFamilyINet}
 	accept        = expressions{&expr.Verdict{Kind: expr.VerdictAccept}}
@@ -107,8 +109,9 @@ func (f *firewall) installRules(config firewallConfig) error {
 	if config.redirectPorts != f.installed.redirectPorts {
 		deleteTrackedQueries()
 	}
-	if config.hasStrictReversePathFilter {
-		if err := os.WriteFile("/proc/sys/net/ipv4/conf/all/src_valid_mark", []byte("1"), 0); err != nil {
+	// In a container the file is read-only, and its runtime sets the value.
+	if config.hasStrictReversePathFilter && !isSysctlOne(sourceMarkPath) {
+		if err := os.WriteFile(sourceMarkPath, []byte("1"), 0); err != nil {
 			return fmt.Errorf("rp_filter=1 requires src_valid_mark=1: %w", err)
 		}
 	}
@@ -212,10 +215,12 @@ func listBridgeNames() (names []string) {
 
 func hasStrictReversePathFilter() bool {
 	paths, _ := filepath.Glob("/proc/sys/net/ipv4/conf/*/rp_filter") // The pattern is valid.
-	return slices.ContainsFunc(paths, func(path string) bool {
-		value, _ := os.ReadFile(path)
-		return string(value) == "1\n"
-	})
+	return slices.ContainsFunc(paths, isSysctlOne)
+}
+
+func isSysctlOne(path string) bool {
+	value, _ := os.ReadFile(path)
+	return string(value) == "1\n"
 }
 
 // startTableRemoval returns a transaction that succeeds whether or not the table exists.

@@ -85,9 +85,13 @@ func listOwnSubnets() (subnets []netip.Prefix) {
 }
 
 // isRoutedToDevice reports whether the TUN device gets the packets of an unprotected socket for ip.
-func isRoutedToDevice(ip netip.Addr) bool {
+func isRoutedToDevice(ip netip.Addr, isResolverPort bool) bool {
+	options := new(netlink.RouteGetOptions)
+	if isResolverPort {
+		options.Mark = tunnelMark // The lookup takes no port, and the rule for this mark has the same effect.
+	}
 	link, err := netlink.LinkByName(deviceName)
-	routes, _ := netlink.RouteGet(ip.AsSlice())
+	routes, _ := netlink.RouteGetWithOptions(ip.AsSlice(), options)
 	return err == nil && len(routes) > 0 && routes[0].LinkIndex == link.Attrs().Index
 }
 

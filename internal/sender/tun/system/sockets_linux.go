@@ -104,39 +104,33 @@ func hasDeviceSource(endpoints rewrite.Endpoints) bool {
 	return endpoints.Source.Addr() == tun.IPv4Prefix.Addr() || endpoints.Source.Addr() == tun.IPv6Prefix.Addr()
 }
 
-// destroySockets fails the selected TCP sockets. It returns those that remain, which
-// are all of them without CONFIG_INET_DIAG_DESTROY. netlink.SocketDestroy lacks IPv6.
-func destroySockets(isSelected func(rewrite.Endpoints) bool) (remaining []rewrite.Endpoints) {
+// destroyDeviceSockets fails the TCP sockets that have the device's address, unless the
+// kernel lacks CONFIG_INET_DIAG_DESTROY. netlink.SocketDestroy lacks IPv6.
+func destroyDeviceSockets() {
 	sockets, _ := listSockets(unix.IPPROTO_TCP)
 	for _, socket := range sockets {
-		if !isSelected(socket.Endpoints) {
-			continue
-		}
-		if _, err := sendSocketRequest(nl.SOCK_DESTROY, unix.NLM_F_ACK, socket.family, unix.IPPROTO_TCP, socket.id); err != nil {
-			remaining = append(remaining, socket.Endpoints)
+		if hasDeviceSource(socket.Endpoints) {
+			_, _ = sendSocketRequest(nl.SOCK_DESTROY, unix.NLM_F_ACK, socket.family, unix.IPPROTO_TCP, socket.id)
 		}
 	}
-	return remaining
 }
 
-func isCarried(endpoints rewrite.Endpoints) bool {
-	return hasDeviceSource(endpoints) || endpoints.Destination.Port() != 0 && isRoutedToDevice(endpoints.Destination.Addr())
+// mayBeCarried reports whether the tunnel's rules select the device for endpoints. Other programs' rules can
+// still keep the connection direct. A probe then leaves it intact, because its answer does not reach the device.
+func mayBeCarried(endpoints rewrite.Endpoints) bool {
+	port := endpoints.Destination.Port()
+	return hasDeviceSource(endpoints) || port != 0 && isRoutedToDevice(endpoints.Destination.Addr(), slices.Contains(resolverPorts, port))
 }
 
-// listFilteredConnections returns the open connections whose segments a strict reverse path filter drops, given the tunnel's routes.
-// Without that filter, a connection from before the tunnel gets a reset when it acknowledges its next segment.
-func listFilteredConnections() map[rewrite.Endpoints]bool {
-	if !hasStrictReversePathFilter() {
-		return nil
-	}
-	isFiltered := map[rewrite.Endpoints]bool{}
+// listCarriedConnections returns the TCP sockets for which mayBeCarried holds.
+func listCarriedConnections() (connections []rewrite.Endpoints) {
 	sockets, _ := listSockets(unix.IPPROTO_TCP)
 	for _, socket := range sockets {
-		if socket.Source.Addr().Is4() && isCarried(socket.Endpoints) {
-			isFiltered[socket.Endpoints] = true
+		if mayBeCarried(socket.Endpoints) {
+			connections = append(connections, socket.Endpoints)
 		}
 	}
-	return isFiltered
+	return connections
 }
 
 // deleteTrackedQueries makes the current NAT rules apply to sockets that have already sent a DNS query.
@@ -151,10 +145,11 @@ func deleteTrackedQueries() {
 // abortConnections fails the applications' connections that no reset has reached, because the sender
 // and its supervisor died together. It needs the tunnel's routes, and nothing else may read device.
 func abortConnections(device rewrite.Device) {
-	remaining := destroySockets(isCarried)
+	destroyDeviceSockets()
+	remaining := listCarriedConnections()
 	flows, _ := listTrackedFlows(unix.IPPROTO_TCP)
 	for _, flow := range flows {
-		if isCarried(flow.Endpoints) {
+		if mayBeCarried(flow.Endpoints) {
 			remaining = append(remaining, flow.Endpoints)
 		}
 	}

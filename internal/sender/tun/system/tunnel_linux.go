@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -25,8 +26,8 @@ const repairInterval = 2 * time.Second
 
 // Tunnel is the TUN device of this machine, with its routes and rules.
 type Tunnel struct {
-	// filteredConnections are aborted only by StartStack, so that they survive a start that fails.
-	filteredConnections map[rewrite.Endpoints]bool
+	// earlierConnections are reset only by StartStack, so that they survive a start that fails.
+	earlierConnections []rewrite.Endpoints
 
 	device rewrite.Device
 	logger *slog.Logger
@@ -71,7 +72,7 @@ func OpenTunnel(logger *slog.Logger) (*Tunnel, error) {
 	if hasCrashed {
 		abortConnections(device)
 	}
-	t.filteredConnections = listFilteredConnections()
+	t.earlierConnections = slices.DeleteFunc(listCarriedConnections(), hasDeviceSource)
 	configureResolved(logger)
 	t.tasks.Go(t.repairRules)
 	return t, nil
@@ -96,7 +97,7 @@ func (t *Tunnel) repairRules() {
 		case <-ticks:
 		}
 		err := t.installRules()
-		if err == nil && !isRoutedToDevice(dummyAddress) {
+		if err == nil && !isRoutedToDevice(dummyAddress, false) {
 			err = fmt.Errorf("a routing rule with a priority below %d takes the traffic past %s: see 'ip rule'", bypassPriority, deviceName)
 		}
 		if err != nil && t.GetError() == nil {
@@ -111,8 +112,9 @@ func (t *Tunnel) GetError() error { return *cmp.Or(t.repairError.Load(), new(err
 
 // StartStack carries the device's traffic through opener until Close.
 func (t *Tunnel) StartStack(opener *client.Opener, server *proxy.Server) error {
-	if len(t.filteredConnections) > 0 {
-		rewrite.ResetConnections(t.device, destroySockets(func(endpoints rewrite.Endpoints) bool { return t.filteredConnections[endpoints] }))
+	// A reverse path filter drops their inbound segments, so they would not draw a reset by themselves.
+	if len(t.earlierConnections) > 0 {
+		rewrite.ResetConnections(t.device, t.earlierConnections)
 	}
 	translator := newSupervisor(t.device, t.logger)
 	stack, err := tun.StartStack(t.lifetime, tun.Config{
@@ -144,7 +146,7 @@ func (t *Tunnel) Close(isRequested bool) (err error) {
 	setPersistence(t.device.File.Fd(), 0)
 	err = errors.Join(err, t.device.File.Close())
 	// A connect that began during the stop would keep repeating its SYN from the vanished address.
-	destroySockets(hasDeviceSource)
+	destroyDeviceSockets()
 	return err
 }
 
