@@ -8,4 +8,4 @@
   `pull` takes a manifest for published if a majority of its own list holds it, and no directory reports another side as published.
 - **Test.** `TestPublishedRemovalOfAnIssuerSurvivesAFork`, `TestImportKeepsAnUnpublishedRemovalOfAnIssuer`, `TestDirectoryAddedByAnOutdatedMachineUndoesNoPublishedManifestChange`.
 - **Cost.** A leaked policy key can end an issuer's invitations until `publish --force`.
-- **With `eb34efd`.** Its `remove-issuer` and `add-issuer` write no such entry. Its gateways ignore the entry, and follow once a machine with the root key signs a change.
+- **With `eb34efd`.** Its `remove-issuer` and `add-issuer` write no such entry ([retain-1](bug-retain-1.md)). Its gateways ignore the entry, and follow once a machine with the root key signs a change.

@@ -5,4 +5,4 @@
 - **Cause.** Since operator-15, a gateway accepts a newer root key from one directory. It kept only the users' revocations of the published manifest.
 - **Fix.** Until its manifest is published, a node also keeps the published retention if that is longer, and in a fork the published bans and denials. [Removed issuers](bug-procedure-1.md) are revocations.
 - **Test.** `TestUnpublishedRootRotationKeepsTheFlowLogAndTheDenyList`.
-- **Cost.** A shorter retention takes effect up to one poll later, and a node applies each publication twice.
+- **Cost.** A node applies each publication twice. [runbook-1](bug-runbook-1.md) limits the longer retention to forks.

@@ -176,3 +176,30 @@ func TestRotationAtALegacyMajorityErasesNoRevocation(t *testing.T) {
 		expectRevoked(t, node.store.Get(), 7)
 	}
 }
+
+// rollBackGatewayDuringAFork leaves the last copy of a revocation of user 7 on a gateway, whose store is then one without a node key, as in release eb34efd.
+func rollBackGatewayDuringAFork(t *testing.T) *deployment {
+	d := startDeployment(t, 1)
+	d.createDailyMachine().publishRevocation(7)
+	d.replicateManifests()
+	requireSuccess(t, d.root.denyPort(6667))
+	d.reinstallDirectories()
+	d.replicateManifests()
+	requireSuccess(t, errors.Join(d.gateway.store.Flush(), d.root.denyPort(6668), d.root.publishManifest(false)))
+	d.gateway.store = identitytest.RequireValue(identity.OpenManifestStore(filepath.Join(d.gateway.stateDirectory, identity.ManifestFileName), nil))
+	requireSuccess(t, d.gateway.store.Update(d.root.readSigned()))
+	return d
+}
+
+func TestGatewayKeepsARetainedRevocationDuringARollback(t *testing.T) {
+	knownbug.ExpectFailure(t, "retain-3", "does not revoke user 7", func(t *testing.T) {
+		expectRevoked(t, rollBackGatewayDuringAFork(t).gateway.store.Get(), 7)
+	})
+}
+
+func TestGatewayRegainsARetainedRevocationAfterARollback(t *testing.T) {
+	d := rollBackGatewayDuringAFork(t)
+	d.startNode(d.gateway, nil)
+	d.replicateManifests()
+	expectRevoked(t, d.gateway.store.Get(), 7)
+}

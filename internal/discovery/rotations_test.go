@@ -182,3 +182,19 @@ func TestOutdatedAnswerEndsNoFork(t *testing.T) {
 	d.pollEntry(d.gateway, entry)
 	expectRevoked(t, d.gateway.store.Get(), 7)
 }
+
+func TestGatewayInAMinorityPartitionFollowsAShorterRetention(t *testing.T) {
+	d := startDeployment(t, 3)
+	for _, retention := range []time.Duration{2 * time.Hour, time.Hour, 0} {
+		requireSuccess(t, errors.Join(d.root.UpdateManifest(func(manifest *identity.Manifest) error {
+			manifest.FlowLogRetention = retention
+			return nil
+		}), d.root.publishManifest(false)))
+		if retention == 2*time.Hour {
+			d.replicateManifests()
+		}
+		if d.pollEntry(d.gateway, d.root.GetManifest().Directories[0]); d.gateway.store.Get().FlowLogRetention != retention {
+			t.Errorf("the gateway's retention is %v, expected %v", d.gateway.store.Get().FlowLogRetention, retention)
+		}
+	}
+}

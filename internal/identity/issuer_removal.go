@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 
@@ -8,7 +9,8 @@ import (
 )
 
 // A RevocationList also holds the last removal of each issuing key, and the last removal that was undone, as the
-// IssuedBefore of two user IDs. Forks, merges and release eb34efd therefore keep them like any other revocation.
+// IssuedBefore of two user IDs. Forks, merges and release eb34efd therefore keep a removal like any other revocation.
+// A restoration belongs to the manifest that lists the key again, and no other side of a fork adopts it.
 
 func (id IssuerID) getRemovalID() wire.UserID     { return wire.UserID(id) }
 func (id IssuerID) getRestorationID() wire.UserID { return ^wire.UserID(id) }
@@ -20,14 +22,70 @@ func (l RevocationList) IsIssuerRemoved(id IssuerID) bool {
 
 // RemoveIssuer records the removal of key at now.
 func (l *RevocationList) RemoveIssuer(key ed25519.PublicKey, now Timestamp) {
-	id := GetIssuerID(key)
-	l.Add(Revocation{User: id.getRemovalID(), IssuedBefore: max(now, l.Find(id.getRestorationID()).IssuedBefore.GetSuccessor())})
+	l.Add(l.buildRemoval(GetIssuerID(key), now))
+}
+
+func (l RevocationList) buildRemoval(id IssuerID, now Timestamp) Revocation {
+	return Revocation{User: id.getRemovalID(), IssuedBefore: max(now, l.Find(id.getRestorationID()).IssuedBefore.GetSuccessor())}
 }
 
 // RestoreIssuer undoes the removals of key that the list has.
 func (l *RevocationList) RestoreIssuer(key ed25519.PublicKey) {
 	if id := GetIssuerID(key); l.IsIssuerRemoved(id) {
 		l.Add(Revocation{User: id.getRestorationID(), IssuedBefore: l.Find(id.getRemovalID()).IssuedBefore})
+	}
+}
+
+// CopyRestoration adds the restoration of key that source has, if any.
+func (l *RevocationList) CopyRestoration(source RevocationList, key ed25519.PublicKey) {
+	if restoration := source.Find(GetIssuerID(key).getRestorationID()); restoration.IssuedBefore != 0 {
+		l.Add(restoration)
+	}
+}
+
+// listIssuerIDs returns the IDs of the listed and the removed issuing keys.
+func (m *Manifest) listIssuerIDs() (ids []IssuerID) {
+	for _, issuer := range m.Issuers {
+		ids = append(ids, GetIssuerID(issuer.Key))
+	}
+	for _, key := range m.RemovedIssuers {
+		ids = append(ids, GetIssuerID(key))
+	}
+	return ids
+}
+
+// RemoveRestorations removes from entries the restorations of m's issuers, and the removals that m has undone.
+func (m *Manifest) RemoveRestorations(entries RevocationList) RevocationList {
+	limits := map[wire.UserID]Timestamp{}
+	for _, id := range m.listIssuerIDs() {
+		limits[id.getRemovalID()], limits[id.getRestorationID()] = m.Policy.Revocations.Find(id.getRestorationID()).IssuedBefore, maxTimestamp
+	}
+	return slices.DeleteFunc(entries, func(entry Revocation) bool { return entry.IssuedBefore <= limits[entry.User] })
+}
+
+// ListUnrecordedRemovals returns a removal for each issuer of m that other has removed without one, as release eb34efd does.
+// It omits an issuer unless their last common predecessor is known to list it, because m may have added it later.
+func (m *Manifest) ListUnrecordedRemovals(other *Manifest) (removals RevocationList) {
+	for _, issuer := range m.ListIssuers() {
+		if findIssuerIndex(other.Issuers, issuer.Key) < 0 && m.findCommonSerial(other) >= cmp.Or(issuer.FirstSerial, m.Serial, 1) {
+			removals.Add(m.Policy.Revocations.buildRemoval(GetIssuerID(issuer.Key), 0))
+		}
+	}
+	return removals
+}
+
+func findIssuerIndex(issuers []Issuer, key ed25519.PublicKey) int {
+	return slices.IndexFunc(issuers, func(issuer Issuer) bool { return key.Equal(issuer.Key) })
+}
+
+// SetFirstSerials sets the FirstSerial of each issuer of m, which is the successor of parent.
+func (m *Manifest) SetFirstSerials(parent *Manifest) {
+	inherited := parent.ListIssuers()
+	for index, issuer := range m.Issuers {
+		m.Issuers[index].FirstSerial = m.Serial
+		if parentIndex := findIssuerIndex(inherited, issuer.Key); parentIndex >= 0 {
+			m.Issuers[index].FirstSerial = cmp.Or(inherited[parentIndex].FirstSerial, parent.Serial)
+		}
 	}
 }
 
@@ -48,12 +106,9 @@ func (m *Manifest) ApplyIssuerRemovals() {
 
 // ListRevokedUsers returns the IDs in the policy's revocations, without those that stand for a listed or removed issuing key.
 func (m *Manifest) ListRevokedUsers() (users []wire.UserID) {
-	keys, isIssuer := slices.Clone(m.RemovedIssuers), map[wire.UserID]bool{}
-	for _, issuer := range m.Issuers {
-		keys = append(keys, issuer.Key)
-	}
-	for _, key := range keys {
-		isIssuer[GetIssuerID(key).getRemovalID()], isIssuer[GetIssuerID(key).getRestorationID()] = true, true
+	isIssuer := map[wire.UserID]bool{}
+	for _, id := range m.listIssuerIDs() {
+		isIssuer[id.getRemovalID()], isIssuer[id.getRestorationID()] = true, true
 	}
 	for _, revocation := range m.Policy.Revocations {
 		if !isIssuer[revocation.User] {

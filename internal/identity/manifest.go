@@ -33,6 +33,8 @@ type DirectoryEntry struct {
 type Issuer struct {
 	Name string            `json:"name"`
 	Key  ed25519.PublicKey `json:"key"`
+	// FirstSerial is a serial from which on the manifest's predecessors have listed Key. Release eb34efd omits it.
+	FirstSerial uint64 `json:"first_serial,omitempty"`
 }
 
 // Manifest lists a network's keys and operator nodes. The root key signs it. It is immutable once built.
@@ -106,7 +108,7 @@ func (m *Manifest) IsIssuingKey(key ed25519.PublicKey) bool {
 			return false
 		}
 	}
-	return slices.ContainsFunc(m.ListIssuers(), func(issuer Issuer) bool { return key.Equal(issuer.Key) })
+	return findIssuerIndex(m.ListIssuers(), key) >= 0
 }
 
 // FindGatewayIndex returns the index of the gateway with signingKey, or -1.

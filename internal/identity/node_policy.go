@@ -83,7 +83,7 @@ type revocationsByEpoch map[uint32]RevocationList
 
 // addMissing adds the revocations of source, and removes those that current has.
 func (r revocationsByEpoch) addMissing(source, current *Manifest) {
-	added, present := source.ListRevocations(), current.ListRevocations()
+	added, present := current.listMissingRevocations(source), current.ListRevocations()
 	added.Add(r[source.getEpoch()]...)
 	r[source.getEpoch()] = added
 	for epoch, revocations := range r {
@@ -224,7 +224,7 @@ func (n *nodePolicy) buildEnforced(files *nodeFiles) storedManifest {
 	}
 	var unmerged []storedManifest
 	for _, other := range n.listOtherPublished() {
-		if missing := other.manifest.ListRevocations().Subtract(complete.ListRevocations()); len(missing) > 0 {
+		if missing := complete.listMissingRevocations(other.manifest); len(missing) > 0 {
 			if policy.Revocations.Add(missing...); n.refusedMajority == nil || !n.refusedMajority.HasRevocationsOf(other.manifest) {
 				unmerged = append(unmerged, other)
 			}
@@ -236,8 +236,10 @@ func (n *nodePolicy) buildEnforced(files *nodeFiles) storedManifest {
 	} else if !complete.Succeeds(published) {
 		policy.AddRestrictions(published.Policy.Restrictions)
 	}
-	// An unpublished manifest, or one without its policy, may be a fork, which must not delete the flow log.
-	enforced.manifest.FlowLogRetention = max(complete.FlowLogRetention, published.FlowLogRetention)
+	// A fork must not delete the flow log, and a manifest without its policy may be one.
+	if enforced.manifest.FlowLogRetention = complete.FlowLogRetention; published.FlowLogRetention > complete.FlowLogRetention && !complete.Extends(published) {
+		enforced.manifest.FlowLogRetention = published.FlowLogRetention
+	}
 	enforced.forkError = cmp.Or(n.describeFork(unmerged, files), files.loadError)
 	return enforced
 }

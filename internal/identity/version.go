@@ -76,17 +76,38 @@ func computeVersionHash(policyContent []byte) uint64 {
 // DescendsFrom reports whether version is that of the manifest or of one of its predecessors.
 // Format 1 has no hashes, so each of its lower serials counts as a predecessor.
 func (m *Manifest) DescendsFrom(version Version) bool {
-	own, history := m.GetVersion(), m.Policy.History
+	own := m.GetVersion()
 	if m.HasPolicy() && version.Epoch <= own.Epoch && slices.Contains(m.Policy.Merged, version) {
 		return true
 	}
 	if version.Serial >= own.Serial || version.Epoch > own.Epoch {
 		return version == own
 	}
-	if m.IsBeyondHistory(version) {
-		return version.Hash == 0
+	return m.getHistoryHash(version.Serial) == version.Hash
+}
+
+// getHistoryHash returns the hash of the manifest or predecessor with serial, which must not exceed the latest one. It is zero beyond the history.
+func (m *Manifest) getHistoryHash(serial uint64) uint64 {
+	switch distance, history := m.GetLatestSerial()-serial, m.Policy.History; {
+	case distance == 0:
+		return m.policyHash
+	case distance > uint64(len(history)/versionHashSize):
+		return 0
+	default:
+		return binary.BigEndian.Uint64(history[len(history)-int(distance)*versionHashSize:])
 	}
-	return binary.BigEndian.Uint64(history[len(history)-int(own.Serial-version.Serial)*versionHashSize:]) == version.Hash
+}
+
+// findCommonSerial returns the serial of the last version that is in the histories of both manifests, or zero. It ignores Policy.Merged.
+func (m *Manifest) findCommonSerial(other *Manifest) uint64 {
+	for serial := min(m.GetLatestSerial(), other.GetLatestSerial()); serial > 0; serial-- {
+		if hash, otherHash := m.getHistoryHash(serial), other.getHistoryHash(serial); hash == 0 || otherHash == 0 {
+			break
+		} else if hash == otherHash {
+			return serial
+		}
+	}
+	return 0
 }
 
 // IsBeyondHistory reports whether version is older than the manifest's history, which then cannot show whether it is a predecessor.
@@ -104,7 +125,14 @@ func (m *Manifest) Succeeds(other *Manifest) bool {
 
 // HasRevocationsOf reports whether the manifest revokes every unexpired certificate that other revokes.
 func (m *Manifest) HasRevocationsOf(other *Manifest) bool {
-	return len(other.ListRevocations().Subtract(m.ListRevocations())) == 0
+	return len(m.listMissingRevocations(other)) == 0
+}
+
+// listMissingRevocations returns the revocations of unexpired certificates, and the removals of issuers, that other has and m lacks.
+func (m *Manifest) listMissingRevocations(other *Manifest) RevocationList {
+	missing := other.RemoveRestorations(other.ListRevocations().Subtract(m.ListRevocations()))
+	missing.Add(m.ListUnrecordedRemovals(other)...)
+	return missing
 }
 
 // HasChangesOf reports whether the manifest succeeds other and has its revocations.
@@ -117,9 +145,9 @@ func (m *Manifest) Extends(other *Manifest) bool {
 	return m.HasChangesOf(other) && m.DescendsFrom(other.GetVersion()) && !slices.Contains(m.Policy.Merged, other.GetVersion())
 }
 
-// MergeFork adds the revocations of fork, and makes the policy descend from it.
-func (p *Policy) MergeFork(fork *Manifest) {
-	p.Revocations.Add(fork.ListRevocations()...)
+// MergeFork adds the revocations of fork to the policy, which succeeds that of base, and makes it descend from fork.
+func (p *Policy) MergeFork(base, fork *Manifest) {
+	p.Revocations.Add(append(fork.RemoveRestorations(fork.ListRevocations()), base.ListUnrecordedRemovals(fork)...)...)
 	for _, version := range append(slices.Clip(fork.Policy.Merged), fork.GetVersion()) {
 		if !slices.Contains(p.Merged, version) {
 			p.Merged = append(slices.Clip(p.Merged[max(len(p.Merged)+1-maxMergedCount, 0):]), version)

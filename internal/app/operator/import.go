@@ -136,6 +136,8 @@ func (n *Network) addOwnChanges(m *merge, log changeLog) {
 	// `publish --force` may have discarded the pulled revocations, and an issuer cannot sign them. The nodes keep the published ones.
 	if baseEpoch > localEpoch || !identity.HasAnyFile(n.directory, PolicyKeyFileName, RootKeyFileName) {
 		own = append(log.removePulled(own), log.Superseded...)
+	} else {
+		own = append(own, base.ListUnrecordedRemovals(local)...)
 	}
 	// Two rotations from one backup have equal epochs, as have two conversions of format 1.
 	m.repeatsRotation = localEpoch > baseEpoch || localEpoch == baseEpoch && !bytes.Equal(local.PolicyKey, base.PolicyKey) && n.hasKeys(rootRole, policyRole)
@@ -145,7 +147,7 @@ func (n *Network) addOwnChanges(m *merge, log changeLog) {
 			own = append(own, widenRevocation(revocation, &local.Policy, &base.Policy, time.Now()))
 		}
 	}
-	m.ownRevocations = own.Subtract(published)
+	m.ownRevocations = local.RemoveRestorations(own.Subtract(published))
 }
 
 // prepareRootRotation returns the merge with the manifest that a failed Import has left, if only that names the key at successorPath.
@@ -167,7 +169,7 @@ func (n *Network) signMerge(m merge) (signedManifest, error) {
 	editPolicy := func(policy *identity.Policy) error {
 		policy.Revocations.Add(m.ownRevocations...)
 		for _, fork := range m.forks {
-			if policy.MergeFork(fork.manifest); m.isUndecided {
+			if policy.MergeFork(m.base.manifest, fork.manifest); m.isUndecided {
 				policy.AddRestrictions(fork.manifest.Policy.Restrictions)
 			}
 		}

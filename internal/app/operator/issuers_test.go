@@ -163,3 +163,12 @@ func TestRevocationOfAReissuedFormat1IDKeepsTheInvitationOfANewKey(t *testing.T)
 	network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, reissued)
 	network.expectResults(t, time.Now(), nil, current)
 }
+
+func TestRemovedIssuerIsNoRevokedUser(t *testing.T) {
+	network := createNetwork(t)
+	requireSuccess(t, network.addOwnIssuer("sign-up"))
+	requireSuccess(t, network.RemoveIssuer("sign-up"))
+	if users, keys := network.manifest.ListRevokedUsers(), network.manifest.RemovedIssuers; len(users) != 0 || len(keys) != 1 {
+		t.Errorf("the manifest has the revoked users %v and %d removed issuers, expected none and 1", users, len(keys))
+	}
+}

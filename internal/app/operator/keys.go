@@ -223,6 +223,7 @@ func copyKeys(manifest, rotated *identity.Manifest) {
 	for _, issuer := range rotated.Issuers {
 		if number, err := strconv.Atoi(strings.TrimPrefix(issuer.Name, retiredRootPrefix)); err == nil && strings.HasPrefix(issuer.Name, retiredRootPrefix) && number >= manifest.RootChain.Len() {
 			manifest.Issuers = append(manifest.Issuers, issuer)
+			manifest.Policy.Revocations.CopyRestoration(rotated.Policy.Revocations, issuer.Key)
 		}
 	}
 	// The higher index outranks rotated itself, whose serial may be higher.
@@ -297,6 +298,7 @@ func (n *Network) RemoveIssuer(name string) error {
 		for _, issuer := range manifest.Issuers {
 			if issuer.Name == name {
 				manifest.Policy.Revocations.RemoveIssuer(issuer.Key, identity.NewTimestamp(time.Now()))
+				manifest.RemovedIssuers = append(manifest.RemovedIssuers, issuer.Key)
 			}
 		}
 		return removeEntry(&manifest.Issuers, "issuer", name, func(issuer identity.Issuer) bool { return issuer.Name == name })

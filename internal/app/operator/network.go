@@ -146,6 +146,7 @@ func (n *Network) signManifestChange(parent *identity.Manifest, edit func(*ident
 		return signedManifest{}, err
 	}
 	next.ApplyIssuerRemovals()
+	next.SetFirstSerials(parent)
 	root, err := n.loadKey(rootRole, &next)
 	if err == nil && next.RootChain == nil {
 		err = n.startRootChain(&next, root)
