@@ -161,6 +161,13 @@ func (e *Endpoint) run() {
 }
 
 func (e *Endpoint) receive(source netip.AddrPort, datagram []byte) {
+	if p := e.process; p.OnArrival != nil {
+		p.OnArrival(p.Now(), datagram)
+	}
+	e.dispatchDatagram(source, datagram)
+}
+
+func (e *Endpoint) dispatchDatagram(source netip.AddrPort, datagram []byte) {
 	switch p := e.process; {
 	case e.handler == nil:
 	case !p.isPaused:
@@ -168,6 +175,6 @@ func (e *Endpoint) receive(source netip.AddrPort, datagram []byte) {
 		e.Wake()
 	case len(p.backlog) < maxBacklogLength:
 		retained := append([]byte(nil), datagram...)
-		p.backlog = append(p.backlog, p.newCallbackEvent(func(machine.Time) { e.receive(source, retained) }))
+		p.backlog = append(p.backlog, p.newCallbackEvent(func(machine.Time) { e.dispatchDatagram(source, retained) }))
 	}
 }

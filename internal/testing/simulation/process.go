@@ -23,6 +23,8 @@ type Process struct {
 	isKilled    bool
 	backlog     []*event
 	sockets     []*Socket
+	// OnArrival, unless nil, observes every datagram at its arrival, also during a pause.
+	OnArrival func(now machine.Time, datagram []byte)
 }
 
 // NewProcess starts a process whose clock is ahead of the world's by clockOffset.

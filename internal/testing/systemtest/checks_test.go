@@ -123,14 +123,30 @@ type dropRecord struct {
 	allowance        machine.TokenBucket
 }
 
+func (r *relayNode) isBlackhole() bool {
+	return r.behavior.Behavior == dropEverything.Behavior && r.behavior.AffectedFraction >= 1
+}
+
+// recordArrival fills arrivalTimes. It omits handshakes, which are resent with the same checksum.
+func (r *relayNode) recordArrival(now machine.Time, datagram []byte) {
+	if route, err := wire.ParseRoute(datagram); err == nil && route.Type == wire.TypeData && r.isBlackhole() {
+		r.arrivalTimes[crc32.ChecksumIEEE(datagram)] = now
+	}
+}
+
 func (r *relayNode) recordDrop(now machine.Time, drop hostile.Drop) {
 	user, wireSize := drop.User, drop.GetWireSize()
-	if r.behavior.Behavior != dropEverything.Behavior || r.behavior.AffectedFraction < 1 {
+	if !r.isBlackhole() {
 		return
 	}
-	if counts, checksum := r.network.monitor.extraCounts, crc32.ChecksumIEEE(drop.Datagram); counts[checksum] > 0 {
+	checksum := crc32.ChecksumIEEE(drop.Datagram)
+	if counts := r.network.monitor.extraCounts; counts[checksum] > 0 {
 		counts[checksum]--
 		return
+	}
+	if arrivalTime, pause := r.arrivalTimes[checksum], r.host.GetLastPause(); arrivalTime != 0 && arrivalTime < pause.End {
+		// The bound limits what reaches the relay, which may read it any time later.
+		now = max(arrivalTime, pause.Start)
 	}
 	if r.drops[user] == nil {
 		r.drops[user] = &dropRecord{firstTime: now}

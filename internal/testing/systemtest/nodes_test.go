@@ -41,6 +41,8 @@ type relayNode struct {
 	behavior  hostile.Config
 	isHostile bool
 	drops     map[hostile.User]*dropRecord
+	// arrivalTimes holds, by checksum, the arrival times of a blackhole's packets.
+	arrivalTimes map[uint32]machine.Time
 }
 
 // dropEverything is the behavior of a blackhole.
@@ -50,6 +52,7 @@ func (n *network) addRelay(config link.Config, rate wire.Rate, behavior hostile.
 	config.Address = n.allocateAddress(roleRelay)
 	r := &relayNode{node: node{network: n, link: config}, rate: rate, behavior: behavior, drops: map[hostile.User]*dropRecord{}}
 	r.startProcess()
+	r.arrivalTimes, r.process.OnArrival = map[uint32]machine.Time{}, r.recordArrival
 	behavior.IsActive, behavior.OnDrop, behavior.Seed = func(machine.Time) bool { return r.isHostile }, r.recordDrop, n.random.Uint64()
 	wrapper, err := hostile.NewWrapper(r.host, behavior)
 	n.requireNoError(err)

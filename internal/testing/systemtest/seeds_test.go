@@ -23,7 +23,7 @@ var regressionSeeds = map[string][]uint64{
 	"TestLongRoundTripBreaksNoFlowAndEvictsNoRelay": {310267},
 	"TestOverloadDropsDatagramsInsteadOfQueueing":   {31000001, 31000015, 31000023, 31000027},
 	"TestPauseOfBusiestRelay":                       {3009891},
-	"TestRandomFaults":                              {900, 1001, 9843, 12453, 9016877},
+	"TestRandomFaults":                              {900, 1001, 9843, 12453, 9016877, 80004122, 80004278, 80008236},
 	"TestRateDropBehindDeepQueuesBreaksNoFlow":      {36, 58, 72, 91, 97, 100, 101, 105, 108},
 	"TestSlowLinkStartsItsFailoverWithTheOutage":    {7100594},
 	"TestSparseLossOnSlowLinkEvictsNoRelay":         {7000181},
