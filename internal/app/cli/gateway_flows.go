@@ -39,8 +39,9 @@ func newFlowsCommand(node *lifecycle.NodeConfig) *cobra.Command {
 				return err
 			}
 			center, directory := cmp.Or(center, time.Now()), filepath.Join(node.StateDirectory, daemon.FlowLogDirectoryName)
+			gaps, gapError := flowlog.SearchCurrentGap(directory, center.Add(-window), center.Add(window))
 			records, logStart, err := flowlog.Search(directory, center.Add(-window), center.Add(window), isMatch)
-			if err != nil {
+			if err = cmp.Or(err, gapError); err != nil {
 				return err
 			} else if logStart.IsZero() {
 				return fmt.Errorf("%s holds no records: `lirra network set-flow-log` enables the log, and --state-dir selects the gateway", directory)
@@ -48,8 +49,10 @@ func newFlowsCommand(node *lifecycle.NodeConfig) *cobra.Command {
 			t := cmdline.NewTable(command.OutOrStdout())
 			t.AddField("Searched", "%s to %s", formatUTC(center.Add(-window)), formatUTC(center.Add(window)))
 			t.AddRow("Log begins", formatUTC(logStart))
-			records = slices.DeleteFunc(records, func(record flowlog.Record) bool {
-				if !record.LostUntil.IsZero() {
+			records = slices.DeleteFunc(append(records, gaps...), func(record flowlog.Record) bool {
+				if record.IsUncertain {
+					t.AddField("Possibly lost", "%s to %s, unless the gateway was stopped", formatUTC(record.Time), formatUTC(record.LostUntil))
+				} else if !record.LostUntil.IsZero() {
 					t.AddField("Records lost", "%s to %s", formatUTC(record.Time), formatUTC(record.LostUntil))
 				}
 				return !record.LostUntil.IsZero()

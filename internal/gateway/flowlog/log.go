@@ -32,6 +32,12 @@ type Record struct {
 	Source netip.Addr `json:"source,omitzero"`
 	// LostUntil, unless zero, means that the record describes no connection, and that the log lacks those from Time to then.
 	LostUntil time.Time `json:"lost_until,omitzero"`
+	// IsUncertain means that the log was not written in that period, which lost nothing if the gateway was stopped.
+	IsUncertain bool `json:"uncertain,omitempty"`
+}
+
+func (r Record) overlaps(start, end time.Time) bool {
+	return !cmp.Or(r.LostUntil, r.Time).Before(start) && !r.Time.After(end)
 }
 
 // Log appends records to segment files, and deletes the oldest at the retention or the size limit. It is safe for concurrent use.
@@ -40,6 +46,7 @@ type Log struct {
 	maxBytes     int64
 	getRetention func() time.Duration
 	unwritten    unwrittenFile
+	startTime    time.Time
 
 	mutex           sync.Mutex
 	pending         []Record
@@ -53,7 +60,7 @@ type Log struct {
 // New returns the log in directory. While getRetention returns zero, it records and keeps nothing.
 func New(directory string, maxBytes int64, getRetention func() time.Duration) *Log {
 	log := &Log{directory: directory, maxBytes: maxBytes, getRetention: getRetention, recentDatagrams: lru.New[Record, struct{}](maxRecentDatagramCount)}
-	log.unwritten = newUnwrittenFile(directory)
+	log.unwritten, log.startTime = newUnwrittenFile(directory), time.Now()
 	return log
 }
 
@@ -133,7 +140,7 @@ func (l *Log) flush(now time.Time) {
 	var unwritten []Record
 	var writeError error
 	if retention > 0 {
-		unwritten, writeError = l.writeRecords(records, retention)
+		unwritten, writeError = l.writeRecords(records, retention, now)
 	} else {
 		writeError = l.unwritten.removeFile()
 	}
@@ -152,11 +159,11 @@ func (l *Log) flush(now time.Time) {
 	}
 }
 
-// writeRecords is appendRecords, and stores the period of the unwritten records. The first call also appends the period that the previous process has left.
-func (l *Log) writeRecords(records []Record, retention time.Duration) (unwritten []Record, err error) {
-	marks, readError := l.unwritten.takeInheritedMarks()
+// writeRecords is appendRecords, and stores now and the period of the unwritten records. The first call also appends the periods that the previous process has left.
+func (l *Log) writeRecords(records []Record, retention time.Duration, now time.Time) (unwritten []Record, err error) {
+	marks, readError := l.unwritten.takeInheritedMarks(l.startTime)
 	if unwritten = slices.Insert(records, 0, marks...); len(unwritten) > 0 {
 		unwritten, err = appendRecords(l.directory, unwritten, retention, l.maxBytes)
 	}
-	return unwritten, cmp.Or(err, readError, l.unwritten.storePeriod(unwritten))
+	return unwritten, cmp.Or(err, readError, l.unwritten.storeContent(unwritten, now))
 }

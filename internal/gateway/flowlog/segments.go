@@ -45,6 +45,12 @@ func listSegments(directory string) (segments []segment, err error) {
 	return segments, err
 }
 
+// listWrittenSegments omits the empty segments that failed writes have left.
+func listWrittenSegments(directory string) ([]segment, error) {
+	segments, err := listSegments(directory)
+	return slices.DeleteFunc(segments, func(s segment) bool { return s.getSize() == 0 }), err
+}
+
 func (s segment) getSize() int64 {
 	info, err := os.Stat(s.path)
 	if err != nil {
@@ -126,13 +132,10 @@ func removeOldSegments(directory string, now time.Time, retention time.Duration,
 // It also returns the time of the first record in the log, or zero.
 func Search(directory string, start, end time.Time, isMatch func(netip.AddrPort) bool) (records []Record, logStart time.Time, err error) {
 	// A record that is written during the search is either within this period or in a segment that is read later.
-	marks, markError := new(newUnwrittenFile(directory)).readMarks()
-	segments, err := listSegments(directory)
-	if len(segments) == 0 {
-		return nil, time.Time{}, err
-	}
+	marks, _, markError := new(newUnwrittenFile(directory)).readContent()
+	segments, err := listWrittenSegments(directory)
 	addRecord := func(record Record) bool {
-		if !cmp.Or(record.LostUntil, record.Time).Before(start) && !record.Time.After(end) {
+		if record.overlaps(start, end) {
 			records = append(records, record)
 		}
 		return true
@@ -151,6 +154,7 @@ func Search(directory string, start, end time.Time, isMatch func(netip.AddrPort)
 		err = errors.Join(err, segment.readRecords(isMatch, addRecord))
 	}
 	for _, mark := range marks {
+		logStart = cmp.Or(logStart, mark.Time)
 		addRecord(mark)
 	}
 	return records, logStart, errors.Join(err, markError)

@@ -1,6 +1,7 @@
 package flowlog
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -9,49 +10,84 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
+	"time"
 )
 
-// unwrittenFileSize exceeds the length of an encoded mark of lost records.
-const unwrittenFileSize = 256
+const (
+	// unwrittenFileSize exceeds the length of an encoded mark of lost records and a checkpoint.
+	unwrittenFileSize = 256
+	// maxCheckpointAge is the age above which a checkpoint is not that of a working log.
+	maxCheckpointAge = 5 * writeInterval
+)
 
 // unwrittenFile holds the period of the records that wait in memory after a failed write, so that a search and the next
 // process know of them. It is allocated in advance and overwritten in place, which needs no free space.
+// That write can fail too, so it also holds a checkpoint: the time up to which each record is in the log or in that period.
 type unwrittenFile struct {
 	path string
-	// isRead is set after takeInheritedMarks, and isBlank while the file is known to exist and to hold no period.
-	isRead, isBlank bool
+	// isRead is set after takeInheritedMarks.
+	isRead bool
 }
 
 func newUnwrittenFile(directory string) unwrittenFile {
 	return unwrittenFile{path: filepath.Join(directory, "unwritten")}
 }
 
-// readMarks returns the stored period as a Record with LostUntil, or nothing.
-func (f *unwrittenFile) readMarks() (marks []Record, err error) {
-	err = segment{path: f.path}.readRecords(func(netip.AddrPort) bool { return false }, func(mark Record) bool {
-		marks = append(marks, mark)
-		return false
+// readContent returns the stored period as a Record with LostUntil, or nothing, and the checkpoint.
+// Without one, as in a log of release eb34efd, that is the start of the last segment with content, or zero.
+func (f *unwrittenFile) readContent() (marks []Record, checkpoint time.Time, err error) {
+	err = segment{path: f.path}.readRecords(func(netip.AddrPort) bool { return false }, func(record Record) bool {
+		if record.LostUntil.IsZero() {
+			checkpoint = record.Time
+		} else {
+			marks = append(marks, record)
+		}
+		return true
 	})
-	return marks, err
+	if err != nil || !checkpoint.IsZero() {
+		return marks, checkpoint, err
+	}
+	segments, err := listWrittenSegments(filepath.Dir(f.path))
+	if len(segments) > 0 {
+		checkpoint = segments[len(segments)-1].startTime
+	}
+	return marks, checkpoint, err
 }
 
-// takeInheritedMarks is readMarks in its first call, and returns nothing afterwards.
-func (f *unwrittenFile) takeInheritedMarks() ([]Record, error) {
+// markGap returns a mark for the time from checkpoint to end, or nothing unless that exceeds minDuration.
+func markGap(checkpoint, end time.Time, minDuration time.Duration) []Record {
+	if checkpoint.IsZero() || end.Sub(checkpoint) <= minDuration {
+		return nil
+	}
+	return []Record{{Time: checkpoint, LostUntil: end.UTC(), IsUncertain: true}}
+}
+
+// SearchCurrentGap returns the mark that the next process would add to the log in directory, if it overlaps start to end.
+// A working log has none.
+func SearchCurrentGap(directory string, start, end time.Time) ([]Record, error) {
+	_, checkpoint, err := new(newUnwrittenFile(directory)).readContent()
+	return slices.DeleteFunc(markGap(checkpoint, time.Now(), maxCheckpointAge), func(mark Record) bool { return !mark.overlaps(start, end) }), err
+}
+
+// takeInheritedMarks returns in its first call the stored period, and the gap between the checkpoint and startTime. It returns nothing afterwards.
+func (f *unwrittenFile) takeInheritedMarks(startTime time.Time) ([]Record, error) {
 	if f.isRead {
 		return nil, nil
 	}
 	f.isRead = true
-	return f.readMarks()
+	marks, checkpoint, err := f.readContent()
+	return append(marks, markGap(checkpoint, startTime, 0)...), err
 }
 
-// storePeriod replaces the stored period with that of records.
-func (f *unwrittenFile) storePeriod(records []Record) (err error) {
-	var mark []byte
+// storeContent replaces the stored period with that of records, and the checkpoint.
+func (f *unwrittenFile) storeContent(records []Record, checkpoint time.Time) error {
+	var content bytes.Buffer
+	encoder := json.NewEncoder(&content)
+	err := encoder.Encode(Record{Time: checkpoint.UTC()})
 	if len(records) > 0 {
-		last := records[len(records)-1]
-		mark, err = json.Marshal(Record{Time: records[0].Time, LostUntil: cmp.Or(last.LostUntil, last.Time)})
-	} else if f.isBlank {
-		return nil
+		last, hasLoss := records[len(records)-1], slices.ContainsFunc(records, func(record Record) bool { return !record.IsUncertain })
+		err = errors.Join(err, encoder.Encode(Record{Time: records[0].Time, LostUntil: cmp.Or(last.LostUntil, last.Time), IsUncertain: !hasLoss}))
 	}
 	if err := errors.Join(err, os.MkdirAll(filepath.Dir(f.path), 0o700)); err != nil {
 		return err
@@ -60,14 +96,11 @@ func (f *unwrittenFile) storePeriod(records []Record) (err error) {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(file, "%-*s", unwrittenFileSize, mark)
-	err = errors.Join(err, file.Close())
-	f.isBlank = err == nil && len(records) == 0
-	return err
+	_, err = fmt.Fprintf(file, "%-*s", unwrittenFileSize, content.Bytes())
+	return errors.Join(err, file.Close())
 }
 
 func (f *unwrittenFile) removeFile() error {
-	f.isBlank = false
 	if _, err := os.Lstat(f.path); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
