@@ -115,7 +115,8 @@ func (s *Session) getAccessRoom(now machine.Time, flow *Flow, request demand) (i
 	if isUrgent && flow.send.resend.IsEmpty() {
 		limit += max(limit/2, s.rate.access.GetRate().GetByteCount(request.maxQueueDelay))
 	}
-	if s.scheduler.progress.isUrgent(now) && s.rate.isLosingPackets(now) {
+	// The repair of any loss takes two round trips. If that alone makes a flow urgent, data would wait most of the time.
+	if s.scheduler.progress.isUrgent(now) && s.rate.isLosingPackets(now) && 2*s.GetBaseRTT() < urgentProgressAge {
 		return 0, now.Add(pathRetryInterval)
 	}
 	if pauseEnd := s.rate.access.GetPauseEnd(); now < pauseEnd && !isUrgent {

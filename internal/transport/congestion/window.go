@@ -12,9 +12,12 @@ const (
 	initialLimit        = 4 * PacketSize
 	maxWarmLimit        = 96 * PacketSize
 	maxLimit            = 16 << 20
-	delayTarget         = 35 * time.Millisecond
+	minDelayTarget      = 35 * time.Millisecond
 	congestionLoss      = 0.15
 	sustainedLossRounds = 6
+	// The delay target is at least the base round trip divided by delayTargetDivisor. A window needs
+	// many round trips to undo the reductions for its own bursts, and long ones would outlast the transfer.
+	delayTargetDivisor = 20
 	// warmHeadroom covers the acknowledgment delay and the queue that a burst builds.
 	warmHeadroom = 80 * time.Millisecond
 )
@@ -73,12 +76,13 @@ type Feedback struct {
 	HasLoss      bool
 	// Excess is DelayParts.Specific, which already omits single spikes.
 	Excess time.Duration
-	RTT    time.Duration
+	// RTT is that of the path, and BaseRTT the shortest of the session.
+	RTT, BaseRTT time.Duration
 }
 
 // Update grows or shrinks the limit.
 func (w *Window) Update(now machine.Time, feedback Feedback) {
-	excess := feedback.Excess
+	excess, delayTarget := feedback.Excess, max(minDelayTarget, feedback.BaseRTT/delayTargetDivisor)
 	if w.LossFraction < congestionLoss/2 {
 		w.lossRoundCount = 0
 	}

@@ -56,3 +56,14 @@ func TestWindowShrinksOncePerRoundTripOnPersistentCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayOfABurstShrinksTheWindowOnlyAtAShortRoundTrip(t *testing.T) {
+	for rtt, isGrowthExpected := range map[time.Duration]bool{pathRTT: false, 3 * time.Second: true} {
+		window := congestion.NewWindow()
+		initial := window.GetLimit()
+		window.Update(startTime, congestion.Feedback{LimitedBytes: initial, Excess: 60 * time.Millisecond, RTT: rtt, BaseRTT: rtt})
+		if limit := window.GetLimit(); limit > initial != isGrowthExpected {
+			t.Errorf("round trip %v: the limit went from %d to %d", rtt, initial, limit)
+		}
+	}
+}
