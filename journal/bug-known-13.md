@@ -27,3 +27,7 @@ We had taken the false probes for noise, and not looked for their causes. Exclud
 **Open.** In seeds 50000799 and 50001117 the sender competes with its own queue of 3 s, and the gateway overshoots on that late feedback.
 
 **Tests.** `rate_drop_test.go`, and `slow_link_test.go` in `transport` and `congestion`.
+
+**A later attempt.** In seeds 50000799 and 60001640 the gateway probes at three to five times the link's rate while its acknowledgments wait for 3 s.
+We capped that gain, and removed `updateMeasure`'s lower bound behind a long queue. Of 500 seeds with deep queues and a stall timeout of 7 s, 18 failed with and without them, so neither was kept.
+That measure may count only the first stall after the drop.

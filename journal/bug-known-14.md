@@ -19,3 +19,30 @@ At 64 kbit/s nothing was gained by acknowledgments with all ranges, unpadded req
 Nor did it help to count a confirmed segment as its message's announcement, or to send some data beside urgent rounds.
 
 **Tests.** That test, and the two `TestProgressRounds` tests in `transport/slow_link_test.go`.
+
+## Dying relays at a long round trip
+
+The rise above is within chance: of 8,000 seeds from 80000000, `e440373` resets a flow in 11 and `e5d38c9` in 13.
+
+| Cause | Fix | Test |
+|---|---|---|
+| After an overflow of the user's link, only a dead relay's path had no recorded loss, so it got every round | Rounds rotate without regard to loss | `TestProgressRoundsUsePathsWithRecordedLosses` |
+| A request and its report needed two live relays | A report returns on its request's path, if that is active | `TestProgressReportReturnsOnTheActivePathOfItsRequest` |
+| At 3 s the budget allows one probe in 4 s, and dead relays took them. A live path with one lost packet then lost its lease | Above a base round trip of 0.7 s, that path stays active and is probed outside the budget | `TestLargeLossAtALongRoundTripIsProbedWithoutBudget` |
+
+The counts include the last two fixes of bug-known-15.md. The first two rows use seeds that selected no fix.
+
+| Runs with a reset | Before | After |
+|---|---|---|
+| `TestFieldConditionsWithFailingRelays`, 6,000 seeds from 81000000 | 8 | 5 |
+| That scenario with 3 s, queues of 150 ms and four deaths forced, 2,000 seeds | 40 | 10 |
+| `TestRateDropBehindDeepQueuesBreaksNoFlow`, 2,000 seeds from 80000000 | 0 | 0 |
+
+The first row alone proves nothing. Its remaining seeds are 81000511, 81001416, 81003018, 81003367 and 81003476.
+
+**Cost.** Above 0.7 s, a path that has lost a large packet can carry data until its lease is no longer fresh, instead of for 5 s.
+
+**Failed attempts.** No clear gain came from cheaper probes, copies of requests, more frequent rounds, or earlier or spaced rechecks.
+With the first fix, excusing an overtaken path on which packets still arrive raised 5 resets to 9.
+
+**Open.** A link of 64 kbit/s beside TCP can lose two full-size probes in a row, which ends a lease. Unanswered opens and the watermark's timer cause other resets.
