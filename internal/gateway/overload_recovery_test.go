@@ -27,11 +27,12 @@ func TestRefusalsEndWhenTheCellHasSpareCapacityAgain(t *testing.T) {
 		duration    time.Duration
 		isSaturated bool
 	}{
-		"unused capacity":        {cellState{64, 24, 32, 32}, 5 * time.Second, false},
-		"ample rate per session": {cellState{200, 160, 32, 0}, 5 * time.Second, false},
-		"backlog at own links":   {cellState{30, 24, 20, 18}, 5 * time.Second, false},
-		"backlog at the relays":  {cellState{30, 24, 14, 4}, time.Minute, true},
-		"brief drop of the load": {cellState{30, 5, 32, 8}, 3 * time.Second, true},
+		"unused capacity":                 {cellState{64, 24, 32, 32}, 5 * time.Second, false},
+		"unused capacity, no link limits": {cellState{64, 24, 32, 0}, 5 * time.Second, false},
+		"ample rate per session":          {cellState{200, 160, 32, 0}, 5 * time.Second, false},
+		"backlog at own links":            {cellState{30, 24, 20, 18}, 5 * time.Second, false},
+		"backlog at the relays":           {cellState{30, 24, 14, 4}, time.Minute, true},
+		"brief drop of the load":          {cellState{30, 5, 32, 8}, 3 * time.Second, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var controller overloadController
