@@ -40,6 +40,17 @@ The counts include the last two fixes of bug-known-15.md. The first two rows use
 
 The first row alone proves nothing. Its remaining seeds are 81000511, 81001416, 81003018, 81003367 and 81003476.
 
+A second measurement used seeds from 93000000, after the code was final.
+
+| Runs with a reset, and with a timeout | Seeds | Before | After |
+|---|---|---|---|
+| 3 s, queues of 150 ms and four deaths forced | 1,500 | 23, 18 | 7, 5 |
+| `TestFieldConditionsWithFailingRelays` | 2,000 | 3, 5 | 1, 3 |
+| `TestFieldConditionsBreakNoFlow` | 5,000 | 0, 1 | 1, 1 (93001496 at 64 kbit/s and 3 s; 93004795) |
+| The `TestRateDrop` tests | 300 each | 2, 0 | 0, 0 |
+
+Only the first row differs by more than chance. The `TestRandomFaults` tests (1,000 seeds each) and the `TestDegradedGateway` tests (300 each) passed before and after.
+
 **Cost.** Above 0.7 s, a path that has lost a large packet can carry data until its lease is no longer fresh, instead of for 5 s.
 
 **Failed attempts.** No clear gain came from cheaper probes, copies of requests, more frequent rounds, or earlier or spaced rechecks.
