@@ -120,7 +120,10 @@ func (h *host) startDNS64Server(synthesized netip.Addr) {
 	})
 }
 
-func TestIPv6OnlyHostsReachAnIPv4NetworkThroughNAT64(t *testing.T) {
+// synthesizedAddress is that of ipv4only.arpa in a network of newNAT64Deployment.
+var synthesizedAddress = netip.MustParseAddr("2001:db8:6464::192.0.0.170")
+
+func newNAT64Deployment(t *testing.T) *deployment {
 	network := newTopology(t)
 	network.requireIPv6()
 	if _, err := exec.LookPath("tayga"); err != nil {
@@ -130,11 +133,16 @@ func TestIPv6OnlyHostsReachAnIPv4NetworkThroughNAT64(t *testing.T) {
 	d.router.writeFile("tayga.conf", "tun-device nat64\nipv4-addr 198.19.0.1\nipv6-addr 2001:db8:ffff::1\nprefix 2001:db8:6464::/96\ndynamic-pool 198.19.0.0/24\n")
 	d.router.runScript("tayga -c $PWD/tayga.conf --mktun; ip link set nat64 up; ip route add 198.19.0.0/24 dev nat64; ip route add 2001:db8:6464::/96 dev nat64")
 	d.router.startProcess("tayga -c $PWD/tayga.conf -d")
+	return d
+}
+
+func TestIPv6OnlyHostsReachAnIPv4NetworkThroughNAT64(t *testing.T) {
+	d := newNAT64Deployment(t)
 	d.nameServer = netip.IPv6Loopback()
 	ipv6Relay, user := d.createHost(), d.createHost()
 	for _, h := range []*host{ipv6Relay, user} {
 		d.addIPv6Link(h)
-		h.startDNS64Server(netip.MustParseAddr("2001:db8:6464::192.0.0.170"))
+		h.startDNS64Server(synthesizedAddress)
 	}
 	d.startRelays(d.addPrivateHost(coneNAT), ipv6Relay)
 	d.startSender(user, "")

@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -100,6 +102,30 @@ func TestTUNRedirectsASocketOnlyWhileItRuns(t *testing.T) {
 			t.Fatalf("the redirection remains: %s", entries)
 		}
 	}
+}
+
+func TestTUNRedirectsASocketThatSentAQueryWithoutTheRules(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	d.user.writeFile("resolv.conf", "nameserver fe80::1%wan\n")
+	sender := d.startTunnel("")
+	sender.sendSignal(syscall.SIGSTOP)
+	d.user.runScript("nft 'flush ruleset; table inet filter { chain rules { type filter hook input priority 0; ct state invalid drop; }; }'")
+	d.user.requireFailure("dig +time=1 +tries=1 -b '::#5000' origin.test")
+	sender.sendSignal(syscall.SIGCONT)
+	d.user.waitForOutput("dig +short +time=1 +tries=1 -b '::#5000' origin.test", d.origin.ip.String())
+}
+
+func TestTUNFindsTheNAT64PrefixBehindALocalCache(t *testing.T) {
+	skipWithoutTUN(t)
+	d := newNAT64Deployment(t)
+	d.startPublicRelays(3)
+	d.router.startDNS64Server(synthesizedAddress)
+	user := d.createHost()
+	user.setNameServer(netip.MustParseAddr("127.0.0.53"))
+	serverIP := netip.MustParseAddr(d.addIPv6Link(user)).Prev()
+	user.namespaceSetup += fmt.Sprintf("mount -t tmpfs tmpfs /run; mkdir /run/dnsmasq; echo nameserver %s >/run/dnsmasq/resolv.conf; ", serverIP)
+	d.startSender(user, "--tun")
+	requireSuccess(t, d.downloadPayload(user, "100kB"))
 }
 
 func TestTUNDoesNotAnswerForACommentedNameServer(t *testing.T) {

@@ -39,11 +39,15 @@ func (n *topology) addIPv6(h publicHost, index int) {
 	h.runScript("ip address add 2001:db8:%d::2/64 dev wan; ip route add default via 2001:db8:%[1]d::1", index)
 }
 
-func newTUNDeployment(t *testing.T, regions ...string) *tunDeployment {
-	skipWithoutPrograms(t, "dig", "ssh", "tcpdump", "chromium", "pgrep")
+func skipWithoutTUN(t *testing.T) {
 	if _, err := os.Stat("/dev/net/tun"); err != nil {
 		t.Skip(err)
 	}
+}
+
+func newTUNDeployment(t *testing.T, regions ...string) *tunDeployment {
+	skipWithoutPrograms(t, "dig", "ssh", "tcpdump", "chromium", "pgrep")
+	skipWithoutTUN(t)
 	d := &tunDeployment{deployment: newDeployment(newTopology(t))}
 	routedOrigin := d.addPublicHost()
 	addresses := map[string][]netip.Addr{"origin.test.": {d.origin.ip, netip.MustParseAddr(originIPv6)}, "routed.test.": {routedOrigin.ip}}

@@ -2,6 +2,6 @@
 
 - **Found by** the application tester.
 - **Cause.** The download of the first manifest backed off for up to 45 s, and a refused flow did not end that wait.
-- **Fix.** It does, within 0.5 s, if the sender has no manifest and its last attempt could not connect. A directory's refusal keeps its backoff.
+- **Fix.** It does, within 0.5 s, if the sender has no manifest. Only a directory's refusal keeps its backoff.
 - **Test.** `TestRefusedFlowEndsTheBackoffOfAFirstDownloadWithoutALink`.
 - **Cost.** Up to two connection attempts per second and directory while flows are refused.

@@ -10,7 +10,6 @@ import (
 	"io"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"strconv"
@@ -144,8 +143,8 @@ func (f ManifestFetcher) waitForFetch(ctx context.Context, delay time.Duration, 
 		announcements = nil // They must not shorten the backoff.
 	}
 	var checks <-chan time.Time
-	// A node can serve nothing without a manifest, and a failed dial adds no load to a directory.
-	if failure, isFailure := errors.AsType[*net.OpError](lastError); isFailure && failure.Op == "dial" && isUrgent != nil && f.Store.Get() == nil {
+	// A node can serve nothing without a manifest, so it backs off only from a directory's refusal.
+	if _, isRefusal := errors.AsType[*StatusError](lastError); !isRefusal && isUrgent != nil && f.Store.Get() == nil {
 		checks = time.Tick(minFetchDelay / 2)
 	}
 	for timeout := time.After(delay); ; {

@@ -40,6 +40,8 @@ type Config struct {
 	RetriesManifest bool
 	// ProtectSocket, unless nil, exempts each of the sender's own sockets from a tunnel.
 	ProtectSocket func(fd uintptr) error
+	// SelectResolver, unless nil, maps the address of a configured DNS server to the one that a protected socket queries.
+	SelectResolver func(address string) string
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -53,7 +55,13 @@ func (c Config) newDialer() net.Dialer {
 		controlError := conn.Control(func(fd uintptr) { err = c.ProtectSocket(fd) })
 		return errors.Join(controlError, err)
 	}
-	return net.Dialer{Control: protectConn, Resolver: &net.Resolver{PreferGo: true, Dial: (&net.Dialer{Control: protectConn}).DialContext}}
+	dialResolver := func(ctx context.Context, network, address string) (net.Conn, error) {
+		if c.SelectResolver != nil {
+			address = c.SelectResolver(address)
+		}
+		return (&net.Dialer{Control: protectConn}).DialContext(ctx, network, address)
+	}
+	return net.Dialer{Control: protectConn, Resolver: &net.Resolver{PreferGo: true, Dial: dialResolver}}
 }
 
 // Client is a running sender. It is safe for concurrent use.

@@ -21,7 +21,10 @@ import (
 // register is the one that all expressions use.
 const register = 1
 
-const sourceMarkPath = "/proc/sys/net/ipv4/conf/all/src_valid_mark"
+const (
+	resolverChainName = "resolver"
+	sourceMarkPath    = "/proc/sys/net/ipv4/conf/all/src_valid_mark"
+)
 
 var (
 	firewallTable = &nftables.Table{Name: "lirra", Family: nftables.TableFamilyINet}
@@ -97,6 +100,9 @@ func (f *firewall) installRules(config firewallConfig) error {
 	if generation.ID == f.generation && reflect.DeepEqual(config, f.installed) {
 		return nil
 	}
+	// A socket that has sent a query without the redirection keeps that state for as long as it repeats its queries.
+	resolverRules, _ := batch.GetRules(firewallTable, &nftables.Chain{Name: resolverChainName}) // The chain may be missing.
+	hasNewRedirection := config.redirectPorts != f.installed.redirectPorts || config.redirectPorts != (tun.ResolverPorts{}) && len(resolverRules) == 0
 	batch.FlushTable(batch.AddTable(firewallTable))
 	addFilterChains(batch, config)
 	addReversePathChains(batch, config, checkSocketExpression())
@@ -106,7 +112,7 @@ func (f *firewall) installRules(config firewallConfig) error {
 	if err := batch.Flush(); err != nil {
 		return fmt.Errorf("install the nftables table %s: %w", firewallTable.Name, err)
 	}
-	if config.redirectPorts != f.installed.redirectPorts {
+	if hasNewRedirection {
 		deleteTrackedQueries()
 	}
 	// In a container the file is read-only, and its runtime sets the value.
@@ -184,7 +190,7 @@ var checkSocketExpression = sync.OnceValue(func() bool {
 // because their sockets are bound to another interface. They go to ports at their own source address.
 func addResolverChain(batch *nftables.Conn, servers []netip.Prefix, ports tun.ResolverPorts) {
 	const portRegister = register + 1
-	addRule := addChain(batch, "resolver", nftables.ChainTypeNAT, nftables.ChainHookOutput, nftables.ChainPriorityNATDest)
+	addRule := addChain(batch, resolverChainName, nftables.ChainTypeNAT, nftables.ChainHookOutput, nftables.ChainPriorityNATDest)
 	addRule(matchMark(bypassMark), accept)
 	addRule(matchInterface(expr.MetaKeyOIFNAME, "lo"), accept)
 	addRule(matchInterface(expr.MetaKeyOIFNAME, deviceName), accept)

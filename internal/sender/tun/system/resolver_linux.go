@@ -22,10 +22,9 @@ var resolvedAddress = netip.MustParseAddr("127.0.0.53")
 var resolverPaths = []string{"/etc/resolv.conf", resolvedPath, "/run/NetworkManager/no-stub-resolv.conf", "/run/dnsmasq/resolv.conf"}
 
 // nameServerPattern matches a line that the C library takes for a server.
-var nameServerPattern = regexp.MustCompile(`(?m)^[ \t]*nameserver[ \t]+([[:xdigit:].:]+)`)
+var nameServerPattern = regexp.MustCompile(`(?m)^[ \t]*nameserver[ \t]+([[:xdigit:].:]+(?:%\S+)?)`)
 
-// listSystemResolvers returns the servers without their zones.
-func listSystemResolvers() (servers []netip.Addr) {
+func listZonedResolvers() (servers []netip.Addr) {
 	for _, path := range resolverPaths {
 		content, _ := os.ReadFile(path)
 		for _, match := range nameServerPattern.FindAllSubmatch(content, -1) {
@@ -35,6 +34,28 @@ func listSystemResolvers() (servers []netip.Addr) {
 		}
 	}
 	return servers
+}
+
+// listSystemResolvers returns the servers without their zones.
+func listSystemResolvers() []netip.Addr {
+	servers := listZonedResolvers()
+	for index, ip := range servers {
+		servers[index] = ip.WithZone("")
+	}
+	return servers
+}
+
+// SelectDirectResolver implements client.Config.SelectResolver. It replaces a local cache, whose own
+// query would enter the tunnel, with a server behind it. Only a host without IPv4 asks, so that has IPv6.
+func SelectDirectResolver(address string) string {
+	if server, err := netip.ParseAddrPort(address); err == nil && server.Addr().IsLoopback() {
+		for _, ip := range listZonedResolvers() {
+			if ip.Is6() && !ip.IsLoopback() {
+				return netip.AddrPortFrom(ip, server.Port()).String()
+			}
+		}
+	}
+	return address
 }
 
 func isSystemResolver(ip netip.Addr) bool { return slices.Contains(listSystemResolvers(), ip) }

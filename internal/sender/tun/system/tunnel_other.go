@@ -30,6 +30,9 @@ func (*Tunnel) Close(bool) error { return errUnsupported }
 // ProtectSocket fails.
 func ProtectSocket(uintptr) error { return errUnsupported }
 
+// SelectDirectResolver returns address.
+func SelectDirectResolver(address string) string { return address }
+
 // RestoreNetwork fails.
 func RestoreNetwork() error { return errUnsupported }
 
