@@ -190,11 +190,16 @@ func (s *ManifestStore) Announcements() <-chan struct{} { return s.announcements
 // TakeAnnouncement returns and forgets the announced revision, or zero.
 func (s *ManifestStore) TakeAnnouncement() uint64 { return s.announcedRevision.Swap(0) }
 
+// getTrustedNetwork keeps the root chain of the network string while the current manifest has format 1.
 func (s *ManifestStore) getTrustedNetwork() Network {
-	if current := s.Get(); current != nil {
+	switch current := s.Get(); {
+	case current == nil:
+		return s.network
+	case current.RootChain == nil:
+		return Network{RootKey: current.RootKey, ChainPrefix: s.network.ChainPrefix}
+	default:
 		return current.GetNetwork()
 	}
-	return s.network
 }
 
 // Update verifies signed and applies it if it succeeds the current manifest. See ErrOutdatedManifest and ErrConflict.
@@ -219,6 +224,9 @@ func (s *ManifestStore) applyUpdate(signed []byte, decided Version, source updat
 	}
 	update, current := storedManifest{manifest: next, signed: signed}, s.Get()
 	source.isDecided = next.HasPolicy() && next.GetVersion() == decided
+	if next.RootChain == nil && trusted.ChainPrefix.Length == 1 && (current == nil || current.RootChain == nil) {
+		trusted.ChainPrefix = ChainPrefix{} // The conversion of format 1 keeps the root key, and may be unpublished.
+	}
 	if err = next.RootChain.checkPrefix(trusted.ChainPrefix); current != nil && s.node != nil {
 		return s.updateNode(update, source, cmp.Or(err, s.node.checkUpdate(next, source)))
 	} else if err != nil {

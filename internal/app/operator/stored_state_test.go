@@ -123,3 +123,18 @@ func TestInvitationWorksBeforeARootRotationIsPublished(t *testing.T) {
 		requireSuccess(t, identitytest.RequireValue(rotated.ListUsers())[0].Check(published.manifest, time.Now()))
 	})
 }
+
+func TestInvitationWorksBeforeTheConversionOfFormat1IsPublished(t *testing.T) {
+	published, converted, fork := openCopy(t, "testdata/v1/network"), openCopy(t, "testdata/v1/network"), openCopy(t, "testdata/v1/network")
+	requireSuccess(t, errors.Join(converted.revokeNames("alice"), fork.revokeNames("alice")))
+	invitation := identitytest.RequireValue(identity.ParseInvitation(converted.inviteUser("carol", InviteOptions{})))
+	store := identitytest.RequireValue(invitation.Network.OpenStore(""))
+	requireSuccess(t, store.Update(published.signed))
+	requireSuccess(t, published.manifest.VerifyCertificate(&invitation.Credential.Certificate, invitation.Credential.Key.Public, time.Now()))
+	expectError(t, store.Update(identity.StripPolicy(fork.signed)), "another successor")
+	requireSuccess(t, store.Update(identity.StripPolicy(converted.signed)))
+	expectError(t, store.Update(published.signed), "older")
+
+	identitytest.RequireValue(converted.RotateRoot(converted.getPath(SuccessorKeyFileName)))
+	expectError(t, identitytest.RequireValue(converted.manifest.GetNetwork().OpenStore("")).Update(published.signed), "older")
+}
