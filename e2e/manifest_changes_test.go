@@ -55,11 +55,25 @@ func TestDirectoryFollowsAChangeOfItsPort(t *testing.T) {
 }
 
 func TestOnlyDirectoryFollowsAChangeOfItsPort(t *testing.T) {
-	knownbug.ExpectFailure(t, "operator-7", "0 of 1 directories can accept it", func(t *testing.T) {
-		d := newDeployment(newTopology(t))
-		d.operator.runScript("lirra network update-directory directory-0 --address '%s'", d.directories[0].getAddress(8443))
-		d.publishManifest()
-	})
+	d := newDeployment(newTopology(t), "eu")
+	node := d.directories[0]
+	node.startOrigin(":8441")
+	node.runScript("nft 'add table inet ports; add chain inet ports input { type filter hook input priority 0; }; add rule inet ports input tcp dport 8442 reject with tcp reset'")
+	stored := node.readFile(".config/lirra/directory/manifest.json")
+	// The first port is occupied, and the second blocked.
+	for _, port := range []uint16{8441, 8442} {
+		d.operator.runScript("lirra network update-directory directory-0 --address '%s'", node.getAddress(port))
+		node.writeFile("new-manifest.json", d.operator.readFile(manifestPath))
+		if _, err := node.tryScript("lirra network publish --manifest new-manifest.json"); err == nil || node.readFile(".config/lirra/directory/manifest.json") != stored {
+			t.Fatalf("the directory is unreachable at port %d, but publish returned %v or changed its manifest", port, err)
+		}
+	}
+	d.operator.runScript("lirra network update-directory directory-0 --address '%s'", node.getAddress(8443))
+	d.publishManifest()
+	d.gateways[0].waitForOutput("cat .config/lirra/gateway/manifest.json", node.getAddress(8443).String())
+	node.stopGracefully() // That closes the first port.
+	node.startNode()
+	node.waitForOutput(statusScript, readyField)
 }
 
 func TestNodeWithAStoredManifestIgnoresAnUnusableManifestFile(t *testing.T) {

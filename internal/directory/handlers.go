@@ -36,6 +36,8 @@ func (s *Server) routeRequest(ctx context.Context, request *apiRequest, buffer [
 		return s.getNewerManifest(request)
 	case method == http.MethodPut && path == discovery.ManifestPath:
 		return nil, s.storeManifest(request)
+	case method == http.MethodPost && path == discovery.PortPath:
+		return nil, s.bindRequestedPort(ctx, request)
 	case method == http.MethodGet && path == discovery.VersionPath:
 		return s.getVersion()
 	case method == http.MethodPost && path == discovery.ReportPath:

@@ -77,16 +77,20 @@ func (s *Server) getNewerManifest(request *apiRequest) ([]byte, error) {
 	return s.manifests.downloads.Load().getPublic(), nil
 }
 
-// storeManifest succeeds only once the manifest is durable, because `publish` counts the successes.
-func (s *Server) storeManifest(request *apiRequest) error {
-	store := s.config.Store
+func (s *Server) readUpload(request *apiRequest, maxSize int64) ([]byte, error) {
 	// The operator is exempt, so that stalled anonymous uploads cannot keep a revocation from spreading.
 	if request.ContentLength > discovery.MaxRequestSize && !s.isOperator(request) {
 		if err := request.connection.admitTransfer(s.manifests.uploads); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	body, err := request.readBody(identity.MaxManifestSize)
+	return request.readBody(maxSize)
+}
+
+// storeManifest succeeds only once the manifest is durable, because `publish` counts the successes.
+func (s *Server) storeManifest(request *apiRequest) error {
+	store := s.config.Store
+	body, err := s.readUpload(request, identity.MaxManifestSize)
 	if err != nil {
 		return err
 	}

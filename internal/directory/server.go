@@ -57,20 +57,21 @@ type Server struct {
 	publicKey ed25519.PublicKey
 	listener  net.Listener
 	// portError is that of the last attempt to bind the listed port.
-	portError atomic.Pointer[error]
-	tlsConfig *tls.Config
-	sockets   *socketTable
-	udpLoop   *netio.Loop
-	admission handshakeAdmission
-	limiter   requestLimiter
-	manifests *manifestService
-	cells     *CellCache
-	instances *instanceTable
-	queries   *queryBroker
-	sources   *discovery.SourceTable
-	users     userTable
-	metrics   metrics
-	history   history
+	portError    atomic.Pointer[error]
+	portRequests chan portRequest
+	tlsConfig    *tls.Config
+	sockets      *socketTable
+	udpLoop      *netio.Loop
+	admission    handshakeAdmission
+	limiter      requestLimiter
+	manifests    *manifestService
+	cells        *CellCache
+	instances    *instanceTable
+	queries      *queryBroker
+	sources      *discovery.SourceTable
+	users        userTable
+	metrics      metrics
+	history      history
 }
 
 // Listen binds the replica's ports. Run serves them.
@@ -86,7 +87,7 @@ func Listen(config Config) (*Server, error) {
 		manifests: newManifestService(config.Store),
 		sources:   discovery.NewSourceTable(),
 	}
-	server.instances, server.queries = newInstanceTable(server.sockets), newQueryBroker()
+	server.instances, server.queries, server.portRequests = newInstanceTable(server.sockets), newQueryBroker(), make(chan portRequest)
 	template := &x509.Certificate{NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, server.publicKey, config.Key.Signing)
 	if err != nil {

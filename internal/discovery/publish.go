@@ -68,12 +68,10 @@ func uploadManifest(ctx context.Context, directory identity.DirectoryEntry, path
 	}
 }
 
-// PublishToMajority uploads signed, which encodes manifest, and returns the result of each of its directories.
-// It uploads nothing unless more than half of them hold predecessors, so a change that was once published stays.
-// isForced omits that check; each directory still refuses a conflict that no key rotation outranks.
-func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed []byte, isForced bool, keys ...ed25519.PrivateKey) ([]error, error) {
+// checkDirectories fails unless more than half of the directories of manifest answer and, without isForced, hold its predecessors.
+func checkDirectories(ctx context.Context, manifest *identity.Manifest, isForced bool) ([]error, error) {
 	directories := manifest.Directories
-	checks, err := askMajority(ctx, len(directories), "can accept it", func(ctx context.Context, index int) error {
+	return askMajority(ctx, len(directories), "can accept it", func(ctx context.Context, index int) error {
 		replica := NewReplica(directories[index], "", nil)
 		defer replica.Close()
 		report, err := parseVersionReport(replica.Call(ctx, http.MethodGet, VersionPath, nil))
@@ -90,6 +88,17 @@ func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed 
 			return fmt.Errorf("%w, which has serial %d", identity.ErrConflict, version.Serial)
 		}
 	})
+}
+
+// PublishToMajority uploads signed, which encodes manifest, and returns the result of each of its directories.
+// It uploads nothing unless more than half of them hold predecessors, so a change that was once published stays.
+// isForced omits that check; each directory still refuses a conflict that no key rotation outranks.
+func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed []byte, isForced bool, keys ...ed25519.PrivateKey) ([]error, error) {
+	directories := manifest.Directories
+	checks, err := checkDirectories(ctx, manifest, isForced)
+	if err != nil && requestListedPorts(ctx, manifest, signed, checks) {
+		checks, err = checkDirectories(ctx, manifest, isForced)
+	}
 	if err != nil {
 		return checks, fmt.Errorf("manifest %d was not sent: %w", manifest.GetLatestSerial(), err)
 	}

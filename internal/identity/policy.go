@@ -21,6 +21,8 @@ type Policy struct {
 	ManifestDigest []byte `json:"manifest_digest"`
 	// RemovedGateways holds the signing keys of former gateways, which get their IDs back if they are added again.
 	RemovedGateways map[wire.GatewayID]ed25519.PublicKey `json:"removed_gateways,omitempty"`
+	// PreviousPorts holds the last ports of each directory by name, newest first. `publish` asks there for the listed port to be bound.
+	PreviousPorts map[string][]uint16 `json:"previous_ports,omitempty"`
 
 	Revocations RevocationList `json:"revocations,omitempty"`
 	// PostdatedTimes holds the last values of IssuedBefore that were ahead of the signer's clock, in ascending order.

@@ -179,6 +179,7 @@ func (m *Manifest) BuildSuccessor() Manifest {
 	next.Policy.Revocations, next.RevokedUsers = m.ListRevocations(), nil
 	next.Policy.Normalize()
 	next.Policy.RemovedGateways = maps.Collect(maps.All(m.Policy.RemovedGateways))
+	next.Policy.PreviousPorts = maps.Collect(maps.All(m.Policy.PreviousPorts))
 	next.RemovedIssuers = slices.Clone(m.RemovedIssuers)
 	history := binary.BigEndian.AppendUint64(slices.Clip(m.Policy.History), m.policyHash)
 	next.Policy.Serial, next.Policy.History = m.GetLatestSerial()+1, history[max(len(history)-maxHistoryLength*versionHashSize, 0):]

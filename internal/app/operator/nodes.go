@@ -17,6 +17,8 @@ import (
 const (
 	maxNameLength   = 128
 	maxAddressCount = 8
+	// maxPreviousPortCount bounds each element of Policy.PreviousPorts, and so the changes of a port between two publications.
+	maxPreviousPortCount = 8
 )
 
 // Node describes a gateway or directory that is to be added. In an update, empty fields keep their values.
@@ -143,7 +145,16 @@ func (n *Network) AddDirectory(node Node) error {
 // UpdateDirectory changes the directory with the node's name.
 func (n *Network) UpdateDirectory(node Node) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
-		return node.updateEntry(manifest, "directory", listDirectoryFields(manifest))
+		if err := node.updateEntry(manifest, "directory", listDirectoryFields(manifest)); err != nil {
+			return err
+		}
+		for index, previous := range n.manifest.Directories {
+			if port := previous.Addresses[0].Port(); port != manifest.Directories[index].Addresses[0].Port() {
+				ports := append([]uint16{port}, manifest.Policy.PreviousPorts[previous.Name]...)
+				manifest.Policy.PreviousPorts[previous.Name] = ports[:min(len(ports), maxPreviousPortCount)]
+			}
+		}
+		return nil
 	})
 }
 
@@ -162,6 +173,7 @@ func (n *Network) RemoveGateway(name string) error {
 // RemoveDirectory removes the directory called name.
 func (n *Network) RemoveDirectory(name string) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
+		delete(manifest.Policy.PreviousPorts, name)
 		return removeEntry(&manifest.Directories, "directory", name, func(entry identity.DirectoryEntry) bool { return entry.Name == name })
 	})
 }
