@@ -14,7 +14,7 @@ import (
 	"lirra.example/lirra/internal/testing/knownbug"
 )
 
-// connectHosts returns both ends of a direct connection that sends no keepalives.
+// connectHosts returns both ends of a connection that sends no keepalives.
 func connectHosts(t *testing.T, clientHost, serverHost *host, address netip.AddrPort) (client, server net.Conn) {
 	listener := serverHost.listenTCP(address.String())
 	client, err := clientHost.dialAddress(t.Context(), "tcp", address.String())
@@ -60,6 +60,16 @@ func TestTUNResetsAContainersEarlierDownload(t *testing.T) {
 	knownbug.AllowFailure(t, "adapter-2", "i/o timeout, expected connection reset", func(t *testing.T) {
 		d := newTUNDeployment(t, "eu")
 		d.requireEarlierDownloadIsReset(d.addContainers(1)[0].host, d.origin.host, d.origin.getAddress(7000))
+	})
+}
+
+func TestTUNResetsAnEarlierInboundConnectionBehindAStatefulFirewall(t *testing.T) {
+	knownbug.AllowFailure(t, "adapter-7", "i/o timeout, expected connection reset", func(t *testing.T) {
+		d := newTUNDeployment(t, "eu")
+		d.user.runScript(strictFilterScript + "; nft 'table inet filter { chain rules { type filter hook input priority 0; ct state invalid drop; }; }'")
+		_, server := connectHosts(t, d.origin.host, d.user.host, d.user.getAddress(7000))
+		d.startTunnel("")
+		requireReadError(t, []net.Conn{server}, syscall.ECONNRESET)
 	})
 }
 

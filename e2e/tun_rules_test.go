@@ -3,7 +3,9 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/netip"
 	"syscall"
 	"testing"
@@ -46,6 +48,21 @@ func TestTUNBlocksContainersWithoutItsRoutingRules(t *testing.T) {
 	}
 	d.user.waitForOutput(statusScript, "a routing rule with a priority below")
 	checkLeaks(sender.stopGracefully)
+}
+
+func TestTUNDiscoversThePathMTUToAForwardedHost(t *testing.T) {
+	d := newTUNDeployment(t, "eu")
+	container := d.addContainers(1)[0]
+	d.user.runScript("ip link set bridge0 mtu 1300")
+	d.startTunnel("")
+	for _, ip := range []netip.Addr{d.origin.ip, netip.MustParseAddr(originIPv6)} {
+		client, server := connectHosts(t, container.host, d.origin.host, netip.AddrPortFrom(ip, 7000))
+		payload := make([]byte, 10_000)
+		_, err := server.Write(payload)
+		requireSuccess(t, errors.Join(err, client.SetReadDeadline(time.Now().Add(stepTimeout))))
+		_, err = io.ReadFull(client, payload)
+		requireSuccess(t, err)
+	}
 }
 
 func TestTUNRepairsEachPartOfItsConfiguration(t *testing.T) {

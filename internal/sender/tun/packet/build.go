@@ -100,10 +100,17 @@ var (
 
 // BuildUnreachable returns the ICMP error that reports cause to the sender of p.
 func (p Packet) BuildUnreachable(cause UnreachableCause) []byte {
-	const maxQuotedSize = 128
 	protocol, header := ICMPv6, [shortHeaderSize]byte{1, cause.ipv6Code}
 	if p.isIPv4() {
 		protocol, header = ICMPv4, [shortHeaderSize]byte{3, cause.ipv4Code}
 	}
 	return appendPacket(nil, protocol, p.Destination.Addr(), p.Source.Addr(), header[:], p.Bytes[:min(len(p.Bytes), maxQuotedSize)])
+}
+
+// ReplaceQuote returns the ICMP error p as the destination of quoted would send it about that packet.
+func (p Packet) ReplaceQuote(quoted Packet) []byte {
+	header := [shortHeaderSize]byte(p.segment)
+	clear(header[2:4])
+	quoted = quoted.Clone() // Its endpoints may have been rewritten.
+	return appendPacket(nil, p.Protocol, quoted.Destination.Addr(), quoted.Source.Addr(), header[:], quoted.Bytes)
 }

@@ -36,6 +36,8 @@ const (
 	// shortHeaderSize is the header size of UDP and ICMP.
 	shortHeaderSize    = 8
 	ipv4ChecksumOffset = 10
+	// maxQuotedSize is the part of a packet that is used in an ICMP error.
+	maxQuotedSize = 128
 )
 
 // Packet is a view of an unfragmented TCP, UDP or ICMP packet. For ICMP the ports are zero.
@@ -104,21 +106,35 @@ func (p Packet) IsEchoRequest() bool {
 	return p.Protocol == ICMPv4 && p.segment[0] == 8 || p.Protocol == ICMPv6 && p.segment[0] == 128
 }
 
+// parseQuote returns a copy of the packet that p quotes, if p is an ICMP error with the given type and code for its family.
+func (p Packet) parseQuote(ipv4Message, ipv6Message [2]byte) (quoted Packet, isValid bool) {
+	if p.Protocol != ICMPv4 && p.Protocol != ICMPv6 {
+		return Packet{}, false
+	}
+	// The quote may end 8 bytes after its IP header, so it is padded and its length field is replaced.
+	message, data := [2]byte(p.segment), append(bytes.Clone(p.GetPayload()), make([]byte, tcpHeaderSize-shortHeaderSize)...)
+	data = data[:min(len(data), maxQuotedSize)]
+	switch {
+	case p.Protocol == ICMPv4 && message == ipv4Message && len(data) >= ipv4HeaderSize:
+		binary.BigEndian.PutUint16(data[2:], uint16(len(data)))
+	case p.Protocol == ICMPv6 && message == ipv6Message && len(data) >= ipv6HeaderSize:
+		binary.BigEndian.PutUint16(data[4:], uint16(len(data)-ipv6HeaderSize))
+	default:
+		return Packet{}, false
+	}
+	return Parse(data)
+}
+
 // ParsePortUnreachable returns the endpoints of the datagram whose port an ICMP error reports as closed.
 func (p Packet) ParsePortUnreachable() (source, destination netip.AddrPort, isValid bool) {
-	message := [...]byte{byte(p.Protocol), p.segment[0], p.segment[1]}
-	quoted := bytes.Clone(p.GetPayload())
-	// The quote may be truncated, so its length field is replaced.
-	switch {
-	case message == [...]byte{byte(ICMPv4), 3, 3} && len(quoted) >= ipv4HeaderSize:
-		binary.BigEndian.PutUint16(quoted[2:], uint16(len(quoted)))
-	case message == [...]byte{byte(ICMPv6), 1, 4} && len(quoted) >= ipv6HeaderSize:
-		binary.BigEndian.PutUint16(quoted[4:], uint16(len(quoted)-ipv6HeaderSize))
-	default:
-		return source, destination, false
-	}
-	datagram, _ := Parse(quoted)
+	datagram, _ := p.parseQuote([2]byte{3, 3}, [2]byte{1, 4})
 	return datagram.Source, datagram.Destination, datagram.Protocol == UDP
+}
+
+// ParseTooBig returns a copy of the start of the TCP segment that an ICMP error reports as too large for a link (RFC 1191, RFC 8201).
+func (p Packet) ParseTooBig() (segment Packet, isValid bool) {
+	segment, _ = p.parseQuote([2]byte{3, 4}, [2]byte{2, 0})
+	return segment, segment.Protocol == TCP && segment.isIPv4() == (p.Protocol == ICMPv4)
 }
 
 // RewriteTCP replaces the endpoints in p.Bytes with others of the same family, without reading the payload.

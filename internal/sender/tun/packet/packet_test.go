@@ -40,6 +40,16 @@ func FuzzParse(f *testing.F) {
 		f.Add(appendPacket(nil, TCP, ip, ip, make([]byte, tcpHeaderSize), nil))
 		datagram, _ := Parse(AppendUDP(nil, netip.AddrPortFrom(ip, 1), netip.AddrPortFrom(ip, 2), make([]byte, 200)))
 		f.Add(datagram.BuildUnreachable(UnreachableCause{3, 4}))
+		// A router may quote only 8 bytes of a segment.
+		segment, protocol, header := appendPacket(nil, TCP, ip, ip, make([]byte, tcpHeaderSize), nil), ICMPv6, [shortHeaderSize]byte{2, 0}
+		if ip.Is4() {
+			protocol, header = ICMPv4, [shortHeaderSize]byte{3, 4}
+		}
+		tooBig, _ := Parse(appendPacket(nil, protocol, ip, ip, header[:], segment[:len(segment)-tcpHeaderSize+shortHeaderSize]))
+		if _, isTooBig := tooBig.ParseTooBig(); !isTooBig {
+			f.Fatalf("the error from %v was not parsed", ip)
+		}
+		f.Add(tooBig.Bytes)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p, isValid := Parse(bytes.Clone(data))
@@ -49,6 +59,9 @@ func FuzzParse(f *testing.F) {
 		if isValid {
 			if source, destination, isUnreachable := p.ParsePortUnreachable(); isUnreachable && (!source.IsValid() || !destination.IsValid()) {
 				t.Fatalf("the quoted datagram goes from %v to %v", source, destination)
+			}
+			if segment, isTooBig := p.ParseTooBig(); isTooBig && !hasValidChecksums(p.ReplaceQuote(segment)) {
+				t.Fatal("a translated error has an invalid checksum")
 			}
 		}
 		if isValid && (!hasValidChecksums(p.BuildUnreachable(Prohibited)) || p.Protocol == TCP && !hasValidChecksums(p.BuildReset())) {

@@ -75,6 +75,23 @@ func (r *Rewriter) findTranslation(p packet.Packet) (translated Endpoints, found
 	return translated, found
 }
 
+// translateTooBig reports whether p is an ICMP error about the size of a segment, and passes it to the listener's
+// socket. Path MTU discovery needs that if this machine forwards the connection through a link with a smaller MTU.
+func (r *Rewriter) translateTooBig(p packet.Packet) bool {
+	segment, isTooBig := p.ParseTooBig()
+	if !isTooBig {
+		return false
+	}
+	r.mutex.Lock()
+	mapping, found := r.mappings[GetEndpoints(segment).reverse()]
+	r.mutex.Unlock()
+	if found {
+		segment.RewriteTCP(mapping.Translated.Destination, mapping.Translated.Source, false)
+		r.device.WritePacket(p.ReplaceQuote(segment))
+	}
+	return true
+}
+
 // Run translates packets until reading the device fails. It lends all other packets to handleUnmapped.
 func (r *Rewriter) Run(handleUnmapped func(packet.Packet)) error {
 	headerSize := int(r.device.Framing)
@@ -87,7 +104,7 @@ func (r *Rewriter) Run(handleUnmapped func(packet.Packet)) error {
 		if translated, found := r.findTranslation(p); found {
 			p.RewriteTCP(translated.Source, translated.Destination, r.device.hasPartialChecksum(frame))
 			_, _ = r.device.File.Write(frame[:size]) // TCP retransmits a lost packet.
-		} else if isValid && !r.handleProbeResponse(p) {
+		} else if isValid && !r.handleProbeResponse(p) && !r.translateTooBig(p) {
 			handleUnmapped(p)
 		}
 	}
