@@ -38,6 +38,8 @@ type gatewayConnection struct {
 	// isDraining is set while the gateway takes no new users, and isUnlisted once the manifest has dropped it or its key.
 	isDraining, isUnlisted      bool
 	isSuspended, hasLostSession bool
+	// isResuming is set from the end of a suspension until a relay delivers.
+	isResuming bool
 	// isAdvancing suppresses wake requests, because advance computes the next deadline anyway.
 	isAdvancing bool
 }
@@ -59,7 +61,7 @@ func (c *gatewayConnection) markUsed(now machine.Time) {
 		c.advance(now)
 	}
 	if c.isSuspended {
-		c.isSuspended = false
+		c.isSuspended, c.isResuming = false, true
 		c.window.SetSuspended(now, false)
 	}
 	c.usedAt = now
@@ -76,7 +78,7 @@ func (c *gatewayConnection) advance(now machine.Time) machine.Time {
 	if c.isSuspended {
 		return machine.Never
 	}
-	c.isAdvancing = true
+	c.isAdvancing, c.isResuming = true, c.isResuming && !c.window.IsDelivering()
 	defer func() { c.isAdvancing = false }()
 	c.window.Advance(now)
 	deadline := machine.Never

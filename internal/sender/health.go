@@ -60,6 +60,10 @@ func (c *gatewayConnection) hasFailed(now machine.Time, outageDelay time.Duratio
 	if c.hasLostSession && c.session == nil {
 		return c.window.GetReconnectDuration(now) > minConnectTimeout
 	}
+	if c.isResuming && c.session != nil {
+		// An open waits for one connect timeout, of which the standby needs half. An existing session needs no handshake.
+		return c.window.GetReconnectDuration(now) > max(minConnectTimeout, c.sender.getConnectTimeout(now)/2)
+	}
 	return c.window.GetReconnectDuration(now) > c.sender.getConnectTimeout(now)
 }
 
