@@ -1,0 +1,20 @@
+package systemtest
+
+import (
+	"testing"
+	"time"
+)
+
+// The last watermark directly precedes the pause, so the stall bound requires no reset.
+func TestIdleFlowBesideTrafficSurvivesAGatewayPauseOfEightSeconds(t *testing.T) {
+	runIdleFlowTest(t, 12, 200*time.Millisecond, func(n *network, idle *flow) {
+		active := idle.user.openIdleFlow()
+		active.client.expectDelivery(100, maxStall)
+		n.world.RunFor(100 * time.Millisecond)
+		active.client.appendBytes(100)
+		idle.user.allowFailures(0)
+		idle.gateway.Process.Pause(8500 * time.Millisecond)
+		n.world.RunFor(2 * maxStall)
+		idle.expectEcho()
+	})
+}
