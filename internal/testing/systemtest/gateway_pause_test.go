@@ -18,3 +18,7 @@ func TestIdleFlowBesideTrafficSurvivesAGatewayPauseOfEightSeconds(t *testing.T) 
 		idle.expectEcho()
 	})
 }
+
+func TestIdleFlowOnSlowLinkSurvivesGatewayPauseBesideAPush(t *testing.T) {
+	runAtRoundTrips(t, checkPushDuringGatewayPause, 2500*time.Millisecond, 2900*time.Millisecond)
+}
