@@ -42,3 +42,7 @@ func TestIdleFlowOnSlowLinkSurvivesPauseBeyondTheNATTimeout(t *testing.T) {
 func TestFlowSurvivesAddressChangeAtARoundTripOfTwoSeconds(t *testing.T) {
 	runIdleFlowTest(t, 12, 2*time.Second, checkAddressChange)
 }
+
+func TestFlowOnSlowLinkSurvivesDeathOfAllKnownRelays(t *testing.T) {
+	runAtRoundTrips(t, checkDeathOfAllKnownRelays, 700*time.Millisecond, 850*time.Millisecond)
+}
