@@ -12,4 +12,5 @@ We then suspected the gateway's other reasons to date bytes back, and delayed th
 **Fix.** A packet with overdue announcements ends with a second acknowledgment header, whose watermark omits the waits that this packet announces.
 A sender that reads it has read them, so it needs no confirmation first. That costs a few bytes, and needs no new frame.
 
-**Test.** `TestIdleFlowOnSlowLinkSurvivesGatewayPauseBesideAPush` failed 40 of 40 seeds at 2.5 s before, and none at 2, 2.5 or 2.9 s after. The tester's script was not run again.
+**Test.** `TestIdleFlowOnSlowLinkSurvivesGatewayPauseBesideAPush` failed 40 of 40 seeds at 2.5 s before, and none at 2, 2.5 or 2.9 s after.
+With real processes at 2.5 s, 11 of 11 idle flows were reset before and none after, three of them at senders of `eb34efd`.

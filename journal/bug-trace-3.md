@@ -6,7 +6,7 @@
 Over TCP, address requests get no answer, so each relay's signal also counted as the link's return and restarted that delay.
 
 **Fix.** Only a member whose attachment has delivered is evidence against the gateway. Over TCP, a signal is no return of the link once four members have answered during the reconnect.
-In one run of each script, no flow was reset, and every user had service after 11 to 26 s.
+In two runs of each script no flow was reset, and the last refused open began within 29 s of the restart.
 
 **Cost.** A sender on TCP whose link fails again during such a reconnect keeps its backoff of up to 4 s per round.
 
