@@ -36,7 +36,6 @@ On 4,000 more of the two tests that forbid evictions on slow links, 1 failed bef
 **Cost.** A real gateway that ran for 6 to 13% of the time delivered 2 to 14% less in three pairs of runs. It broke 0, 0 and 2 flows, against none before.
 
 **Still open.** The fix lowers the threshold of the collapse by about a fifth. A limit of 28 still resets most flows behind a deep queue, and a quarter behind one of 30 ms, where no delay starts the throttle.
-`TestDownloadsDoNotFillSharedQueue` reset no flow on seeds 0 to 19 before the fix. Its nine failures were refused opens, or a share of 0.39 to 0.40 against a limit of 0.4, which remains.
 
 **Tests.** `TestSuddenBottleneckAtTheGatewayResetsNoFlow` (293 resets before), `TestProbeBehindAGrowingQueueIsNotRepeated` and `TestUnansweredChecksOfAListedEndpointAreNotRepeated`.
 `TestSevereBottleneckResetsNoFlow` is marked as expected to fail.
@@ -54,3 +53,12 @@ Loss in `TestDownloadsSurviveSaturatedGatewayLink`, seeds 0 to 5 (limit 3%):
 | Instead, a tenfold limit on the cell's pacing penalty, from 32 relays on | 0.1, 11, 16% | 5.3, 14, 14% |
 
 None meets the limit, and none was kept. By reading, the first three would also take random loss on a longer route for overflows.
+
+## A low share of a shared queue
+
+`TestDownloadsDoNotFillSharedQueue` reached a share of only 0.39 to 0.42 (limit 0.4) on the ten seeds below 20 that pool the relays' state, and 0.50 or more on the others.
+Its cell has 60 relays, so it took the common delay for their own queues ([known-39](bug-known-39.md)), and lowered their rates from 240 to 18 Mbit/s in total. There were two acknowledgments for every three data packets.
+
+While the gateway throttles its sessions, the acknowledgments of 32 users on all relays are late. A delay then counts as common from 32 relays on. All 20 seeds reach 0.46 to 0.53.
+Of 64 new seeds, 4 failed before and none after. `overload.toml` and `upload-overload.toml` with 50 relays, whose own links are the bottleneck, give the same results before and after (one seed each).
+Doing so without the throttle gave 0.51 to 0.55 on four seeds, but would let a few users fill the queues of such a cell's volunteers. `TestOnlyARelaysOwnDelayLowersItsRate` covers the rule.

@@ -13,6 +13,9 @@ import (
 const (
 	// minRelayCount is the size of the smallest cell in which most relays cannot share a fault by chance.
 	minRelayCount = 64
+	// minThrottledRelayCount replaces it for delay while the gateway throttles its sessions. The acknowledgments of every
+	// relay are then late, and only in a smaller cell can the relays' own queues cause that.
+	minThrottledRelayCount = minRelayCount / 2
 	// A delay is common if minSharedCount of the last 64 heartbeats had it.
 	minSharedCount = 24
 	// severeExcess is the common delay that can cause timeouts.
@@ -32,6 +35,7 @@ type gatewayBottleneck struct {
 	late, severelyLate heartbeatHistory
 	relayCount         atomic.Int32
 	lossPermille       atomic.Int32
+	isThrottled        atomic.Bool
 	// pacingPenaltyPercent slows all relays while the gateway's own link is congested.
 	pacingPenaltyPercent   atomic.Int32
 	jitter, congestedUntil atomic.Int64
@@ -51,7 +55,9 @@ func (h *heartbeatHistory) addBit(isSet bool) {
 }
 
 func (b *gatewayBottleneck) isShared(history *heartbeatHistory) bool {
-	return b.relayCount.Load() >= minRelayCount && bits.OnesCount64(history.Load()) >= minSharedCount
+	relayCount := b.relayCount.Load()
+	hasEnoughRelays := relayCount >= minRelayCount || relayCount >= minThrottledRelayCount && b.isThrottled.Load()
+	return hasEnoughRelays && bits.OnesCount64(history.Load()) >= minSharedCount
 }
 
 // recordHeartbeat adds the unpredicted delay of one heartbeat, and reports whether it is late for the common reason.
@@ -99,6 +105,9 @@ func (b *gatewayBottleneck) updatePacingPenalty(lossPermille int32) {
 // SetJitter sets the delay that all of the gateway's packets have recently met. They
 // then reach a relay in a burst, whose queue is no sign of a wrong rate.
 func (b *gatewayBottleneck) SetJitter(jitter time.Duration) { b.jitter.Store(int64(jitter)) }
+
+// SetThrottled sets whether the lag of the gateway's input limits the rate of its sessions.
+func (b *gatewayBottleneck) SetThrottled(isThrottled bool) { b.isThrottled.Store(isThrottled) }
 
 // recordLateness samples the time for which the gateway gets no CPU. Heartbeats wait as long in its socket.
 func (b *gatewayBottleneck) recordLateness(lateness time.Duration) {

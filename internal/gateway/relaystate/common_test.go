@@ -9,10 +9,20 @@ import (
 )
 
 func TestOnlyARelaysOwnDelayLowersItsRate(t *testing.T) {
-	const relayCount, interval, rate = 300, 100 * time.Millisecond, 2 * wire.Mbit
-	for _, delayedCount := range []int{1, relayCount} {
+	const interval, rate = 100 * time.Millisecond, 2 * wire.Mbit
+	for _, test := range []struct {
+		relayCount, delayedCount int
+		isThrottled, isLowered   bool
+	}{
+		{relayCount: 300, delayedCount: 1, isLowered: true},
+		{relayCount: 300, delayedCount: 300},
+		{relayCount: 40, delayedCount: 40, isThrottled: true},
+		{relayCount: 40, delayedCount: 1, isThrottled: true, isLowered: true},
+		{relayCount: 8, delayedCount: 8, isThrottled: true, isLowered: true},
+	} {
 		now, cell := machine.Time(time.Hour), NewCell()
-		relays := make([]*Relay, relayCount)
+		cell.SetThrottled(test.isThrottled)
+		relays := make([]*Relay, test.relayCount)
 		for index := range relays {
 			relays[index] = cell.AddRelay(now, rate)
 		}
@@ -22,15 +32,15 @@ func TestOnlyARelaysOwnDelayLowersItsRate(t *testing.T) {
 			now = now.Add(interval)
 			for index, relay := range relays {
 				heartbeat := Heartbeat{SendTime: now, SentBytes: uint64(step * byteCount)}
-				if step >= 10 && index < delayedCount {
+				if step >= 10 && index < test.delayedCount {
 					heartbeat.SendTime = now.Add(-200 * time.Millisecond)
 				}
 				relay.Charge(now, byteCount)
 				relay.HandleHeartbeat(now, heartbeat)
 			}
 		}
-		if isLowered := relays[0].Pacer.GetRate() < initialRate; isLowered != (delayedCount == 1) {
-			t.Errorf("with %d delayed relays the rate went from %d to %d", delayedCount, initialRate, relays[0].Pacer.GetRate())
+		if isLowered := relays[0].Pacer.GetRate() < initialRate; isLowered != test.isLowered {
+			t.Errorf("%+v: the rate went from %d to %d", test, initialRate, relays[0].Pacer.GetRate())
 		}
 	}
 }

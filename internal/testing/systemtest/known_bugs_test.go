@@ -37,7 +37,6 @@ const resetPattern = "violation: .*Reason:(stalled|gateway unreachable)"
 
 // knownBugSeeds lists open bugs by the top-level test whose runSeeds shows them.
 var knownBugSeeds = map[string][]seededBug{
-	"TestDownloadsDoNotFillSharedQueue":        {{"known-11", "violation: (the downloads used|queueing delay|failure without a cause)", []uint64{7, 8, 10, 12, 14}}},
 	"TestRateDropBehindDeepQueuesBreaksNoFlow": {{"known-13", resetPattern, []uint64{50000799, 50001117, 60001640}}},
 	"TestDegradedGatewayWithLocalOutages":      {{"known-23", "violation: late eviction", []uint64{60000538}}},
 	"TestDegradedGatewayWithBlackholes":        {{"known-23", "violation: late eviction", []uint64{70002544, 80016742}}},

@@ -16,6 +16,7 @@ var regressionSeeds = map[string][]uint64{
 	"TestDegradedGatewayWithBlackholes":             {2910, 2989, 109210, 311942, 5018227, 9015720, 9016689, 12008503, 12015884, 12019416},
 	"TestDegradedGatewayWithLocalOutages":           {1081, 2952, 5303, 102658, 5009453, 12000846, 12012045},
 	"TestDegradedGatewayWithLowSizeThresholds":      {179, 180, 1542, 2087, 10057, 105352, 311480, 5011892, 5012083, 5015606, 5015616, 12006126, 12017875},
+	"TestDownloadsDoNotFillSharedQueue":             {7, 8, 10, 12, 14},
 	"TestDownloadsSurviveSaturatedGatewayLink":      {13, 51, 115},
 	"TestFieldConditionsBreakNoFlow":                {13000278, 13000913, 13001045, 40002016},
 	"TestGoodputRecoversAfterASuspend":              {20, 68, 78},
