@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/miekg/dns"
+
+	"lirra.example/lirra/internal/testing/knownbug"
 )
 
 // startZoneServer answers over UDP and TCP with the matching records, or else with the SOA records. It ignores names below silent.test.
@@ -115,17 +117,50 @@ func TestTUNRedirectsASocketThatSentAQueryWithoutTheRules(t *testing.T) {
 	d.user.waitForOutput("dig +short +time=1 +tries=1 -b '::#5000' origin.test", d.origin.ip.String())
 }
 
-func TestTUNFindsTheNAT64PrefixBehindALocalCache(t *testing.T) {
+func TestTUNBlocksABoundQueryWhileItsRulesAreMissing(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-6", "the local server answered", func(t *testing.T) {
+		d := newTUNDeployment(t, "eu")
+		d.user.writeFile("query.py", boundQueryScript)
+		d.startTunnel("").sendSignal(syscall.SIGSTOP)
+		d.user.runScript("nft flush ruleset")
+		if output, _ := d.user.tryScript(fmt.Sprint("python3 query.py ", d.user.ip.Prev())); output != "" {
+			t.Errorf("the local server answered %s", output)
+		}
+	})
+}
+
+// checkNAT64BehindALocalCache lists the cache's server in the directory of dnsmasq, under fileName.
+func checkNAT64BehindALocalCache(t *testing.T, fileName string) {
 	skipWithoutTUN(t)
 	d := newNAT64Deployment(t)
 	d.startPublicRelays(3)
 	d.router.startDNS64Server(synthesizedAddress)
 	user := d.createHost()
+	server := netip.AddrPortFrom(netip.MustParseAddr(d.addIPv6Link(user)).Prev(), 53)
+	user.serveUDP("127.0.0.53:53", func(query []byte, _ netip.AddrPort) []byte {
+		conn, err := user.dialAddress(t.Context(), "udp", server.String())
+		if err != nil {
+			return nil
+		}
+		defer conn.Close()
+		response := make([]byte, dns.MinMsgSize)
+		_, _ = conn.Write(query)
+		_ = conn.SetDeadline(time.Now().Add(time.Second))
+		size, _ := conn.Read(response) // The client repeats a query that fails.
+		return response[:size]
+	})
 	user.setNameServer(netip.MustParseAddr("127.0.0.53"))
-	serverIP := netip.MustParseAddr(d.addIPv6Link(user)).Prev()
-	user.namespaceSetup += fmt.Sprintf("mount -t tmpfs tmpfs /run; mkdir /run/dnsmasq; echo nameserver %s >/run/dnsmasq/resolv.conf; ", serverIP)
+	user.namespaceSetup += fmt.Sprintf("mount -t tmpfs tmpfs /run; mkdir /run/dnsmasq; echo nameserver %s >/run/dnsmasq/%s; ", server.Addr(), fileName)
 	d.startSender(user, "--tun")
 	requireSuccess(t, d.downloadPayload(user, "100kB"))
+}
+
+func TestTUNFindsTheNAT64PrefixBehindALocalCache(t *testing.T) {
+	checkNAT64BehindALocalCache(t, "resolv.conf")
+}
+
+func TestTUNFindsTheNAT64PrefixBehindACacheWithAnUnlistedServer(t *testing.T) {
+	knownbug.ExpectFailure(t, "adapter-5", "cannot fetch the manifest", func(t *testing.T) { checkNAT64BehindALocalCache(t, "other.conf") })
 }
 
 func TestTUNDoesNotAnswerForACommentedNameServer(t *testing.T) {
