@@ -12,7 +12,7 @@
 - **Cause.** The report of a loss needed a write after the loss.
 - **Fix.** The file also holds the time of the last write, and a search lists any period after it as possibly lost. The next process moves that period into the log.
   Without the file, the period starts with the last segment.
-- **Same mistake.** A search ignored the stored period if the log had no segment, and an empty segment could hide an earlier mark.
+- **Same mistake.** A search ignored the stored period if the log had no record (runbook-4), and an empty segment could hide an earlier mark.
 - **Rejected.** Clearing that time at a clean stop: a process whose disk is read-only from its start would again leave no trace.
 - **Test.** `TestSearchReportsAPeriodWithoutWrites`, `TestSearchReportsALossBeforeTheFirstRecord`. Real processes showed the bug on a read-only mount and on a disk that was full at the upgrade, and no longer do.
 - **Cost.** One unsynced write of 256 bytes per second while the log is on. Each restart is listed too, because no file can tell it from such a loss.

@@ -106,6 +106,8 @@ func (f ManifestFetcher) fetchFrom(ctx context.Context, directory identity.Direc
 	switch signed, err := replica.downloadManifest(ctx, knownRevision); {
 	case err != nil:
 		return err
+	case signed != nil && f.isReplicated(directory):
+		return f.Store.Overrule(signed, identity.Version{}, 0)
 	case signed != nil:
 		return f.Store.Update(signed)
 	case requiresNewer:
@@ -113,6 +115,14 @@ func (f ManifestFetcher) fetchFrom(ctx context.Context, directory identity.Direc
 	default:
 		return nil
 	}
+}
+
+// isReplicated reports whether the node's Replicator polls directory, and so knows whether a conflicting manifest there is published.
+func (f ManifestFetcher) isReplicated(directory identity.DirectoryEntry) bool {
+	manifest := f.Store.Get()
+	return f.OperatorKey != nil && manifest != nil && slices.ContainsFunc(manifest.Directories, func(listed identity.DirectoryEntry) bool {
+		return listed.SigningKey.Equal(directory.SigningKey) && slices.Equal(listed.Addresses, directory.Addresses)
+	})
 }
 
 // Poll calls Fetch at once, after each announcement or failure, and about every ten minutes, until ctx ends.

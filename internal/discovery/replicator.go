@@ -256,5 +256,9 @@ func (r *Replicator) download(ctx context.Context, replica *Replica, outdated *i
 	if err != nil {
 		return err
 	}
-	return r.store.Overrule(signed, input.decided, input.forcedEpoch)
+	err = r.store.Overrule(signed, input.decided, input.forcedEpoch)
+	if errors.Is(err, identity.ErrConflict) && input.reportedRevision > input.ownRevision && (input.reported == input.published || input.reported == input.decided) {
+		err = r.store.Update(signed) // It is published, so it may end this node's listing or replace the root key that has listed the others.
+	}
+	return err
 }

@@ -124,14 +124,25 @@ func (n *nodePolicy) buildReport() *VersionReport {
 	return &VersionReport{Published: new(n.getPublishedVersion()), ForcedEpoch: n.forcedEpoch}
 }
 
+// checkChain fails unless the root chain of next starts with trusted, which is that of the accepted manifest.
+// A decided manifest needs only the published chain, because a repeated rotation names another successor than one that was lost.
+func (n *nodePolicy) checkChain(next *Manifest, trusted ChainPrefix, source updateSource) error {
+	if published := n.published.manifest; source.isDecided && published != nil && published.RootChain != nil {
+		trusted = published.RootChain.getPrefix()
+	}
+	return next.RootChain.checkPrefix(trusted)
+}
+
 // checkPublicUpdate fails unless next, which has no policy, may replace the accepted manifest.
 // Its ancestry is unknown, so a directory takes it only to learn of its own removal.
-func (n *nodePolicy) checkPublicUpdate(next *Manifest) error {
+func (n *nodePolicy) checkPublicUpdate(next *Manifest, source updateSource) error {
 	switch current := n.accepted.manifest; {
 	case next.GetRevision() < current.GetRevision():
 		return current.describeRefusal(ErrOutdatedManifest, next)
 	case next.GetRevision() == current.GetRevision() || n.isDirectory() && current.HasPolicy() && next.FindDirectoryIndex(n.key) >= 0:
 		return errUnchanged
+	case source.isReplicated:
+		return current.describeRefusal(ErrConflict, next)
 	default:
 		return nil
 	}
@@ -144,7 +155,7 @@ func (n *nodePolicy) checkUpdate(next *Manifest, source updateSource) error {
 	isAcceptable := source.isDecided || next.GetRevision() >= current.GetRevision() && next.Succeeds(n.complete.manifest)
 	switch {
 	case !next.HasPolicy():
-		return n.checkPublicUpdate(next)
+		return n.checkPublicUpdate(next, source)
 	case next.GetVersion() == current.GetVersion():
 		if next.RootChain != nil || reflect.DeepEqual(next, current) {
 			return errUnchanged
@@ -158,7 +169,8 @@ func (n *nodePolicy) checkUpdate(next *Manifest, source updateSource) error {
 	case isDirectory:
 		isAcceptable = isAcceptable && next.HasRevocationsOf(n.complete.manifest)
 	case next.RootChain.Len() > max(current.RootChain.Len(), 1):
-		isAcceptable = true // The replaced root key may have listed a majority of its own.
+		// The replaced root key may have listed a majority of its own.
+		isAcceptable = isAcceptable || !source.isReplicated || source.forcedEpoch >= next.getEpoch()
 	}
 	if !isAcceptable {
 		return current.describeRefusal(ErrConflict, next)

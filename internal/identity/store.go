@@ -209,6 +209,7 @@ func (s *ManifestStore) Update(signed []byte) error {
 
 // Overrule is Update, except that a manifest with the version decided also replaces one that it conflicts with.
 // A version is decided if more than half of the directories hold it, or if `publish --force` sends it.
+// A node accepts a manifest without a policy, or a conflicting root rotation that is neither decided nor forced, only from Update.
 // A node discards published revocations only if their epoch is below forcedEpoch.
 func (s *ManifestStore) Overrule(signed []byte, decided Version, forcedEpoch uint32) error {
 	return s.applyUpdate(signed, decided, updateSource{isReplicated: true, forcedEpoch: forcedEpoch})
@@ -227,9 +228,9 @@ func (s *ManifestStore) applyUpdate(signed []byte, decided Version, source updat
 	if next.RootChain == nil && trusted.ChainPrefix.Length == 1 && (current == nil || current.RootChain == nil) {
 		trusted.ChainPrefix = ChainPrefix{} // The conversion of format 1 keeps the root key, and may be unpublished.
 	}
-	if err = next.RootChain.checkPrefix(trusted.ChainPrefix); current != nil && s.node != nil {
-		return s.updateNode(update, source, cmp.Or(err, s.node.checkUpdate(next, source)))
-	} else if err != nil {
+	if current != nil && s.node != nil {
+		return s.updateNode(update, source, cmp.Or(s.node.checkChain(next, trusted.ChainPrefix, source), s.node.checkUpdate(next, source)))
+	} else if err := next.RootChain.checkPrefix(trusted.ChainPrefix); err != nil {
 		return err
 	}
 	if s.node != nil {
