@@ -55,8 +55,18 @@ func TestDirectoryFollowsAChangeOfItsPort(t *testing.T) {
 }
 
 func TestOnlyDirectoryFollowsAChangeOfItsPort(t *testing.T) {
+	knownbug.ExpectFailure(t, "operator-7", "0 of 1 directories can accept it", func(t *testing.T) {
+		d := newDeployment(newTopology(t))
+		d.operator.runScript("lirra network update-directory directory-0 --address '%s'", d.directories[0].getAddress(8443))
+		d.publishManifest()
+	})
+}
+
+func TestOneOfTwoDirectoriesFollowsAChangeOfItsPort(t *testing.T) {
 	d := newDeployment(newTopology(t), "eu")
-	node := d.directories[0]
+	node, gateway := d.directories[0], d.gateways[0]
+	gateway.waitForOutput("cat .config/lirra/gateway/manifest.json", d.addDirectory().getAddress(directoryPort).String())
+	gateway.stopGracefully()
 	node.startOrigin(":8441")
 	node.runScript("nft 'add table inet ports; add chain inet ports input { type filter hook input priority 0; }; add rule inet ports input tcp dport 8442 reject with tcp reset'")
 	stored := node.readFile(".config/lirra/directory/manifest.json")
@@ -70,9 +80,9 @@ func TestOnlyDirectoryFollowsAChangeOfItsPort(t *testing.T) {
 	}
 	d.operator.runScript("lirra network update-directory directory-0 --address '%s'", node.getAddress(8443))
 	d.publishManifest()
-	d.gateways[0].waitForOutput("cat .config/lirra/gateway/manifest.json", node.getAddress(8443).String())
-	node.stopGracefully() // That closes the first port.
+	node.stopGracefully() // That closes the only port that the gateway knows.
 	node.startNode()
+	gateway.startNode()
 	node.waitForOutput(statusScript, readyField)
 }
 

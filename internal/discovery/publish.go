@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
@@ -96,7 +97,8 @@ func checkDirectories(ctx context.Context, manifest *identity.Manifest, isForced
 func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed []byte, isForced bool, keys ...ed25519.PrivateKey) ([]error, error) {
 	directories := manifest.Directories
 	checks, err := checkDirectories(ctx, manifest, isForced)
-	if err != nil && requestListedPorts(ctx, manifest, signed, checks) {
+	// A restart closes the previous port, so outdated nodes need a directory that keeps its address.
+	if err != nil && slices.Contains(checks, nil) && requestListedPorts(ctx, manifest, signed, checks) {
 		checks, err = checkDirectories(ctx, manifest, isForced)
 	}
 	if err != nil {
