@@ -2,6 +2,7 @@ package systemtest
 
 import (
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,30 +40,43 @@ func TestOutageBeyondTheNATTimeoutEvictsNoRelay(t *testing.T) {
 }
 
 func TestIdleFlowSurvivesUplinkOutageBesideUnrequestedReceipts(t *testing.T) {
-	knownbug.AllowFailure(t, "trace-2", "violation: failure without a cause", func(t *testing.T) {
-		runSeeds(t, 10, func(t *testing.T, seed uint64) {
-			n := newNetwork(t, networkConfig{seed: seed})
-			attached := map[netip.Addr]wire.Signal{}
-			n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
-				if signal, err := wire.ParseSignal(datagram); err == nil && signal.Type == wire.TypeAttached {
-					attached[source.Addr()] = signal
-				}
-				return n.filterDatagram(source, destination, datagram)
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		attached := map[netip.Addr]wire.Signal{}
+		n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+			if signal, err := wire.ParseSignal(datagram); err == nil && signal.Type == wire.TypeAttached {
+				attached[source.Addr()] = signal
 			}
-			idle := n.connectIdleFlow(10, drawOne(n, 50*time.Millisecond, 200*time.Millisecond))
-			source := drawOne(n, idle.user.listWindowRelays()...)
-			signal := attached[source.link.Address]
-			signal.Type = drawOne(n, wire.TypeReceipt, wire.TypeAttached)
-			outage, interval := drawBetween(n, 12*time.Second, 18*time.Second), drawOne(n, 100*time.Millisecond, time.Second, 3*time.Second)
-			n.logEvent("outage of %v, a signal every %v", outage, interval)
-			idle.user.dropOutbound(outage)
-			for range (outage + maxStall) / interval {
-				source.host.Post(func(machine.Time) {
-					source.host.Send(signal.ObservedAddress, signal.Append(source.host.GetSendBuffer()))
-				})
-				n.world.RunFor(interval)
-			}
-			idle.expectEcho()
+			return n.filterDatagram(source, destination, datagram)
+		}
+		idle := n.connectIdleFlow(10, drawOne(n, 50*time.Millisecond, 200*time.Millisecond))
+		source := drawOne(n, idle.user.listWindowRelays()...)
+		signal := attached[source.link.Address]
+		signal.Type = drawOne(n, wire.TypeReceipt, wire.TypeAttached)
+		outage, interval := drawBetween(n, 12*time.Second, 18*time.Second), drawOne(n, 100*time.Millisecond, time.Second, 3*time.Second)
+		n.logEvent("outage of %v, a signal every %v", outage, interval)
+		idle.user.dropOutbound(outage)
+		for range (outage + maxStall) / interval {
+			source.host.Post(func(machine.Time) {
+				source.host.Send(signal.ObservedAddress, signal.Append(source.host.GetSendBuffer()))
+			})
+			n.world.RunFor(interval)
+		}
+		idle.expectEcho()
+	})
+}
+
+// Only one relay answers, and no directory does, so that relay alone shows that the user's link works.
+func TestPushIsReportedIfOnlyABlackholeAnswers(t *testing.T) {
+	runIdleFlowTest(t, 3, 200*time.Millisecond, func(n *network, idle *flow) {
+		public := slices.DeleteFunc(idle.user.listWindowRelays(), func(r *relayNode) bool { return r.link.NAT != link.NATConfig{} })
+		survivor := drawOne(n, public...)
+		n.addFilter(func(source, destination netip.AddrPort, datagram []byte) bool {
+			return getRole(destination) != roleUser || source.Addr() == survivor.link.Address && !wire.Type(datagram[0]).IsForwarded()
 		})
+		n.deployment.Directories[0].Process.Kill()
+		idle.user.allowFailures(0)
+		idle.origin.appendBytes(1000)
+		idle.client.expectReset(maxStall)
 	})
 }
