@@ -8,34 +8,31 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/hostile"
-	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
 )
 
 func TestOutageBeyondTheNATTimeoutEvictsNoRelay(t *testing.T) {
-	knownbug.AllowFailure(t, "trace-5", "violation: [0-9]+ relays, evictions", func(t *testing.T) {
-		runSeeds(t, 10, func(t *testing.T, seed uint64) {
-			n := newNetwork(t, networkConfig{seed: seed})
-			for index := range 24 {
-				config := controlLink
-				if index >= 4 {
-					config.NAT = link.NATConfig{Kind: wire.ReachabilityCone, Filtering: true, IdleTimeout: 30 * time.Second}
-				}
-				n.addRelay(config, 2*wire.Mbit, hostile.Config{})
+	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		for index := range 24 {
+			config := controlLink
+			if index >= 4 {
+				config.NAT = link.NATConfig{Kind: wire.ReachabilityCone, Filtering: true, IdleTimeout: 30 * time.Second}
 			}
-			n.world.RunFor(5 * time.Second)
-			user := n.addUser(link.Config{Delay: 25 * time.Millisecond, NAT: link.NATConfig{Kind: wire.ReachabilityCone, Filtering: true, IdleTimeout: 5 * time.Minute}})
-			idle := user.openIdleFlow()
-			n.world.RunFor(25 * time.Second)
-			outage := drawBetween(n, 20*time.Second, 40*time.Second)
-			n.logEvent("outage of %v", outage)
-			user.partitionLink(outage)
-			n.world.RunFor(outage + 2*maxStall)
-			idle.expectEcho()
-			destination := user.getStatus().Destinations[0]
-			n.require(len(destination.Evictions) == 0 && len(destination.Relays) >= 6, "%d relays, evictions: %v", len(destination.Relays), destination.Evictions)
-		})
+			n.addRelay(config, 2*wire.Mbit, hostile.Config{})
+		}
+		n.world.RunFor(5 * time.Second)
+		user := n.addUser(link.Config{Delay: 25 * time.Millisecond, NAT: link.NATConfig{Kind: wire.ReachabilityCone, Filtering: true, IdleTimeout: 5 * time.Minute}})
+		idle := user.openIdleFlow()
+		n.world.RunFor(25 * time.Second)
+		outage := drawBetween(n, 20*time.Second, 40*time.Second)
+		n.logEvent("outage of %v", outage)
+		user.partitionLink(outage)
+		n.world.RunFor(outage + 2*maxStall)
+		idle.expectEcho()
+		destination := user.getStatus().Destinations[0]
+		n.require(len(destination.Evictions) == 0 && len(destination.Relays) >= 6, "%d relays, evictions: %v", len(destination.Relays), destination.Evictions)
 	})
 }
 
@@ -78,5 +75,22 @@ func TestPushIsReportedIfOnlyABlackholeAnswers(t *testing.T) {
 		idle.user.allowFailures(0)
 		idle.origin.appendBytes(1000)
 		idle.client.expectReset(maxStall)
+	})
+}
+
+// A window of under three relays can test its link only after a recent lookup, and those of the first outage fail.
+func TestIdleFlowWithFewRelaysSurvivesASecondOutage(t *testing.T) {
+	runIdleFlowTest(t, 2, 200*time.Millisecond, func(n *network, idle *flow) {
+		n.world.RunFor(drawBetween(n, 0, 30*time.Second))
+		directory := n.deployment.Directories[0]
+		for _, outage := range []time.Duration{25 * time.Second, 12 * time.Second} {
+			idle.user.partitionLink(outage)
+			// The simulated lookups do not cross the user's link.
+			directory.Process.Kill()
+			n.world.RunFor(outage)
+			directory.Start()
+			n.world.RunFor(16 * time.Second)
+		}
+		idle.expectEcho()
 	})
 }
