@@ -37,6 +37,11 @@ type assignment struct {
 	limitedUntil machine.Time
 	// connectAt is when the search turned to a gateway, which gets half of the connect timeout before the next request.
 	connectAt machine.Time
+	// fallback is the answer that preceded the first ranking of the regions. It applies from fallbackAt unless another has arrived.
+	fallback   *discovery.LookupResponse
+	fallbackAt machine.Time
+	// usesFallback continues the search until a directory answers.
+	usesFallback bool
 }
 
 func (a *assignment) avoid(gateway wire.GatewayID) {
@@ -100,9 +105,26 @@ func (e *exit) handleAssignment(now machine.Time, response discovery.LookupRespo
 	}
 	a.requestAt = now.Add(s.addJitter(max(min(now.Sub(e.searchStart)/3, maxInterval), minAssignmentInterval, response.RetryAfter)))
 	if err != nil {
-		e.isRedirected = false
+		e.isRedirected = a.usesFallback
 		return
 	}
+	if a.fallback, a.usesFallback = nil, false; e == s.exits[0] && s.proximity.isFirstMeasurement() {
+		a.fallback, a.fallbackAt = new(response), machine.Never
+		a.fallback.Candidates = slices.Clone(response.Candidates) // The window changes its own.
+	}
+	e.applyAssignment(now, response)
+}
+
+// applyFallback returns to the discarded first assignment, because a distant gateway is better than none.
+func (e *exit) applyFallback(now machine.Time) {
+	if a := &e.assignment; e.active == nil && a.fallback != nil && now >= a.fallbackAt {
+		e.applyAssignment(now, *a.fallback)
+		a.fallback, a.usesFallback, e.isRedirected = nil, e.active != nil, e.active != nil
+	}
+}
+
+func (e *exit) applyAssignment(now machine.Time, response discovery.LookupResponse) {
+	a := &e.assignment
 	assigned := e.connectGateway(now, response.Gateway)
 	if assigned == nil {
 		a.avoid(response.Gateway) // SetManifest repeats the request.

@@ -89,6 +89,7 @@ func (e *exit) advance(now machine.Time) machine.Time {
 func (e *exit) selectGateway(now machine.Time) {
 	gateways := e.sender.config.Manifest.Gateways
 	e.dropForeignGateways()
+	e.applyFallback(now)
 	if e.active == nil && len(gateways) == 1 && e.region == "" {
 		e.active = e.sender.connect(now, gateways[0].ID)
 	}
@@ -210,7 +211,7 @@ func (e *exit) endSearch() {
 	if e.searchStart != 0 {
 		e.next, e.searchStart, e.assignment.avoided = nil, 0, nil
 	}
-	e.isRedirected = false
+	e.isRedirected, e.assignment.usesFallback = false, false
 }
 
 func (e *exit) promoteNext(now machine.Time) {

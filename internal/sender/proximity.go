@@ -141,8 +141,11 @@ func (s *Sender) finishMeasurement(now machine.Time) {
 			e.active.window.StartLookup(now)
 		} else {
 			e.active, e.next, e.assignment.requestAt = nil, nil, 0
+			e.assignment.fallbackAt = now.Add(s.getConnectTimeout(now) / 2)
+			return
 		}
 	}
+	e.assignment.fallback = nil
 }
 
 // handleLandmarkSignal reports whether signal answers a request of the running measurement.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/testing/deployment"
-	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/link"
 )
 
@@ -23,29 +22,27 @@ func (n *network) buildDistantLink(distant *deployment.Gateway) link.Config {
 }
 
 func TestFirstAssignmentServesIfTheDirectoryDiesDuringTheMeasurement(t *testing.T) {
-	knownbug.AllowFailure(t, "sweep-3", "violation: failure without a cause", func(t *testing.T) {
-		cluster{gatewayCount: 2}.runTest(t, func(n *network, _ *userNode) {
-			gateways, directory := n.deployment.Gateways, n.deployment.Directories[0]
-			for index := range 10 {
-				n.addUser(n.buildDistantLink(gateways[index/5]))
-			}
-			countDistantUsers := func() (count int) {
-				for index, user := range n.users[1:] {
-					if user.openFlow(planDownload(100)).expectSuccess(maxStall).gateway == gateways[index/5] {
-						count++
-					}
+	cluster{gatewayCount: 2}.runTest(t, func(n *network, _ *userNode) {
+		gateways, directory := n.deployment.Gateways, n.deployment.Directories[0]
+		for index := range 10 {
+			n.addUser(n.buildDistantLink(gateways[index/5]))
+		}
+		countDistantUsers := func() (count int) {
+			for index, user := range n.users[1:] {
+				if user.openFlow(planDownload(100)).expectSuccess(maxStall).gateway == gateways[index/5] {
+					count++
 				}
-				return count
 			}
-			for _, user := range n.users {
-				n.waitUntil(time.Second, "the first assignment", func() bool { return len(user.getStatus().Destinations) > 0 })
-			}
-			directory.Process.Kill()
-			n.require(countDistantUsers() > 0, "no user was assigned to the distant region")
-			directory.Start()
-			n.world.RunFor(2 * time.Minute)
-			n.require(countDistantUsers() == 0, "users stayed in the distant region")
-		})
+			return count
+		}
+		for _, user := range n.users {
+			n.waitUntil(time.Second, "the first assignment", func() bool { return len(user.getStatus().Destinations) > 0 })
+		}
+		directory.Process.Kill()
+		n.require(countDistantUsers() > 0, "no user was assigned to the distant region")
+		directory.Start()
+		n.world.RunFor(2 * time.Minute)
+		n.require(countDistantUsers() == 0, "users stayed in the distant region")
 	})
 }
 
