@@ -235,3 +235,22 @@ func TestRelayLimitsConnections(t *testing.T) {
 		})
 	}
 }
+
+// A relay moves an attachment to the source of the last Attach, and challenges any other source.
+func TestRelayIsProbedAfterUDPOvertakesAnAttachOverTCP(t *testing.T) {
+	f := newFixture(t)
+	f.isUDPBlocked, f.tcpLatency = true, latency+time.Millisecond
+	sendAttach := func(machine.Time) { f.senderWrapper.Send(relayAddresses[0], attachRequest) }
+	for index := range 8 {
+		f.process.Schedule(time.Duration(index)*sendInterval, func(machine.Time) { f.senderWrapper.Post(sendAttach) })
+	}
+	if !f.RunUntil(3*time.Second, func() bool { c := f.senderWrapper.byPeer[relayAddresses[0]]; return c != nil && c.socket != nil }) {
+		t.Fatal("the sender established no connection")
+	}
+	f.isUDPBlocked = false
+	f.senderWrapper.Post(sendAttach)
+	f.RunFor(10 * latency)
+	if len(f.senderWrapper.connections) > 0 || f.relays[0].isLastSourceTCP() {
+		t.Fatalf("%d connections, and the relay's sources are %v; expected none, and UDP last", len(f.senderWrapper.connections), f.relays[0].sources)
+	}
+}

@@ -109,11 +109,23 @@ func (w *SenderWrapper) handleUDPAnswer(relay netip.AddrPort, answer []byte) {
 	w.unansweredByRelay.Put(relay, requestTimer{})
 	w.removeConnections(func(current *connection) bool {
 		if current.peer == relay {
-			return !current.isAttached || hasToken(answer, current.token)
+			return w.leaveConnection(current, answer)
 		}
 		// Behind an established socket, the relay may already have moved the attachment.
 		return current.socket == nil && !w.isUnanswered(current.peer) && w.size.isVerified(current.peer)
 	})
+}
+
+// leaveConnection reports whether answer, which arrived over UDP, ends current. An Attach on that connection may have
+// moved the attachment since, so a receipt request then draws the challenge whose answer moves it back.
+func (w *SenderWrapper) leaveConnection(current *connection, answer []byte) bool {
+	if current.isAttached && !hasToken(answer, current.token) {
+		return false
+	}
+	if signal, _ := wire.ParseSignal(answer); current.socket != nil && (signal.Type == wire.TypeAttached || signal.Type == wire.TypeReceipt) {
+		w.Host.Send(current.peer, w.size.padRequest(current.peer, buildReceiptRequest(signal.Token)))
+	}
+	return true
 }
 
 // Advance implements machine.Machine.
