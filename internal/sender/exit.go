@@ -190,6 +190,9 @@ func (e *exit) searchGateway(now machine.Time) {
 	if e.next != nil && e.next.hasFailed(now, 0) {
 		a.avoid(e.next.gateway.ID)
 	}
+	if e.active == nil {
+		a.fallbackAt = min(a.fallbackAt, now.Add(e.sender.getConnectTimeout(now)))
+	}
 	e.requestAssignment()
 }
 

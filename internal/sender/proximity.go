@@ -141,7 +141,6 @@ func (s *Sender) finishMeasurement(now machine.Time) {
 			e.active.window.StartLookup(now)
 		} else {
 			e.active, e.next, e.assignment.requestAt = nil, nil, 0
-			e.assignment.fallbackAt = now.Add(s.getConnectTimeout(now) / 2)
 			return
 		}
 	}
