@@ -7,3 +7,4 @@
 - **Test.** `TestMovedOpenSendsEarlyDataOnlyToTheSecondGateway` fails for 4 of 4 seeds with the old checker, and for none of 30 with the new one.
 - **Review** by a second developer. In that seed the two connections received 0 and 777,105 bytes. With early data forced onto an open that still moves, the new checker reports the second connection in 4 of 4 seeds.
   The review narrowed the exception to second attempts that have a credit.
+- **Remaining false report.** At 69075c0, seed 92001250 gives the same message, although its two connections receive 0 and 2,158 bytes. `recordConnect` assigns a moved open to the gateway in the sender's status, which named the first one.
