@@ -77,7 +77,10 @@ func (c *carrier) deliverDatagram(now machine.Time, source *connection, datagram
 	}
 	source.request, source.inputTime, c.lastInputTime = nil, now, now
 	source.stopDial()
-	if source.isAttached {
+	// The sender's last datagram counts at both ends, so a relay cannot hold a slot of a sender that has left it.
+	if source.isAttached && c.recordInput != nil {
+		source.expiryTime = source.outputTime.Add(idleTimeout)
+	} else if source.isAttached {
 		source.expiryTime = now.Add(idleTimeout)
 	}
 	source.overhead.counted.ReceivedBytes += getCountedSize(datagram)

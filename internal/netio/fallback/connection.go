@@ -27,8 +27,8 @@ type connection struct {
 	// vector is the argument of the socket's calls. As a field it needs no allocation.
 	vector     [1][]byte
 	expiryTime machine.Time
-	// inputTime is that of the last datagram, and peerProbeTime that of a relay's last probe.
-	inputTime, peerProbeTime machine.Time
+	// inputTime and outputTime are those of the last datagrams, and peerProbeTime that of a relay's last probe.
+	inputTime, outputTime, peerProbeTime machine.Time
 	// token identifies a sender's newest attachment on the connection.
 	token wire.AttachToken
 	// probeTime is when a sender next tests whether the relay answers over UDP.
@@ -58,7 +58,7 @@ func (c *connection) HandleSocketEvents(_ machine.Time, events machine.SocketEve
 }
 
 func (c *connection) enqueueDatagram(datagram []byte) {
-	if c.enqueueFrame(datagram) {
+	if c.outputTime = c.carrier.now; c.enqueueFrame(datagram) {
 		c.overhead.counted.SentBytes += getCountedSize(datagram)
 	}
 }
