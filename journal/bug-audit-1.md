@@ -7,4 +7,4 @@
 - **Wrong guess.** A first simulation had no failure in 360 runs, because simulated lookups do not cross the user's link.
 - **Fix.** A failed lookup that was sent before the end of a reconnect does not start that interval.
 - **Cost.** One earlier lookup after such a reconnect, by a window that lacks relays or is busy. An outage that starts before that lookup, within about 4 s of the last, is still not recognized.
-- **Test.** `TestIdleFlowWithFewRelaysSurvivesASecondOutage` failed 182 of 200 seeds, and now none of 1,000. The audit was not repeated.
+- **Test.** `TestIdleFlowWithFewRelaysSurvivesASecondOutage` failed 182 of 200 seeds, and now none of 1,000. Its variant with an interval of 2 s is marked as a known bug. The audit was not repeated.

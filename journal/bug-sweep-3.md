@@ -7,4 +7,4 @@
 - **Failed attempts.** Ending the search left users in the distant region in 24 of 30 seeds: a gateway returns them only to a cell with a headroom of 0.5, and the near one had 0.43 in the seed that was read.
   A timer from the end of the measurement sent first flows to distant regions, because the second lookup can wait 1.5 s.
 - **Cost.** Flows use a distant gateway if the second lookup takes over 3 s or 12 round trips. On a slow link the first open may still time out before the fallback.
-- **Test.** `TestFirstAssignmentServesIfTheDirectoryDiesDuringTheMeasurement`.
+- **Test.** `TestFirstAssignmentServesIfTheDirectoryDiesDuringTheMeasurement` passes 100 of 100 seeds, and the original seed passes at e5d38c9 with this change.

@@ -8,4 +8,4 @@
   With the final rule it is late in 39 of 400, and without the fix in 36 (known-7: the link test draws its relays at random).
   Letting an unproven signal still end the count of unanswered address requests left 1 reset in 400 seeds.
 - **Cost.** Up to three small requests per second in an outage, and one round trip before a lone relay shows a working link. Two colluding relays, or a window's only relay, can still hide an outage.
-- **Tests.** `TestIdleFlowSurvivesUplinkOutageBesideUnrequestedReceipts` failed 400 of 400 seeds, and now none of 1,000. `TestPushIsReportedIfOnlyABlackholeAnswers` fails without the nonce. The tester's script resets 0 of 8 flows.
+- **Tests.** `TestIdleFlowSurvivesUplinkOutageBesideUnrequestedReceipts` failed 400 of 400 seeds, and now none of 1,000. `TestPushIsReportedIfOnlyABlackholeAnswers` fails without the nonce. `TestIdleFlowSurvivesUplinkOutageBesideColludingRelays` is marked as a known bug. The tester's script resets 0 of 8 flows.

@@ -8,6 +8,7 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/hostile"
+	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
 )
@@ -37,6 +38,14 @@ func TestOutageBeyondTheNATTimeoutEvictsNoRelay(t *testing.T) {
 }
 
 func TestIdleFlowSurvivesUplinkOutageBesideUnrequestedReceipts(t *testing.T) {
+	runUnrequestedReceiptTest(t, 1)
+}
+
+func TestIdleFlowSurvivesUplinkOutageBesideColludingRelays(t *testing.T) {
+	knownbug.AllowFailure(t, "trace-2", "violation: failure without a cause", func(t *testing.T) { runUnrequestedReceiptTest(t, 2) })
+}
+
+func runUnrequestedReceiptTest(t *testing.T, hostileCount int) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, networkConfig{seed: seed})
 		attached := map[netip.Addr]wire.Signal{}
@@ -47,16 +56,20 @@ func TestIdleFlowSurvivesUplinkOutageBesideUnrequestedReceipts(t *testing.T) {
 			return n.filterDatagram(source, destination, datagram)
 		}
 		idle := n.connectIdleFlow(10, drawOne(n, 50*time.Millisecond, 200*time.Millisecond))
-		source := drawOne(n, idle.user.listWindowRelays()...)
-		signal := attached[source.link.Address]
-		signal.Type = drawOne(n, wire.TypeReceipt, wire.TypeAttached)
+		relays := idle.user.listWindowRelays()
+		firstIndex, signalType := n.random.IntN(len(relays)), drawOne(n, wire.TypeReceipt, wire.TypeAttached)
 		outage, interval := drawBetween(n, 12*time.Second, 18*time.Second), drawOne(n, 100*time.Millisecond, time.Second, 3*time.Second)
 		n.logEvent("outage of %v, a signal every %v", outage, interval)
 		idle.user.dropOutbound(outage)
 		for range (outage + maxStall) / interval {
-			source.host.Post(func(machine.Time) {
-				source.host.Send(signal.ObservedAddress, signal.Append(source.host.GetSendBuffer()))
-			})
+			for index := range hostileCount {
+				source := relays[(firstIndex+index)%len(relays)]
+				signal := attached[source.link.Address]
+				signal.Type = signalType
+				source.host.Post(func(machine.Time) {
+					source.host.Send(signal.ObservedAddress, signal.Append(source.host.GetSendBuffer()))
+				})
+			}
 			n.world.RunFor(interval)
 		}
 		idle.expectEcho()
@@ -80,6 +93,14 @@ func TestPushIsReportedIfOnlyABlackholeAnswers(t *testing.T) {
 
 // A window of under three relays can test its link only after a recent lookup, and those of the first outage fail.
 func TestIdleFlowWithFewRelaysSurvivesASecondOutage(t *testing.T) {
+	runSecondOutageTest(t, 16*time.Second)
+}
+
+func TestIdleFlowWithFewRelaysSurvivesASecondOutageBeforeTheNextLookup(t *testing.T) {
+	knownbug.AllowFailure(t, "audit-1", "violation: failure without a cause", func(t *testing.T) { runSecondOutageTest(t, 2*time.Second) })
+}
+
+func runSecondOutageTest(t *testing.T, interval time.Duration) {
 	runIdleFlowTest(t, 2, 200*time.Millisecond, func(n *network, idle *flow) {
 		n.world.RunFor(drawBetween(n, 0, 30*time.Second))
 		directory := n.deployment.Directories[0]
@@ -89,7 +110,7 @@ func TestIdleFlowWithFewRelaysSurvivesASecondOutage(t *testing.T) {
 			directory.Process.Kill()
 			n.world.RunFor(outage)
 			directory.Start()
-			n.world.RunFor(16 * time.Second)
+			n.world.RunFor(interval)
 		}
 		idle.expectEcho()
 	})
