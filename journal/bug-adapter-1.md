@@ -5,3 +5,4 @@
 - **Fix.** The prediction only selects the sockets to probe. A socket is reset if its answer arrives at the device, so the kernel's own routing decides. The cleanup after a crash does the same, and destroys only sockets with the device's address.
 - **Cost.** A probed connection that stays direct delays the start by 1.5 s. Idle connections are reset at the start instead of at their next segment.
 - **Test.** `TestTUNKeepsAnEarlierConnectionThatAnotherRuleRoutesDirectly`.
+  `TestRestoreNetworkAbortsBoundSocketsAndContainersConnections` now expects `ECONNRESET` instead of `ECONNABORTED` for its bound socket.
