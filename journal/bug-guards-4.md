@@ -21,4 +21,12 @@ A fifth attempt supplied the missing packets: after a loss, eight small probes p
 It lowered the counts from 34 and 138 to 8 and 78, and evicted honest relays in 22 of 200 seeds of that test. A verdict with less regard for shared loss gave 5 and 79, and 32 of 200. Neither was kept.
 Telling 30% of loss from 10% with one error in 1,000 takes about 140 packets, and no number suffices near the limit of a fifth.
 
+A sixth attempt, of about 500 lines, compared the path with a reference path: 4 to 40 small probes per second for 5 to 12 s after a loss.
+A relay that was evicted for partial loss also had to return 20 echoes before its revalidation.
+With six patterns of loss, 1 of 1,200 seeds exceeded the allowance, against 393 of 600 without it. Relays carried 0.2 to 0.8% more bytes.
+It was not kept, because it broke flows: `TestEveryAcceptedFlowProgresses` failed in 10 of 400 new seeds instead of none.
+All ten had 200 downloads on a link of 64 kbit/s. In the four runs that we traced, trials began on seven or eight paths within 3 s, 5 to 9 s before the first reset.
+A trial waited only for the sender's own backlog, so the losses of a full downlink started it, and its echoes added to that load. Another attempt needs a budget that follows the downlink's rate.
+It also missed a relay that drops only a part of the large packets, and was late in 3 to 31% of the seeds behind a link with 1% of loss.
+
 **Test.** `TestKnownBugs` has both cases.

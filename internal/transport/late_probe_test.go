@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/wire"
 )
 
 func TestProbeIsSmallIfItsLeaseEndsWithinARoundTrip(t *testing.T) {
@@ -12,11 +14,56 @@ func TestProbeIsSmallIfItsLeaseEndsWithinARoundTrip(t *testing.T) {
 		pair := newIdlePair(t)
 		sender, path := pair.getSenderPath()
 		pair.dropLargePacket()
+		sender.applyPathEvent(pair.now, path, eventOverdue)
 		now := pair.now.Add(leaseDuration - 3*time.Second)
 		sender.SetInitialRTT(rtt)
 		path.received.highestAt = now
 		if size := sender.getProbeSize(now, path); size != expectedSize {
 			t.Errorf("probe size = %d at a round trip of %v, expected %d", size, rtt, expectedSize)
+		}
+	}
+}
+
+func TestProbeBesideAHealthyPathAllowsForAnUnmeasuredDelay(t *testing.T) {
+	const limit = leaseDuration - maxDelayVariation
+	for age, expectedSize := range map[time.Duration]int32{limit - time.Second: congestion.PacketSize, limit: smallPacketSize} {
+		pair := newIdlePair(t)
+		sender, path := pair.getSenderPath()
+		pair.dropLargePacket()
+		sender.applyPathEvent(pair.now, path, eventOverdue)
+		now := pair.now.Add(age)
+		sender.applyPathEvent(now, sender.AddPath(now, 2, relayAddress, 0, &RelayBudget{}), eventConfirmed)
+		path.received.highestAt = now
+		if size := sender.getProbeSize(now, path); size != expectedSize {
+			t.Errorf("probe size = %d at a lease age of %v, expected %d", size, age, expectedSize)
+		}
+	}
+}
+
+// At a lease age of 11 s, a delay of 4.5 s carries a packet past evictionBound.
+func TestSmallPacketsThatMayArriveAfterTheBoundStayWithinTheAllowance(t *testing.T) {
+	const attemptCount = 3
+	for name, entry := range map[string]struct {
+		send      func(s *Session, now machine.Time, path *Path)
+		lateCount int
+	}{
+		"acknowledgment": {func(s *Session, now machine.Time, _ *Path) { s.transmitAck(now) }, 0},
+		"progress": {func(s *Session, now machine.Time, _ *Path) {
+			s.sendProgressFrame(now, []byte{byte(wire.FrameProgressReports)}, 0)
+		}, 0},
+		"echo": {func(s *Session, now machine.Time, path *Path) { s.sendEcho(now, path, smallPacketSize) }, 1},
+	} {
+		for rtt, expectedCount := range map[time.Duration]int{maxDelayVariation: attemptCount, 4500 * time.Millisecond: entry.lateCount} {
+			pair := newIdlePair(t)
+			sender, path := pair.getSenderPath()
+			pair.dropLargePacket()
+			sender.SetInitialRTT(rtt)
+			for range attemptCount {
+				entry.send(&sender.Session, pair.now.Add(leaseDuration-time.Second), path)
+			}
+			if count := len(pair.sender.sentSizes); count != expectedCount {
+				t.Errorf("%s: %d packets left at a round trip of %v, expected %d", name, count, rtt, expectedCount)
+			}
 		}
 	}
 }

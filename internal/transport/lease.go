@@ -118,6 +118,17 @@ func (s *Session) getLeaseStart(now machine.Time, path *Path) machine.Time {
 	return min(path.getUnvalidatedSince(now), peerSince)
 }
 
+// getArrivalAge returns the age of path's lease by which a packet that leaves now has reached the relay.
+func (s *Session) getArrivalAge(now machine.Time, path *Path) time.Duration {
+	return s.getLeaseAge(now, path) + max(s.rate.commonRTT.latest, maxDelayVariation)
+}
+
+// canArriveWithinBound reports whether path has a lease, and a packet that leaves now reaches the relay within
+// evictionBound. The second condition is the stricter one only at a round trip above maxDelayVariation.
+func (s *Session) canArriveWithinBound(now machine.Time, path *Path) bool {
+	return s.hasLease(now, path) && (s.getArrivalAge(now, path) < evictionBound || s.isLeaseFresh(now, path))
+}
+
 // closingPath is a path that ended with an unvalidated packet, and whose end the peer has not confirmed.
 type closingPath struct {
 	id               wire.PathID
