@@ -33,6 +33,7 @@ From 12 s, probes are small while a path is healthy.
 | Delay jumps, 5,000 seeds: late evictions | 38 | 13 |
 | The same: runs with a reset, which that round trip allows | 74% | 77% |
 | Up to 60% of loss at the gateway (known-35), 8,000 seeds: runs with a reset | 369 | 396 |
+| Delay jumps, 1,500 more seeds after other changes of the sender: late evictions | | 7 |
 | Seven tests of loss, slow links, long round trips and random faults, 400 seeds each: failures | 0 | 0 |
 
 **Failed attempts.**

@@ -9,7 +9,7 @@ import (
 
 func TestDelayJumpsStayWithinTheEvictionBound(t *testing.T) {
 	t.Parallel()
-	seededBug{"known-23", "violation: late eviction", []uint64{95000366, 95000490, 95001086, 95001548, 95001692}}.runTest(t, checkBlackholesWithDelayJumps)
+	seededBug{"known-23", "violation: late eviction", []uint64{97000210, 97000618, 97000658, 97000887, 97001091}}.runTest(t, checkBlackholesWithDelayJumps)
 }
 
 // The gateway's outbound delay alternates between under 0.5 s and 3.5 to 6 s.
