@@ -15,7 +15,7 @@ import (
 // ReplacedManifestFileName keeps a manifest whose unpublished changes Import has discarded.
 const ReplacedManifestFileName = "manifest.replaced.json"
 
-// pulledManifestFileName keeps a manifest with a newer root key that Import could not merge, for RotateRoot.
+// pulledManifestFileName keeps a manifest with another root key that Import could not merge, for RotateRoot.
 const pulledManifestFileName = "manifest.pulled.json"
 
 // merge describes the successor of base that ends a fork.
@@ -56,7 +56,7 @@ func (n *Network) Import(published []byte, forks ...[]byte) (hasDiverged bool, e
 	_, keyError := n.loadKey(policyRole, m.base.manifest)
 	needsMerge := len(m.ownRevocations) > 0 || m.isUndecided && len(m.forks) > 0
 	switch _, rootError := n.loadKey(rootRole, m.base.manifest); {
-	case rootError != nil && (m.repeatsRotation || needsMerge && keyError != nil) && m.base.manifest.RootChain.Len() > max(n.manifest.RootChain.Len(), 1):
+	case rootError != nil && (m.repeatsRotation || needsMerge && keyError != nil) && n.lacksRootRotationOf(m.base.manifest):
 		err = errors.Join(fmt.Errorf("merge the conflicting changes: %w; copy the published keys here, or if the root key is lost run `lirra network rotate-root` with its successor", cmp.Or(keyError, rootError)),
 			identity.WriteFileAtomically(n.getPath(pulledManifestFileName), m.base.signed))
 	case m.repeatsRotation || keyError == nil && len(m.ownRevocations)+len(m.forks) > 0:
@@ -67,6 +67,11 @@ func (n *Network) Import(published []byte, forks ...[]byte) (hasDiverged bool, e
 		err = n.storeManifest(m.base)
 	}
 	return hasDiverged, err
+}
+
+// lacksRootRotationOf reports whether other has a root rotation that is not in the local root chain, which may be longer after rotations of its own.
+func (n *Network) lacksRootRotationOf(other *identity.Manifest) bool {
+	return other.RootChain.Len() > 1 && !bytes.HasPrefix(n.manifest.RootChain, other.RootChain)
 }
 
 func (n *Network) verifyImports(contents [][]byte) (received []signedManifest, _ error) {
@@ -154,7 +159,7 @@ func (n *Network) addOwnChanges(m *merge, log changeLog) {
 // Otherwise its base is the local manifest.
 func (n *Network) prepareRootRotation(successorPath string) (merge, error) {
 	signed, _ := os.ReadFile(n.getPath(pulledManifestFileName)) // verifyImports refuses the content of a missing file.
-	if pulled, err := n.verifyImports([][]byte{signed}); err == nil && pulled[0].manifest.RootChain.Len() > n.manifest.RootChain.Len() {
+	if pulled, err := n.verifyImports([][]byte{signed}); err == nil && n.lacksRootRotationOf(pulled[0].manifest) {
 		if _, err := successorRole.readKey(successorPath, pulled[0].manifest); err == nil {
 			m := merge{base: pulled[0]}
 			log, err := n.loadChangeLog()

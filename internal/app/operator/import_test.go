@@ -201,3 +201,23 @@ func TestRootRotationMergesABackupThatLacksTheCurrentRootKey(t *testing.T) {
 		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
 	}
 }
+
+func TestRootRotationMergesABackupWithAConflictingRootChain(t *testing.T) {
+	for _, conflictingCount := range []int{1, 2, 3} {
+		published := createNetwork(t)
+		invitation := published.inviteUser("alice", InviteOptions{})
+		restored := openCopy(t, published.directory)
+		for network, rotationCount := range map[*Network]int{published: 2, restored: conflictingCount} {
+			for range rotationCount {
+				identitytest.RequireValue(network.RotateRoot(network.getPath(SuccessorKeyFileName)))
+			}
+		}
+		requireSuccess(t, restored.revokeNames("alice"))
+		_, err := restored.Import(published.signed)
+		expectError(t, err, "rotate-root")
+		_, err = restored.RotateRoot(published.getPath(SuccessorKeyFileName))
+		requireSuccess(t, errors.Join(err, identity.NewStaticManifestStore(published.manifest).Update(restored.signed)))
+		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
+		restored.expectResults(t, time.Now(), nil, restored.inviteUser("bob", InviteOptions{}))
+	}
+}

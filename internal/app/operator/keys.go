@@ -185,7 +185,7 @@ func (n *Network) RotateRoot(successorPath string) (issuerName string, err error
 		return errors.Join(identity.SaveNodeKey(n.getPath(RootKeyFileName+newSuffix), root), n.appendRoot(manifest, root.Signing))
 	}))
 	if err == nil {
-		_ = os.Remove(n.getPath(pulledManifestFileName)) // A remaining file is ignored, because its root chain is not the longer one.
+		_ = os.Remove(n.getPath(pulledManifestFileName)) // A remaining file is ignored, because the local root chain starts with its own.
 	} else if stored, readError := ReadNetwork(n.directory); readError == nil {
 		// The write may have failed after its rename, so only the stored manifest shows which keys are needed.
 		err = errors.Join(err, stored.removeSuccessorCopy())
