@@ -269,6 +269,10 @@ func (n *nodePolicy) describeFork(unmerged []storedManifest, files *nodeFiles) e
 			"repeat any later change of the directories, then `pull` and `publish`; if a leaked key signed them, run `publish --force` instead", list)
 	case len(unmerged) > 0:
 		return fmt.Errorf("the directories' policy lacks revocations of %s: run `lirra network pull --manifest` with a copy of each file, then `pull` and `publish`", list)
+	case n.refusedMajority != nil && !n.isDirectory() && n.refusedMajority.getEpoch() < n.getPublishedVersion().Epoch:
+		// `pull` asks only the directories.
+		return fmt.Errorf("the directories' policy lacks the published key rotation of %s: with the root key, run `lirra network pull --manifest` with a copy of that file, "+
+			"then `pull` and `publish`, and repeat the changes that `pull` discards", files.manifestFile.path)
 	case len(n.provisional) > 0 || n.refusedMajority != nil:
 		return errors.New("the nodes hold conflicting policies: run `lirra network pull` and `publish`")
 	default:
