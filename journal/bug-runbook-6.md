@@ -7,5 +7,5 @@
 - **Fix.** Against a majority, a gateway or directory pins only the chain that it has seen published. A directory gives senders and relays no other chain, unless it is forced or the directory is the only one.
 - **Rejected.** Deriving the successor from the keys, so that both rotations agree: one leak of those keys would then reveal every later root key.
 - **Test.** `TestRepeatedRootRotationEndsTheForkOfALostOne` and `TestSenderReceivesNoUnpublishedRootChain` fail without the fix. `TestMajorityReplacesNoPublishedRootChain` covers the pin.
-- **Cost.** After a key rotation, a directory with an empty disk serves no manifest to senders and relays until it has seen a majority.
+- **Cost.** After a key rotation, a directory with an empty disk serves no manifest to senders and relays until it has seen a majority, or [a gateway reports the publication](bug-chain-2.md).
   One that was installed with the lost rotation has seen no publication, and must be installed again.

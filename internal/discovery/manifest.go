@@ -58,6 +58,8 @@ type ManifestFetcher struct {
 	Bootstrap []identity.DirectoryEntry
 	// OperatorKey, unless nil, also fetches the policy from directories that have their listed key.
 	OperatorKey ed25519.PrivateKey
+	// HasReplicator means that a Replicator polls the directories of Store. It then decides on their conflicting manifests.
+	HasReplicator bool
 	// Dial is optional.
 	Dial DialFunc
 }
@@ -120,7 +122,7 @@ func (f ManifestFetcher) fetchFrom(ctx context.Context, directory identity.Direc
 // isReplicated reports whether the node's Replicator polls directory, and so knows whether a conflicting manifest there is published.
 func (f ManifestFetcher) isReplicated(directory identity.DirectoryEntry) bool {
 	manifest := f.Store.Get()
-	return f.OperatorKey != nil && manifest != nil && slices.ContainsFunc(manifest.Directories, func(listed identity.DirectoryEntry) bool {
+	return f.HasReplicator && manifest != nil && slices.ContainsFunc(manifest.Directories, func(listed identity.DirectoryEntry) bool {
 		return listed.SigningKey.Equal(directory.SigningKey) && slices.Equal(listed.Addresses, directory.Addresses)
 	})
 }

@@ -29,7 +29,7 @@ func TestGatewayIgnoresAnUnpublishedRootRotationOfAnOutdatedMachine(t *testing.T
 	for _, node := range d.directories[1:] {
 		d.setReachable(node, false)
 	}
-	fetcher := discovery.ManifestFetcher{Store: d.gateway.store, OperatorKey: d.gateway.key.Signing, Bootstrap: d.root.GetManifest().Directories}
+	fetcher := discovery.ManifestFetcher{Store: d.gateway.store, OperatorKey: d.gateway.key.Signing, HasReplicator: true, Bootstrap: d.root.GetManifest().Directories}
 	if fetcher.Fetch(t.Context()) == nil {
 		t.Error("the gateway's fetcher accepted the rotation")
 	}
@@ -118,5 +118,44 @@ func TestGatewayTakesItsRemovalOnlyFromAPublishedManifest(t *testing.T) {
 	d.startNode(d.directories[1], nil)
 	if d.pollEntry(d.gateway, d.root.GetManifest().Directories[1]); isListed() {
 		t.Error("the gateway ignores its published removal")
+	}
+}
+
+func TestStartingGatewayThatALeakedKeyRemovedFetchesTheForcedRotation(t *testing.T) {
+	d := startDeployment(t, 3)
+	leaked := d.root.copyMachine()
+	requireSuccess(t, errors.Join(leaked.AddGateway(d.createNode("other").Node), leaked.RemoveGateway("gateway"), leaked.publishManifest(false)))
+	d.replicateManifests()
+	requireSuccess(t, errors.Join(d.root.rotateRoot(), d.root.publishManifest(true)))
+	d.startNode(d.gateway, nil)
+	requireSuccess(t, discovery.ManifestFetcher{Store: d.gateway.store, OperatorKey: d.gateway.key.Signing}.Fetch(t.Context()))
+	if d.gateway.store.Get().FindGatewayIndex(identity.GetPublicKey(d.gateway.key.Signing)) < 0 {
+		t.Error("the fetched manifest does not list the gateway")
+	}
+	d.expectConvergence()
+}
+
+func TestDirectoryWithoutAMajorityServesARotationThatTheGatewayHasSeenPublished(t *testing.T) {
+	for _, rotateKey := range keyRotations {
+		for _, isPublished := range []bool{true, false} {
+			d := startDeployment(t, 3)
+			d.replicateManifests()
+			d.setReachable(d.directories[0], false)
+			if requireSuccess(t, rotateKey(d.root)); isPublished {
+				requireSuccess(t, d.root.publishManifest(false))
+				d.pollDirectories(d.gateway)
+			} else {
+				requireSuccess(t, d.gateway.store.Update(d.root.readSigned()))
+			}
+			for index, node := range d.directories {
+				d.setReachable(node, index == 0)
+			}
+			for range 2 {
+				d.pollDirectories(d.gateway)
+			}
+			if _, err := d.fetchFromDirectory(0); (err == nil) != isPublished {
+				t.Errorf("isPublished is %t, but the download returned %v", isPublished, err)
+			}
+		}
 	}
 }

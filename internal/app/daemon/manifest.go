@@ -67,6 +67,7 @@ func (s ManifestSource) loadIdentity(ctx context.Context, role lifecycle.Role, n
 		return nil, errors.Join(fmt.Errorf("manifest %d lists no %s with the key in %s; run: lirra network add-%[2]s NAME --address IP:PORT --key %[4]s",
 			store.Get().Serial, role, stateDirectory, key.EncodePublic()), fetchError)
 	}
+	fetcher.HasReplicator = true
 	return &operatorIdentity{key, store, fetcher, discovery.NewReplicator(key.Signing, store, node.Logger), node.Logger}, nil
 }
 
