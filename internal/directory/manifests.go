@@ -21,9 +21,6 @@ const (
 	maxUpdateCount = 512
 )
 
-// errUnpublishedKeys keeps senders and relays from a rotation that may be lost, because they then refuse older keys and every other root chain.
-var errUnpublishedKeys = &discovery.StatusError{Code: http.StatusConflict, Message: "the directory's keys are not known to be published"}
-
 // manifestDownloads holds the compressed forms of one manifest, which are built at their first use.
 type manifestDownloads struct{ getPublic, getWithPolicy func() []byte }
 
@@ -71,8 +68,6 @@ func (s *Server) getNewerManifest(request *apiRequest) ([]byte, error) {
 		return nil, nil
 	case discovery.VerifyOperatorAuthorization(request.Header.Get("Authorization"), s.mayReadPolicy, s.publicKey):
 		return s.manifests.downloads.Load().getWithPolicy(), nil
-	case request.Header.Get("Authorization") == "" && len(s.config.Store.Get().Directories) > 1 && !s.config.Store.GetVersionReport().HasPublishedKeys():
-		return nil, errUnpublishedKeys
 	case revision > 0:
 		if err := request.connection.admitTransfer(s.manifests.updates); err != nil {
 			s.metrics.refusals.Add(1)

@@ -115,7 +115,7 @@ func (r *Replicator) followDirectory(ctx context.Context, entry identity.Directo
 func (r *Replicator) pollDirectory(ctx context.Context, entry identity.DirectoryEntry, poll *repeatedCall, last *exchange) error {
 	report, err := parseVersionReport(poll.send(ctx, http.MethodGet, VersionPath, nil))
 	if r.recordVersion(entry, report); err == nil {
-		err = cmp.Or(r.reconcile(ctx, poll.replica, report, last), r.reportPublication(ctx, poll.replica, report))
+		err = r.reconcile(ctx, poll.replica, report, last)
 	}
 	manifest := r.store.Get()
 	own := manifest.GetVersion()
@@ -239,18 +239,6 @@ func (r *Replicator) reconcile(ctx context.Context, replica *Replica, report ide
 	if errors.Is(err, identity.ErrConflict) || errors.Is(err, identity.ErrOutdatedManifest) || err == nil && isDownload && r.store.Get() == manifest {
 		*last = exchange{input, err, time.Now().Add(manifestPollInterval)}
 	}
-	return err
-}
-
-// reportPublication tells a directory that has sent report of its manifest's publication, if this gateway has seen that and the directory has not.
-// A directory withholds such a key rotation from senders and relays, and may reach no majority itself.
-func (r *Replicator) reportPublication(ctx context.Context, replica *Replica, report identity.VersionReport) error {
-	manifest, signed, published := r.store.Get(), r.store.GetSigned(), r.store.GetVersionReport().Published
-	if report.HasPublishedKeys() || published == nil || *published != report.Version || manifest.GetVersion() != report.Version ||
-		manifest.FindGatewayIndex(identity.GetPublicKey(r.key)) < 0 || r.store.Get() != manifest { // signed may be that of a later manifest.
-		return nil
-	}
-	_, err := replica.Call(ctx, http.MethodPut, ManifestPath+"?"+PublishedParameter, signed)
 	return err
 }
 

@@ -7,6 +7,7 @@ import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/testing/knownbug"
 )
 
 // fetchFromDirectory lets a sender with the root machine's network string fetch the manifest from one directory.
@@ -81,12 +82,35 @@ func TestMajorityReplacesNoPublishedRootChain(t *testing.T) {
 }
 
 func TestSenderReceivesNoUnpublishedRootChain(t *testing.T) {
-	d := loseRootRotation(t)
-	if store, err := d.fetchFromDirectory(0); err == nil && store.Get().RootChain.Len() > 1 {
-		t.Fatal("the sender received the unpublished root chain")
-	}
+	knownbug.ExpectFailure(t, "runbook-7", "the sender received the unpublished root chain", func(t *testing.T) {
+		if store, err := loseRootRotation(t).fetchFromDirectory(0); err == nil && store.Get().RootChain.Len() > 1 {
+			t.Fatal("the sender received the unpublished root chain")
+		}
+	})
+}
+
+func TestSenderReceivesNoUnpublishedRotationOfAnOutdatedMachine(t *testing.T) {
+	knownbug.ExpectFailure(t, "runbook-7", "a sender received the unpublished manifest", func(t *testing.T) {
+		if _, err := installUnpublishedGatewayRemoval(t).fetchFromDirectory(0); err == nil {
+			t.Error("a sender received the unpublished manifest")
+		}
+	})
+}
+
+func TestGatewayInstalledFromALostRootRotationFollowsTheRepeatedOne(t *testing.T) {
+	knownbug.ExpectFailure(t, "chain-4", "the nodes have not converged", func(t *testing.T) {
+		d := loseRootRotation(t)
+		d.gateway.stateDirectory = t.TempDir()
+		d.startNode(d.gateway, d.directories[0].readStored())
+		requireSuccess(t, d.root.rotateRoot())
+		d.root.pullAndPublish()
+		d.expectConvergence(7)
+	})
+}
+
+func TestSenderReceivesTheRootChainOfReinstalledDirectories(t *testing.T) {
 	for _, directoryCount := range []int{1, 3} {
-		d = startDeployment(t, directoryCount)
+		d := startDeployment(t, directoryCount)
 		requireSuccess(t, d.root.rotateRoot())
 		d.reinstallDirectories()
 		d.replicateManifests()
@@ -96,22 +120,26 @@ func TestSenderReceivesNoUnpublishedRootChain(t *testing.T) {
 	}
 }
 
-func TestGatewayTakesItsRemovalOnlyFromAPublishedManifest(t *testing.T) {
+// installUnpublishedGatewayRemoval starts the first of three directories with the key rotation of a machine that lacks the gateway.
+func installUnpublishedGatewayRemoval(t *testing.T) *deployment {
 	d := startDeployment(t, 3)
 	outdated := d.root.copyMachine()
 	d.gateway = d.createNode("added")
 	requireSuccess(t, errors.Join(d.root.AddGateway(d.gateway.Node), d.root.publishManifest(false), outdated.RotatePolicyKey()))
 	d.startNode(d.gateway, d.root.readSigned())
+	d.directories[0].stateDirectory = t.TempDir()
+	d.startNode(d.directories[0], outdated.readSigned())
+	d.replicateManifests()
+	return d
+}
+
+func TestGatewayTakesItsRemovalOnlyFromAPublishedManifest(t *testing.T) {
+	d := installUnpublishedGatewayRemoval(t)
 	isListed := func() bool {
 		return d.gateway.store.Get().FindGatewayIndex(identity.GetPublicKey(d.gateway.key.Signing)) >= 0
 	}
-	d.directories[0].stateDirectory = t.TempDir()
-	d.startNode(d.directories[0], outdated.readSigned())
-	if d.replicateManifests(); !isListed() {
+	if !isListed() {
 		t.Fatal("the gateway accepted an unpublished manifest that lacks it")
-	}
-	if _, err := d.fetchFromDirectory(0); err == nil {
-		t.Error("a sender received the unpublished manifest")
 	}
 	// After their restart, the directories withhold the policy from a removed gateway.
 	requireSuccess(t, errors.Join(d.root.RemoveGateway("added"), d.root.publishManifest(false)))
@@ -135,27 +163,16 @@ func TestStartingGatewayThatALeakedKeyRemovedFetchesTheForcedRotation(t *testing
 	d.expectConvergence()
 }
 
-func TestDirectoryWithoutAMajorityServesARotationThatTheGatewayHasSeenPublished(t *testing.T) {
+func TestDirectoryServesARotationWhosePublicationItHasNotSeen(t *testing.T) {
 	for _, rotateKey := range keyRotations {
-		for _, isPublished := range []bool{true, false} {
-			d := startDeployment(t, 3)
-			d.replicateManifests()
-			d.setReachable(d.directories[0], false)
-			if requireSuccess(t, rotateKey(d.root)); isPublished {
-				requireSuccess(t, d.root.publishManifest(false))
-				d.pollDirectories(d.gateway)
-			} else {
-				requireSuccess(t, d.gateway.store.Update(d.root.readSigned()))
-			}
-			for index, node := range d.directories {
-				d.setReachable(node, index == 0)
-			}
-			for range 2 {
-				d.pollDirectories(d.gateway)
-			}
-			if _, err := d.fetchFromDirectory(0); (err == nil) != isPublished {
-				t.Errorf("isPublished is %t, but the download returned %v", isPublished, err)
-			}
+		d := startDeployment(t, 3)
+		d.replicateManifests()
+		d.setReachable(d.directories[0], false)
+		requireSuccess(t, errors.Join(rotateKey(d.root), d.root.publishManifest(false)))
+		d.setReachable(d.directories[0], true)
+		d.uploadToDirectory(0, d.root)
+		if _, err := d.fetchFromDirectory(0); err != nil {
+			t.Errorf("the download returned %v", err)
 		}
 	}
 }

@@ -46,11 +46,6 @@ type VersionReport struct {
 // GetPublished returns Published, or without it the directory's version, which may be published.
 func (r VersionReport) GetPublished() Version { return *cmp.Or(r.Published, &r.Version) }
 
-// HasPublishedKeys reports whether the directory's root key and policy key are the first ones, or those of a version that was published or forced.
-func (r VersionReport) HasPublishedKeys() bool {
-	return max(r.GetPublished().Epoch, r.ForcedEpoch) >= r.Epoch
-}
-
 // getEpoch puts the root chain first, so that nothing signed with a leaked key outranks its replacement.
 func (m *Manifest) getEpoch() uint32 {
 	return uint32(max(m.RootChain.Len()-1, 0))<<16 | uint32(m.PolicyKeyIndex)
