@@ -11,11 +11,11 @@ In one run senders started 2,256 outages under the overload, instead of 832 with
 
 **Fix.** The timer does not resume if the confirmed packet was itself later than the estimate allows, or if the link is not slow. The next keepalive starts it, as in `eb34efd`.
 
-| Seeds 3, 6 and 8 to 11 | Before | After |
-|---|---|---|
-| Reset flows | 170 | 66 |
-| Their users | 93 | 46 |
-| Attaches per run | 28,200 | 23,900 |
+| Seeds 3, 6 and 8 to 11 | Before | After | `eb34efd` |
+|---|---|---|---|
+| Reset flows | 170 | 66 | 105 |
+| Their users | 93 | 46 | 69 |
+| Attaches per run | 28,200 | 23,900 | About 22,000 |
 
 Seeds 3 and 6 also guided the bisection. The other four went from 118 to 46 flows.
 The tests of idle flows on slow links (100 new seeds each), the field tests (1,000 each), and those with random faults or local outages (300 each) have the same failures before and after.
@@ -24,8 +24,10 @@ The tests of idle flows on slow links (100 new seeds each), the field tests (1,0
 
 **Wrong guesses and other attempts.** Neither the removal of the common limit for the gateway's link nor the more frequent keepalives of `5902e40` raised the attaches.
 Resuming only above a base round trip of 0.7 s removed all additional attaches, but would undo known-19's fix where a queue causes the round trip.
-Extending the timer by the late confirmation's age left 1,339 outages, and a pause of the gateway would inflate that age.
+Extending the timer by the late confirmation's age left 1,340 outages, and a pause of the gateway would inflate that age.
 
-**Open.** Such an overload still resets about 0.2% of the flows of that short run, as with `eb34efd`. That is [known-11](bug-known-11.md), which `TestSevereBottleneckResetsNoFlow` shows.
+**Open.** The run that showed the bug did not improve: at `ad20313`, stopped at second 455, it broke 0.12% of the flows.
+Short runs of one build differ up to thirteenfold, so one run neither shows nor excludes a second cause. The full scenario was not run on other seeds.
+Every build resets flows under this overload. That is [known-11](bug-known-11.md), which `TestSevereBottleneckResetsNoFlow` shows.
 
 **Test.** `TestOutageTimerResumesOnlyAfterATimelyConfirmation`.
