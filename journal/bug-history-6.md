@@ -21,5 +21,5 @@ After an address change, the first probe waited for the relay's confirmation of 
 
 At 3 s, even three round trips without any time for the detection exceed the 8.5 s. Going further would send data to relays that have confirmed nothing. `TestKnownBugs` has the first and the last case.
 
-**A lookup at the start of the outage.** At a base round trip of 0.6 to 1.2 s, a session with flows no longer waits for cached candidates. The death of all known relays then takes 0.6 s and 8.25 round trips, which fit into 8.5 s up to 0.95 s.
-At 0.7 and 0.9 s, 22 and 40 of 40 seeds failed before, and 0 and 1 of 30 after (`TestFlowOnSlowLinkSurvivesDeathOfAllKnownRelays`). It costs such users a lookup per outage, also when their gateway has died.
+**Failed attempt.** A lookup at the start of each outage, at base round trips of 0.6 to 1.2 s, covered the death of all known relays up to 0.95 s.
+At 0.7 and 0.9 s, 22 and 40 of 40 seeds failed before, and 0 and 1 of 30 after. It caused [stall-1](bug-stall-1.md) and was reverted.

@@ -43,6 +43,15 @@ func TestFlowSurvivesAddressChangeAtARoundTripOfTwoSeconds(t *testing.T) {
 	runIdleFlowTest(t, 12, 2*time.Second, checkAddressChange)
 }
 
-func TestFlowOnSlowLinkSurvivesDeathOfAllKnownRelays(t *testing.T) {
-	runAtRoundTrips(t, checkDeathOfAllKnownRelays, 700*time.Millisecond, 850*time.Millisecond)
+// The loss of a keepalive starts an outage, which the next probes end.
+func TestIdleSenderOnASlowAndLossyLinkMakesNoLookup(t *testing.T) {
+	runIdleFlowTest(t, 24, 800*time.Millisecond, func(n *network, idle *flow) {
+		initialCount := idle.user.getStatus().Counters.Window.Lookups
+		for range 4 {
+			idle.user.dropOutbound(1500 * time.Millisecond)
+			n.world.RunFor(maxStall)
+		}
+		count := idle.user.getStatus().Counters.Window.Lookups - initialCount
+		n.require(count == 0, "lookups = %d, expected 0", count)
+	})
 }
