@@ -40,10 +40,10 @@ func getRole(address netip.AddrPort) role {
 }
 
 type networkConfig struct {
-	isDualStack              bool
-	seed                     uint64
-	gatewayCount, shardCount int
-	limits                   gateway.Limits
+	isDualStack                              bool
+	seed                                     uint64
+	gatewayCount, shardCount, directoryCount int
+	limits                                   gateway.Limits
 	// regionCount defaults to one region per gateway.
 	regionCount int
 }
@@ -77,7 +77,7 @@ func newNetwork(t testing.TB, config networkConfig) *network {
 	n.random, n.applications, n.world.Filter = rand.New(n.entropy), n.world.NewProcess(0), n.filterDatagram
 	var err error
 	n.deployment, err = deployment.Start(deployment.Config{
-		Gateways: n.placeNodes(roleGateway, cmp.Or(config.gatewayCount, 1), config.regionCount), Directories: n.placeNodes(roleDirectory, 1, 1),
+		Gateways: n.placeNodes(roleGateway, cmp.Or(config.gatewayCount, 1), config.regionCount), Directories: n.placeNodes(roleDirectory, cmp.Or(config.directoryCount, 1), 1),
 		ShardCount: config.shardCount, Limits: config.limits, DisablePooledState: config.seed%2 == 1,
 		IsDualStack: config.isDualStack, Dial: n.dialOrigin, Seed: deployment.DrawSeed(n.entropy),
 	})
