@@ -57,3 +57,6 @@ Only the first row differs by more than chance. The `TestRandomFaults` tests (1,
 With the first fix, excusing an overtaken path on which packets still arrive raised 5 resets to 9.
 
 **Open.** A link of 64 kbit/s beside TCP can lose two full-size probes in a row, which ends a lease. Unanswered opens and the watermark's timer cause other resets.
+
+With 35% loss in each direction at 2.5 s, `TestHeavyLossAtALongRoundTripBreaksNoFlow` fails 26 of 1,000 seeds from 91000000, and failed 29 at `d06a76b`.
+Only 42% of the round trips then succeed, and three fit into the stall limit. Two of these seeds are expected failures.

@@ -10,5 +10,8 @@ In two runs of each script no flow was reset, and the last refused open began wi
 
 **Cost.** A sender on TCP whose link fails again during such a reconnect keeps its backoff of up to 4 s per round.
 
+**Open.** If all relays change their keys at once, a sender on TCP can still lose its session and refuse opens for those 29 s. In virtual time, 5 of 40 seeds reset an idle flow, and none over UDP.
+`TestIdleFlowWithoutUDPSurvivesRestartOfAllRelaysWithNewKeys` is expected to fail.
+
 **Tests.** `TestFlowSurvivesRestartOfPublicRelaysWithNewKeys` failed 40 of 40 seeds before, and none after. `TestSignalsOverTCPDoNotRestartAnAnsweredReconnect` has the second cause.
 No simulation showed that one, but with only the first fix the script left 1 of 30 users without service. Our first tests passed without any fix, because the new relays drew new ports.

@@ -22,3 +22,12 @@ func TestIdleFlowBesideTrafficSurvivesAGatewayPauseOfEightSeconds(t *testing.T) 
 func TestIdleFlowOnSlowLinkSurvivesGatewayPauseBesideAPush(t *testing.T) {
 	runAtRoundTrips(t, checkPushDuringGatewayPause, 2500*time.Millisecond, 2900*time.Millisecond)
 }
+
+func checkPushDuringGatewayPause(n *network, idle *flow) {
+	pushed := idle.user.openIdleFlow()
+	n.world.RunFor(drawBetween(n, 3*time.Second, 5*time.Second))
+	idle.gateway.Process.Pause(5 * time.Second)
+	pushed.origin.appendBytes(100)
+	n.world.RunFor(2 * maxStall)
+	idle.expectEcho()
+}

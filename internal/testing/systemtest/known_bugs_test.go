@@ -46,6 +46,7 @@ var knownBugSeeds = map[string][]seededBug{
 		{"known-14", resetPattern, []uint64{13001966, 400080, 400214, 40000394, 400101, 400225, 400242, 400276, 400294, 400462, 60000984, 60001757}},
 		{"known-15", "waiting for the end of all flows", []uint64{400197, 400613}},
 	},
+	"TestHeavyLossAtALongRoundTripBreaksNoFlow":     {{"known-14", resetPattern, []uint64{91000016, 91000044}}},
 	"TestLongRoundTripBreaksNoFlowAndEvictsNoRelay": {{"known-29", "honest relays were evicted", []uint64{40000059}}},
 	"TestTransferSurvivesALongerRoute":              {{"known-34", "violation: (goodput is|the relays and the queue added)", []uint64{60000141, 60000350}}},
 }
@@ -68,7 +69,6 @@ func TestKnownBugs(t *testing.T) {
 		"late-push":      {seededBug{"known-8", "violation: stall", seeds}, buildIdleFlowTest(12, shortRTT, checkPushAfterDeathOfAllPeers)},
 		"two-relay-push": {seededBug{"link-2", "violation: stall", seeds}, buildIdleFlowTest(2, shortRTT, checkPushAfterDeathOfAllPeers)},
 		"paused-gateway": {seededBug{"known-19", resetPattern, seeds}, buildIdleFlowTest(12, shortRTT, checkLongGatewayPause)},
-		"paused-push":    {seededBug{"ledger-6", resetPattern, seeds}, buildIdleFlowTest(12, 2500*time.Millisecond, checkPushDuringGatewayPause)},
 		"slow-failover":  {seededBug{"known-20", "no session 10s after", seeds}, checkFailoverAtLongRoundTrip},
 		"slow-recovery":  {seededBug{"known-21", "timeout of 3s", seeds}, buildIdleFlowTest(12, 1500*time.Millisecond, checkOpenAfterLinkOutage)},
 		"relay-delay":    {seededBug{"known-29", "violation: .*evict", seeds}, checkDelayEvictsNoRelay},
@@ -88,15 +88,6 @@ func checkPushAfterDeathOfAllPeers(n *network, idle *flow) {
 
 func checkLongGatewayPause(n *network, idle *flow) {
 	idle.gateway.Process.Pause(9 * time.Second)
-	n.world.RunFor(2 * maxStall)
-	idle.expectEcho()
-}
-
-func checkPushDuringGatewayPause(n *network, idle *flow) {
-	pushed := idle.user.openIdleFlow()
-	n.world.RunFor(drawBetween(n, 3*time.Second, 5*time.Second))
-	idle.gateway.Process.Pause(5 * time.Second)
-	pushed.origin.appendBytes(100)
 	n.world.RunFor(2 * maxStall)
 	idle.expectEcho()
 }

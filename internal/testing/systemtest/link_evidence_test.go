@@ -113,7 +113,11 @@ func TestSenderWithoutUDPTellsDeadRelaysFromItsOwnOutage(t *testing.T) {
 }
 
 func runTestWithoutUDP(t *testing.T, check func(*network, *flow)) {
-	runSeeds(t, 10, func(t *testing.T, seed uint64) {
+	runSeeds(t, 10, buildTestWithoutUDP(check))
+}
+
+func buildTestWithoutUDP(check func(*network, *flow)) func(*testing.T, uint64) {
+	return func(t *testing.T, seed uint64) {
 		n := newNetwork(t, networkConfig{seed: seed})
 		n.addMixedRelays(drawOne(n, 4, 12, 60))
 		user := n.addUser(link.Config{Delay: drawBetween(n, 10*time.Millisecond, 300*time.Millisecond)})
@@ -128,7 +132,7 @@ func runTestWithoutUDP(t *testing.T, check func(*network, *flow)) {
 		idle := user.openIdleFlow()
 		n.world.RunFor(drawBetween(n, 5*time.Second, time.Minute))
 		check(n, idle)
-	})
+	}
 }
 
 func TestSenderWithoutUDPReportsAPushAfterItsRelaysDiedInAnOutage(t *testing.T) {

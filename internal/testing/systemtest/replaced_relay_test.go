@@ -45,3 +45,13 @@ func TestFlowSurvivesRestartOfPublicRelaysWithNewKeys(t *testing.T) {
 		idle.expectEcho()
 	})
 }
+
+func TestIdleFlowWithoutUDPSurvivesRestartOfAllRelaysWithNewKeys(t *testing.T) {
+	t.Parallel()
+	seededBug{"trace-6", resetPattern, []uint64{4, 12, 24, 25}}.runTest(t, buildTestWithoutUDP(func(n *network, idle *flow) {
+		for _, r := range slices.Clone(n.relays) {
+			r.restartWithNewKey()
+		}
+		idle.expectEcho()
+	}))
+}
