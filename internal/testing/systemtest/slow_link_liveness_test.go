@@ -55,3 +55,17 @@ func TestIdleSenderOnASlowAndLossyLinkMakesNoLookup(t *testing.T) {
 		n.require(count == 0, "lookups = %d, expected 0", count)
 	})
 }
+
+// The watermark's timer skips a flow whose EOF has been written, so only the session's end resets it.
+func TestHalfClosedFlowOnSlowLinkEndsSoonAfterItsGatewayDies(t *testing.T) {
+	t.Parallel()
+	seededBug{"stall-2", "waiting for the flow's end", []uint64{3, 4, 5, 6, 7}}.runTest(t,
+		buildIdleFlowTest(12, 2930*time.Millisecond, func(n *network, idle *flow) {
+			halfClosed := idle.user.openFlow(flowPlan{client: script{staysOpen: true}, origin: script{writeBytes: 10}})
+			halfClosed.waitUntil(2*maxStall, "the origin's EOF", func() bool { return halfClosed.client.hasEOF })
+			n.world.RunFor(drawBetween(n, 5*time.Second, maxStall))
+			idle.user.allowFailures(0)
+			idle.gateway.Process.Kill()
+			halfClosed.waitUntil(maxStall, "the flow's end", func() bool { return halfClosed.handle.HasEnded() })
+		}))
+}
