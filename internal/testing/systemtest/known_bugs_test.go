@@ -39,9 +39,6 @@ const resetPattern = "violation: .*Reason:(stalled|gateway unreachable)"
 var knownBugSeeds = map[string][]seededBug{
 	"TestRateDropBehindDeepQueuesBreaksNoFlow": {{"known-13", resetPattern, []uint64{50000799, 50001117, 60001640}}},
 	"TestDegradedGatewayWithLocalOutages":      {{"known-23", "violation: late eviction", []uint64{60000538}}},
-	"TestDegradedGatewayWithBlackholes":        {{"known-23", "violation: late eviction", []uint64{70002544, 80016742}}},
-	"TestDegradedGatewayWithLowSizeThresholds": {{"known-23", "violation: late eviction", []uint64{80003530, 80010913}}},
-	"TestRandomFaults":                         {{"known-23", "violation: late eviction", []uint64{80004122, 80004278, 80008236}}},
 	"TestFieldConditionsWithFailingRelays": {
 		{"known-14", resetPattern, []uint64{13001966, 400080, 400214, 40000394, 400101, 400225, 400242, 400276, 400294, 400462, 60000984, 60001757}},
 		{"known-15", "waiting for the end of all flows", []uint64{400197, 400613}},

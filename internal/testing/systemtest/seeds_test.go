@@ -13,9 +13,9 @@ var regressionSeeds = map[string][]uint64{
 	"TestBackloggedSymmetricUserTraversesBelowTheRateThreshold": {5, 19},
 
 	"TestDegradedGatewayKeepsThePromises":           {1142, 1369},
-	"TestDegradedGatewayWithBlackholes":             {2910, 2989, 109210, 311942, 5018227, 9015720, 9016689, 12008503, 12015884, 12019416},
+	"TestDegradedGatewayWithBlackholes":             {2910, 2989, 109210, 311942, 5018227, 9015720, 9016689, 12008503, 12015884, 12019416, 70002544, 80016742},
 	"TestDegradedGatewayWithLocalOutages":           {1081, 2952, 5303, 102658, 5009453, 12000846, 12012045},
-	"TestDegradedGatewayWithLowSizeThresholds":      {179, 180, 1542, 2087, 10057, 105352, 311480, 5011892, 5012083, 5015606, 5015616, 12006126, 12017875},
+	"TestDegradedGatewayWithLowSizeThresholds":      {179, 180, 1542, 2087, 10057, 105352, 311480, 5011892, 5012083, 5015606, 5015616, 12006126, 12017875, 80003530, 80010913},
 	"TestDownloadsDoNotFillSharedQueue":             {7, 8, 10, 12, 14},
 	"TestDownloadsSurviveSaturatedGatewayLink":      {13, 51, 115},
 	"TestFieldConditionsBreakNoFlow":                {13000278, 13000913, 13001045, 40002016},
