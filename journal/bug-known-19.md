@@ -16,8 +16,8 @@ The second fix alone made the gateway's pause worse, at 60 of 100. With a pause 
 
 **Cost.** A session with flows sends up to 2.2 keepalives per second at a round trip near 3 s. If the directories and then the last two relays fail within 40 s, a push is reported late, as with more relays.
 
-**A pause beside traffic.** An outage of 6.5 s ended the whole session, about 7.2 s after the pause began. It now ends only the flows that are not idle, and the others keep the watermark's 9.4 s.
-`TestIdleFlowBesideTrafficSurvivesAGatewayPauseOfEightSeconds` failed 30 of 30 seeds before, and none after. With real processes and a pause of 8 s, 8 of 8 idle flows were reset before and none after.
+**A pause beside traffic.** An outage of 6.5 s ended the whole session, about 7.2 s after the pause began. `bf4b6f8` let idle flows keep the watermark's 9.4 s, and 0 of 30 seeds failed instead of 30.
+It caused [longer stalls](bug-audit-2.md) and was reverted, so `TestKnownBugs/paused-busy` is marked. With real processes and a pause of 8 s, 8 of 8 idle flows were reset before and none after.
 With a second gateway the relays leave after 8 s. With 11 s instead, a pause of 8.5 s reset no flow in 30 seeds, but relays are promised to move after 8 s, so that was not kept.
 
 **Open.**

@@ -1,22 +1,21 @@
 package systemtest
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 )
 
 // The last watermark directly precedes the pause, so the stall bound requires no reset.
-func TestIdleFlowBesideTrafficSurvivesAGatewayPauseOfEightSeconds(t *testing.T) {
-	runIdleFlowTest(t, 12, 200*time.Millisecond, func(n *network, idle *flow) {
-		active := idle.user.openIdleFlow()
-		active.client.expectDelivery(100, maxStall)
-		n.world.RunFor(100 * time.Millisecond)
-		active.client.appendBytes(100)
-		idle.user.allowFailures(0)
-		idle.gateway.Process.Pause(8500 * time.Millisecond)
-		n.world.RunFor(2 * maxStall)
-		idle.expectEcho()
-	})
+func checkGatewayPauseBesideTraffic(n *network, idle *flow) {
+	active := idle.user.openIdleFlow()
+	active.client.expectDelivery(100, maxStall)
+	n.world.RunFor(100 * time.Millisecond)
+	active.client.appendBytes(100)
+	idle.user.allowFailures(0)
+	idle.gateway.Process.Pause(8500 * time.Millisecond)
+	n.world.RunFor(2 * maxStall)
+	idle.expectEcho()
 }
 
 func TestIdleFlowOnSlowLinkSurvivesGatewayPauseBesideAPush(t *testing.T) {
@@ -30,4 +29,13 @@ func checkPushDuringGatewayPause(n *network, idle *flow) {
 	pushed.origin.appendBytes(100)
 	n.world.RunFor(2 * maxStall)
 	idle.expectEcho()
+}
+
+// The origins' bytes do not reach such a gateway, so its watermarks do not cover them.
+func checkGatewayThatOnlySends(n *network, idle *flow) {
+	active := idle.user.openIdleFlow()
+	idle.user.allowFailures(0)
+	n.addFilter(func(_, destination netip.AddrPort, _ []byte) bool { return getRole(destination) != roleGateway })
+	active.origin.appendBytes(100)
+	idle.client.expectReset(maxStall)
 }
