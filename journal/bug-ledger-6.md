@@ -14,3 +14,5 @@ A sender that reads it has read them, so it needs no confirmation first. That co
 
 **Test.** `TestIdleFlowOnSlowLinkSurvivesGatewayPauseBesideAPush` failed 40 of 40 seeds at 2.5 s before, and none at 2, 2.5 or 2.9 s after.
 With real processes at 2.5 s, 11 of 11 idle flows were reset before and none after, three of them at senders of `eb34efd`.
+
+**Cost.** A gateway that receives nothing probably [exceeds the stall bound](bug-audit-2.md) more often.
