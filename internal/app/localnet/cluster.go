@@ -130,7 +130,7 @@ func (c *Cluster) provisionNetwork() error {
 // addNodes appends count stopped nodes to c.Nodes and returns them.
 func (c *Cluster) addNodes(role Role, count int, flags ...string) ([]*Node, error) {
 	for index := range count {
-		node, err := c.Network.NewNode(role, index, slices.Concat(flags, c.config.Flags[role])...)
+		node, err := c.Network.NewNode(role, index, OverrideArguments(flags, c.config.Flags[role]...)...)
 		if err != nil {
 			return nil, err
 		}
@@ -165,7 +165,7 @@ func (c *Cluster) startOperatorNodes(ctx context.Context) error {
 	if err := visitNodes(ctx, directories, (*Node).Start); err != nil {
 		return err
 	}
-	gateways, err := c.addNodes(RoleGateway, c.config.GatewayCount, "--loops=1", "--separate-addresses", "--egress-allow=127.0.0.0/8,::1/128")
+	gateways, err := c.addNodes(RoleGateway, c.config.GatewayCount, "--loops", "1", "--separate-addresses", "--egress-allow=127.0.0.0/8,::1/128")
 	if err != nil {
 		return err
 	}

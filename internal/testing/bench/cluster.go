@@ -38,7 +38,7 @@ type cluster struct {
 // runCluster calls run while a new cluster is running.
 func (t *trial) runCluster(ctx context.Context, size clusterSize, run experiment) (err error) {
 	c := &cluster{trial: t, relaysByID: map[string]*localnet.Node{}}
-	gatewayFlags := localnet.OverrideArguments([]string{fmt.Sprint("--loops=", cmp.Or(size.loopCount, t.LoopCount))}, t.GatewayArguments...)
+	gatewayFlags := localnet.OverrideArguments([]string{"--loops", fmt.Sprint(cmp.Or(size.loopCount, t.LoopCount))}, t.GatewayArguments...)
 	c.Cluster, err = localnet.StartCluster(ctx, localnet.ClusterConfig{
 		Executable: t.Executable, StateDirectory: t.directory, RelayCount: size.relayCount, RelayRate: size.relayRate,
 		Flags: map[localnet.Role][]string{localnet.RoleGateway: gatewayFlags},
