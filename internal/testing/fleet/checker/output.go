@@ -8,7 +8,7 @@ import (
 
 const (
 	// OutputVersion is the format version of a stored Output.
-	OutputVersion = 2
+	OutputVersion = 3
 	// maxMessageCount bounds the invalid reasons of an Output, and its incidents of each kind.
 	maxMessageCount = 40
 )

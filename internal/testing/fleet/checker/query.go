@@ -61,6 +61,9 @@ const (
 	SourceFlows
 	// ProxyStallSeconds is StallSeconds without the hop between an origin proxy and the origin.
 	ProxyStallSeconds
+	// BoundSeconds is the lower bound on a request's completion time, and BoundRatio that time divided by it.
+	BoundSeconds
+	BoundRatio
 	quantityCount
 )
 
@@ -121,9 +124,9 @@ func NewTimelineQuery(s *scenario.Scenario, quantity Quantity) Query {
 	return query
 }
 
-// ListQueries returns the queries of the criteria, the summary and the report, with duplicates.
+// ListQueries returns the queries of the time table, the criteria, the summary and the report, with duplicates.
 func ListQueries(s *scenario.Scenario) []Query {
-	var queries []Query
+	queries := listRunPhaseQueries(s)
 	for _, criterion := range s.Criteria {
 		measurement := PlanMeasurement(s, criterion)
 		queries = append(queries, measurement.Numerator)

@@ -45,7 +45,14 @@ func (n *Number) UnmarshalJSON(data []byte) error {
 }
 
 // String formats the value with at least four significant digits and no exponent.
-func (n Number) String() string {
+func (n Number) String() string { return n.formatDigits(4) }
+
+func (n Number) formatShort() string { return n.formatDigits(3) }
+
+// formatMilliseconds converts seconds to whole milliseconds.
+func (n Number) formatMilliseconds() string { return Number(math.Round(float64(n) * 1000)).String() }
+
+func (n Number) formatDigits(digitCount int) string {
 	value := float64(n)
 	if math.IsInf(value, 0) || math.IsNaN(value) {
 		return "infinite"
@@ -53,7 +60,7 @@ func (n Number) String() string {
 	if value >= 1000 {
 		return strconv.FormatFloat(value, 'f', 0, 64)
 	}
-	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', 4, 64), 64)
+	rounded, _ := strconv.ParseFloat(strconv.FormatFloat(value, 'g', digitCount, 64), 64)
 	return strconv.FormatFloat(rounded, 'f', -1, 64)
 }
 
@@ -74,14 +81,16 @@ type Result struct {
 	InvalidReasons []string    `json:"invalid_reasons,omitempty"`
 	Criteria       []Criterion `json:"criteria"`
 	Summary        Summary     `json:"summary"`
-	Incidents      []string    `json:"incidents,omitempty"`
+	// Phases is the time table. Its first element is the measurement window.
+	Phases    []PhaseSummary `json:"phases"`
+	Incidents []string       `json:"incidents,omitempty"`
 }
 
 // Evaluate computes the criteria and the summary from the merged output of all recorders.
 func Evaluate(s *scenario.Scenario, output *checker.Output, info RunInfo) *Result {
 	r := &Result{
 		Scenario: s.Name, Seed: s.Seed, RunInfo: info, Criteria: []Criterion{},
-		Summary: buildSummary(s, output), Incidents: output.Incidents,
+		Summary: buildSummary(s, output), Phases: summarizePhases(s, output), Incidents: output.Incidents,
 	}
 	r.InvalidReasons = listInvalidReasons(&r.Summary, output)
 	r.Valid = len(r.InvalidReasons) == 0

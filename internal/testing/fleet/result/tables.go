@@ -48,7 +48,7 @@ func (r *Result) BuildCriteriaTable() Table {
 		if criterion.Cells != "" {
 			scope += ", " + criterion.Cells + " cells"
 		}
-		table.addRow(criterion.Metric, scope, criterion.Statistic, fmt.Sprintf("%v-%v", criterion.WindowS[0], criterion.WindowS[1]),
+		table.addRow(criterion.Metric, scope, criterion.Statistic, FormatWindow(criterion.WindowS),
 			criterion.FormatValue(), criterion.Operator+" "+Number(criterion.Limit).String(), criterion.Basis, criterion.GetVerdict())
 	}
 	return table
@@ -57,14 +57,14 @@ func (r *Result) BuildCriteriaTable() Table {
 // BuildDetailTables returns the summary's tables that have rows.
 func (r *Result) BuildDetailTables() []Table {
 	summary := &r.Summary
-	traffic := Table{Title: "Traffic classes", Columns: []string{
+	traffic := Table{Title: r.AddWindow("Traffic classes"), Columns: []string{
 		"traffic class", "requests", "p50 (s)", "p99 (s)", "failed", "late", "offered (Mbit/s)", "goodput (Mbit/s)", "per request (Mbit/s)",
 	}}
 	for _, class := range summary.TrafficClasses {
 		traffic.addRow(class.Name, class.RequestCount, class.P50S, class.P99S, class.FailedFraction, class.LateFraction,
 			class.OfferedMbitS, class.GoodputMbitS, class.RequestGoodputMbitS)
 	}
-	relays := Table{Title: "Relay classes", Columns: []string{"relay class", "capacity (Mbit/s)", "utilization", "collapsed"}}
+	relays := Table{Title: r.AddWindow("Relay classes"), Columns: []string{"relay class", "capacity (Mbit/s)", "utilization", "collapsed"}}
 	for _, class := range summary.RelayClasses {
 		relays.addRow(class.Name, class.CapacityMbitS, class.Utilization, class.CollapsedTimeFraction)
 	}
@@ -72,13 +72,22 @@ func (r *Result) BuildDetailTables() []Table {
 	for _, reason := range slices.Sorted(maps.Keys(summary.FailureReasons)) {
 		failures.addRow(reason, summary.FailureReasons[reason])
 	}
-	return slices.DeleteFunc([]Table{r.buildNetworkTable(), traffic, relays, r.buildProbeTable(), failures}, func(table Table) bool { return len(table.Rows) == 0 })
+	return removeEmptyTables(r.buildNetworkTable(), traffic, relays, r.buildProbeTable(), failures)
+}
+
+func removeEmptyTables(tables ...Table) []Table {
+	return slices.DeleteFunc(tables, func(table Table) bool { return len(table.Rows) == 0 })
+}
+
+// AddWindow appends the measurement window to the title of a table, chart or figure.
+func (r *Result) AddWindow(title string) string {
+	return title + ", seconds " + FormatWindow(r.Phases[0].Window)
 }
 
 func (r *Result) buildProbeTable() Table {
 	slowest, all := r.Summary.SlowestProbes, r.Summary.AllProbes
 	table := Table{
-		Title:   "The slowest 1% of probes",
+		Title:   r.AddWindow("The slowest 1% of probes"),
 		Columns: []string{"probes", fmt.Sprint("slowest ", slowest.Count), "their ideal", fmt.Sprint("all ", all.Count), "their ideal"},
 	}
 	if all.Count == 0 {
@@ -130,7 +139,8 @@ func (r *Result) ListHeadlines() []string {
 // WriteTable writes the tables, the main figures and the verdict for a terminal.
 func (r *Result) WriteTable(writer io.Writer) error {
 	var lines []string
-	for _, table := range append(r.BuildDetailTables(), r.BuildCriteriaTable()) {
+	for _, table := range slices.Concat(r.BuildDetailTables(), r.BuildTimeTables(), []Table{r.BuildCriteriaTable()}) {
+		lines = append(lines, table.Title)
 		for _, row := range slices.Insert(table.Rows, 0, table.Columns) {
 			lines = append(lines, strings.Join(row, "\t"))
 		}

@@ -21,3 +21,12 @@ func (s *slowStart) skipResponse(byteCount int64, rtt time.Duration) (duration t
 	}
 	return duration
 }
+
+// pipelineResponse takes all rounds of a response, and returns the time from the first until a link of bytesPerS has serialized the last byte.
+func (s *slowStart) pipelineResponse(byteCount int64, rtt time.Duration, bytesPerS float64) (duration time.Duration) {
+	for roundTime := time.Duration(0); byteCount > 0; roundTime += rtt {
+		duration = max(duration, roundTime+getTransferTime(byteCount, bytesPerS))
+		byteCount -= s.takeRound(byteCount)
+	}
+	return duration
+}

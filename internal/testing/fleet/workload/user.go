@@ -15,8 +15,8 @@ type User struct {
 	generator    *Generator
 	monitor      *checker.UserMonitor
 	getLinkState func(now machine.Time) LinkState
-	// idealPathRTT is the part of an ideal round trip between the user's link and the destination.
-	idealPathRTT time.Duration
+	// regionRTT is the round trip to the nearest region with a gateway.
+	regionRTT time.Duration
 	// dialer is nil while the user is stopped.
 	dialer Dialer
 	// random serves the draws whose number depends on the system, so that they do not change the schedule.
@@ -33,7 +33,7 @@ func (g *Generator) AddUser(index int, dialer Dialer, getLinkState func(now mach
 		random: g.config.Scenario.NewRandom("application", index), flows: map[int]*flow{},
 	}
 	s, regionIndex := g.config.Scenario, user.monitor.Link.RegionIndex
-	user.idealPathRTT = g.idealPathRTT + s.GetRegionRTT(regionIndex, s.FindNearestGatewayRegion(regionIndex))
+	user.regionRTT = s.GetRegionRTT(regionIndex, s.FindNearestGatewayRegion(regionIndex))
 	g.users = append(g.users, user)
 	for classIndex := range g.config.Scenario.TrafficClasses {
 		user.scheduleArrivals(classIndex)
