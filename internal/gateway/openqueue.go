@@ -6,7 +6,7 @@ import (
 
 	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -20,7 +20,7 @@ const (
 
 type waitingOpen struct {
 	session   *session
-	flow      *transport.Flow
+	flow      *flows.Flow
 	target    wire.Target
 	arrivedAt machine.Time
 }

@@ -9,8 +9,8 @@ import (
 
 	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -29,7 +29,7 @@ type user struct {
 	flowCount, busySessionCount atomic.Int64
 	activity                    userActivity
 	backlog                     backlogVote
-	memory                      transport.MemoryAccount
+	memory                      flows.MemoryAccount
 	// pacer enforces Limits.UserRate, and datagramPacer the half of it that outgoing datagrams may take from streams.
 	pacer, datagramPacer congestion.Pacer
 	waitingLimiterCount  atomic.Int64

@@ -78,7 +78,7 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: c,
 	})
 	if c.sender.config.FastOpen {
-		c.session.EnableFastOpen(now)
+		c.session.GetFlows().EnableFastOpen(now)
 	}
 	c.session.SetInitialRTT(rtt)
 	c.window.SetSession(now, c.session)

@@ -21,7 +21,7 @@ func TestBurstWithMoreGapsThanRangesLosesOnlyDroppedPackets(t *testing.T) {
 		pair.gateway.sendPing(pair)
 		pair.deliver(&pair.gateway, &pair.sender, nil)
 	}
-	pair.runSteps(int(maxAckDelay.Milliseconds()), nil)
+	pair.runSteps(int(wire.MaxAckDelay.Milliseconds()), nil)
 	if lostCount := pair.gateway.session.Counters.LostPackets; lostCount != dropCount {
 		t.Errorf("the gateway declared %d packets lost, expected %d", lostCount, dropCount)
 	}
@@ -34,7 +34,7 @@ func TestLastAckAloneConfirmsALosslessBurst(t *testing.T) {
 	}
 	pair.deliver(&pair.gateway, &pair.sender, nil)
 	pair.sender.sent, pair.sender.sentSizes = nil, nil
-	pair.runSteps(int(maxAckDelay.Milliseconds()), nil)
+	pair.runSteps(int(wire.MaxAckDelay.Milliseconds()), nil)
 	gateway := pair.gateway.session
 	if path := gateway.paths[0]; gateway.Counters.LostPackets != 0 || path.inFlightBytes != 0 || path.skippedNumber == 0 {
 		t.Errorf("%d packets are lost, %d bytes are in flight and skippedNumber = %d, expected 0, 0 and a number", gateway.Counters.LostPackets, path.inFlightBytes, path.skippedNumber)

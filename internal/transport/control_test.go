@@ -3,6 +3,8 @@ package transport
 import (
 	"testing"
 
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -26,13 +28,19 @@ func TestIntroductionsAndDeclinesAreResentOnce(t *testing.T) {
 	}
 }
 
+type refusingAcceptor struct{ Acceptor }
+
+func (refusingAcceptor) HandleOpen(now machine.Time, flow *flows.Flow, _ wire.Target) {
+	flow.Fail(now, wire.ReasonOverloaded)
+}
+
 func TestRefusalIsCopiedOnlyWithSpareCapacity(t *testing.T) {
 	for _, isCapacityScarce := range []bool{false, true} {
 		pair := newIdlePair(t)
 		gateway := pair.gateway.session
-		gateway.Resources.IsCapacityScarce, gateway.flows[0].confirmedVersion = isCapacityScarce, 0
-		gateway.flows[0].Fail(pair.now, wire.ReasonOverloaded)
-		gateway.serviceFlows(pair.now)
+		gateway.Resources.IsCapacityScarce, gateway.Acceptor = isCapacityScarce, refusingAcceptor{}
+		gateway.flows.HandleOpen(pair.now, wire.Open{Flow: 1})
+		gateway.flows.ProcessEvents(pair.now)
 		if _, list := gateway.appendControls(pair.now, nil, wire.MaxPayloadSize); list.isUrgent == isCapacityScarce {
 			t.Errorf("isUrgent = %t with IsCapacityScarce = %t", list.isUrgent, isCapacityScarce)
 		}

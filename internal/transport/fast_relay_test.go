@@ -48,7 +48,7 @@ func TestCrowdedHintDivertsAcknowledgmentsAndUploads(t *testing.T) {
 	for _, crowded := range sender.paths {
 		gateway.FindPath(crowded.ID).setSharedRelay(newCrowdedFastRelay(pair.now))
 		sender.sendTracked(pair.now, crowded, append(sender.beginPacket(crowded), byte(wire.FramePing)))
-		pair.runSteps(int(2*maxAckDelay.Milliseconds()), nil)
+		pair.runSteps(int(2*wire.MaxAckDelay.Milliseconds()), nil)
 		if crowded.isAdmitted(pair.now, demand{isOpenEnded: true}) || !crowded.isAdmitted(pair.now, demand{packetCount: 2, isInitial: true}) {
 			t.Errorf("path %d: expected the sender to admit an initial request and no upload", crowded.ID)
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -21,11 +22,11 @@ func (s *inspectedSocket) GetUnacknowledgedBytes() (int, error) { return s.unack
 // openInspectedFlow returns an accepted flow whose origin has sent 10 bytes and its FIN.
 func (s *scriptedSession) openInspectedFlow(socket *inspectedSocket, uploadBytes int) *scriptedFlow {
 	flow := &scriptedFlow{}
-	flow.ends[0], s.flows = NewFlow(s.now, wire.Target{Port: uint16(len(s.flows))}, flow, &Counters{}), append(s.flows, flow)
+	flow.ends[0], s.flows = flows.NewFlow(s.now, wire.Target{Port: uint16(len(s.flows))}, flow, &flows.Counters{}), append(s.flows, flow)
 	flow.sockets = [2]scriptedSocket{{availableBytes: uploadBytes, hasEOF: uploadBytes == 0, roomBytes: 10}, {availableBytes: 10, hasEOF: true}}
 	socket.scriptedSocket = &flow.sockets[0]
 	flow.ends[0].Attach(s.now, socket)
-	s.sender.session.AddFlow(s.now, flow.ends[0])
+	s.sender.session.flows.AddFlow(s.now, flow.ends[0])
 	s.runFor(time.Second, 0)
 	flow.acceptOpen(s.now)
 	s.runFor(3*time.Second, 0)
@@ -35,7 +36,7 @@ func (s *scriptedSession) openInspectedFlow(socket *inspectedSocket, uploadBytes
 func TestEOFIsWithheldOnlyIfAFINWaitsBehindTheUpload(t *testing.T) {
 	for _, isClosing := range []bool{false, true} {
 		s := newScriptedSession(t, nil)
-		flow := s.openInspectedFlow(&inspectedSocket{isClosing: isClosing}, 2*initialWindow)
+		flow := s.openInspectedFlow(&inspectedSocket{isClosing: isClosing}, 2*flows.InitialWindow)
 		if hasEOF := flow.sockets[0].isFinWritten; hasEOF == isClosing {
 			t.Errorf("the application's EOF is %t while its blocked upload's FIN is %t", hasEOF, isClosing)
 		}
@@ -59,15 +60,15 @@ func TestSuspendedUploadEndsDuringAnOutage(t *testing.T) {
 	const dropBothDirections, timeout = 3, linkDownTimeout + 2*maxKeepaliveInterval
 	for _, blockedDuration := range []time.Duration{0, 20 * time.Second} {
 		s := newScriptedSession(t, nil)
-		s.gateway.session.Resources.memoryLimit = 256 << 10
-		sender := s.openInspectedFlow(&inspectedSocket{}, 2*initialWindow).ends[0]
-		if s.runFor(blockedDuration, 0); !sender.send.isSuspended() || sender.HasEnded() {
+		s.gateway.session.Resources.Memory = flows.NewMemory(256 << 10)
+		sender := s.openInspectedFlow(&inspectedSocket{}, 2*flows.InitialWindow).ends[0]
+		if s.runFor(blockedDuration, 0); !sender.GetStatus().IsSuspended || sender.HasEnded() {
 			t.Fatalf("expected a suspended upload: %+v", sender)
 		}
 		if s.runFor(time.Minute, dropBothDirections); sender.HasEnded() {
 			t.Errorf("an upload that was blocked for %v has ended within a minute of an outage", blockedDuration)
 		}
-		if s.runFor(timeout-time.Minute, dropBothDirections); !sender.isClosed {
+		if s.runFor(timeout-time.Minute, dropBothDirections); !sender.GetStatus().IsClosed {
 			t.Errorf("an upload that was blocked for %v is open after an outage of %v", blockedDuration, timeout)
 		}
 	}
@@ -76,10 +77,10 @@ func TestSuspendedUploadEndsDuringAnOutage(t *testing.T) {
 func TestResetBeforeTheOpenLeavesNoEarlyData(t *testing.T) {
 	pair := newTestPair(t)
 	pair.runSteps(5, nil)
-	flow := NewFlow(pair.now, wire.Target{Host: "origin.test", Port: 2}, &pair.sender, &Counters{})
+	flow := flows.NewFlow(pair.now, wire.Target{Host: "origin.test", Port: 2}, &pair.sender, &flows.Counters{})
 	flow.SetEarlyData([]byte("request"))
-	pair.sender.session.AddFlow(pair.now, flow)
-	pair.injectFramesFrom(&pair.gateway, &pair.sender, wire.FlowState{Flow: flow.id, Reason: wire.ReasonConnectionReset}.Append(nil))
+	pair.sender.session.flows.AddFlow(pair.now, flow)
+	pair.injectFramesFrom(&pair.gateway, &pair.sender, wire.FlowState{Flow: flow.GetID(), Reason: wire.ReasonConnectionReset}.Append(nil))
 	if pair.runSteps(5, nil); pair.gateway.openCount != 1 {
 		t.Errorf("the gateway saw %d opens, expected only that of the first flow", pair.gateway.openCount)
 	}

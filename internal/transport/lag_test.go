@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -29,7 +30,7 @@ func TestOneSessionCannotRaiseTheInputLag(t *testing.T) {
 	pair.now = pair.now.Add(lagInterval)
 	var frames []byte
 	for range 2 * minLagSampleCount {
-		frames = wire.AckHeader{Time: convertToTicks(pair.now.Add(-time.Minute))}.Append(frames)
+		frames = wire.AckHeader{Time: wire.ConvertToTicks(pair.now.Add(-time.Minute))}.Append(frames)
 	}
 	pair.injectFrames(frames)
 	if lag := pair.gateway.session.Resources.inputLag.get(pair.now); lag != 0 {
@@ -45,7 +46,7 @@ func TestSessionsOfOneUserCannotRaiseTheInputLag(t *testing.T) {
 		pair := newTestPair(t)
 		pair.runSteps(100, nil)
 		pair.gateway.session.Resources = resources
-		pair.injectFrames(wire.AckHeader{Time: convertToTicks(pair.now.Add(-time.Minute))}.Append(nil))
+		pair.injectFrames(wire.AckHeader{Time: wire.ConvertToTicks(pair.now.Add(-time.Minute))}.Append(nil))
 		if lag := resources.inputLag.get(pair.now); lag != 0 {
 			t.Fatalf("input lag = %v, expected 0", lag)
 		}
@@ -88,11 +89,11 @@ func TestGatewayWritesTheBytesThatItConfirms(t *testing.T) {
 		pair := newTestPair(t)
 		pair.runSteps(100, nil)
 		gateway := pair.gateway.session
-		frames := wire.AppendSegmentHeader(nil, wire.FrameStreamTail, gateway.flows[0].id, 0)
+		frames := wire.AppendSegmentHeader(nil, wire.FrameStreamTail, gateway.flows.Find(0).GetID(), 0)
 		if pair.injectFrames(append(frames, 1)); hasProbe {
 			pair.injectFrames([]byte{byte(wire.FrameProbe)})
 		} else {
-			gateway.Advance(pair.now.Add(receiveStallTimeout)) // The download has stalled.
+			gateway.Advance(pair.now.Add(flows.ReceiveStallTimeout)) // The download has stalled.
 		}
 		if count := pair.gateway.socket.writtenBytes; count != 1 {
 			t.Errorf("hasProbe = %v: the origin got %d bytes, expected 1", hasProbe, count)

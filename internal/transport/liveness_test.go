@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/transport/stream"
 	"lirra.example/lirra/internal/wire"
 )
@@ -31,7 +32,7 @@ func TestPeerTimeConvertsToALowerBound(t *testing.T) {
 	peer.addClockSample(start, wire.Ticks((clockOffset+oneWayDelay)/wire.TickDuration))
 	peer.addClockSample(start.Add(5*time.Second), wire.Ticks((clockOffset+5*time.Second)/wire.TickDuration))
 	sentAt := start.Add(6 * time.Second)
-	actual := peer.convertToLocalTime(sentAt.Add(7*time.Second), convertToTicks(sentAt.Add(clockOffset)))
+	actual := peer.convertToLocalTime(sentAt.Add(7*time.Second), wire.ConvertToTicks(sentAt.Add(clockOffset)))
 	if difference := sentAt.Sub(actual); difference < 0 || difference > 2*oneWayDelay {
 		t.Errorf("the bound is %v before the send time, expected 0 to %v", difference, 2*oneWayDelay)
 	}
@@ -50,8 +51,8 @@ func TestRepairedTailEndsTheWait(t *testing.T) {
 	pair := newTestPair(t)
 	pair.gateway.socket.isSource = false
 	pair.runSteps(100, nil)
-	flow := pair.gateway.session.flows[0]
-	flow.socket = &messageSocket{byteCount: segmentCount * wire.MaxSegmentSize}
+	flow := pair.gateway.session.flows.Find(0)
+	flow.Attach(pair.now, &messageSocket{byteCount: segmentCount * wire.MaxSegmentSize})
 	flow.HandleSocketEvents(pair.now, machine.Readable)
 	pair.gateway.session.Advance(pair.now)
 	packetCount := 0
@@ -61,7 +62,7 @@ func TestRepairedTailEndsTheWait(t *testing.T) {
 		}
 	})
 	pair.sender.session.Advance(pair.now)
-	if waitingSince := pair.sender.session.flows[0].receive.waitingSince; pair.sender.socket.writtenBytes != segmentCount*wire.MaxSegmentSize || waitingSince != 0 {
+	if waitingSince := pair.sender.session.flows.Find(0).GetStatus().WaitingSince; pair.sender.socket.writtenBytes != segmentCount*wire.MaxSegmentSize || waitingSince != 0 {
 		t.Errorf("written bytes = %d and waitingSince = %d, expected the whole message and 0", pair.sender.socket.writtenBytes, waitingSince)
 	}
 }
@@ -90,23 +91,12 @@ func TestPeerTimeFollowsClockDriftAcrossTickOverflow(t *testing.T) {
 		var peer peerState
 		for elapsed := time.Hour; elapsed < duration; elapsed += maxKeepaliveInterval {
 			echoAt := machine.Time(elapsed)
-			peerTime, now := convertToTicks(echoAt.Add(elapsed/driftDivisor)), echoAt.Add(oneWayDelay)
-			peer.addClockSample(now, peerTime-convertToTicks(echoAt.Add(-oneWayDelay)))
+			peerTime, now := wire.ConvertToTicks(echoAt.Add(elapsed/driftDivisor)), echoAt.Add(oneWayDelay)
+			peer.addClockSample(now, peerTime-wire.ConvertToTicks(echoAt.Add(-oneWayDelay)))
 			if difference := echoAt.Sub(peer.convertToLocalTime(now, peerTime)); difference < 0 || difference > 2*oneWayDelay {
 				t.Fatalf("after %v, the bound is %v before the send time, expected 0 to %v", elapsed, difference, 2*oneWayDelay)
 			}
 		}
-	}
-}
-
-func TestOpenTimeoutIncludesTheWaitForASession(t *testing.T) {
-	pair := newIdlePair(t)
-	openedAt := pair.now.Add(-9 * time.Second)
-	flow := NewFlow(openedAt, wire.Target{}, &pair.sender, &Counters{})
-	pair.sender.session.AddFlow(pair.now, flow)
-	flow.confirmState(1)
-	if timeout := flow.getStallDeadline().Sub(openedAt); timeout != openTimeout {
-		t.Errorf("timeout = %v, expected %v", timeout, openTimeout)
 	}
 }
 
@@ -139,11 +129,11 @@ func TestLivenessTransitions(t *testing.T) {
 
 func TestLinkOutageStopsTheTimerWithoutRestartingIt(t *testing.T) {
 	start := machine.Time(time.Hour)
-	for age, expected := range map[time.Duration]time.Duration{time.Second: recoveryDelay, 6 * time.Second: watermarkTimeout - 6*time.Second - linkReturnDelay} {
+	for age, expected := range map[time.Duration]time.Duration{time.Second: recoveryDelay, 6 * time.Second: flows.WatermarkTimeout - 6*time.Second - linkReturnDelay} {
 		l, end := liveness{state: sessionProbing, watermark: start.Add(-age)}, start.Add(time.Minute)
 		l.applyInput(start.Add(linkSilenceTimeout), inputSilence, start)
 		l.applyInput(end, inputStale, start)
-		if remaining := l.getTimerStart().Add(watermarkTimeout).Sub(end); remaining != expected {
+		if remaining := l.getTimerStart().Add(flows.WatermarkTimeout).Sub(end); remaining != expected {
 			t.Errorf("%v remain after an outage at a watermark age of %v, expected %v", remaining, age, expected)
 		}
 	}
@@ -151,15 +141,15 @@ func TestLinkOutageStopsTheTimerWithoutRestartingIt(t *testing.T) {
 
 // pushMessage makes the origin of the gateway's first flow send 1,000 bytes.
 func (p *testPair) pushMessage() {
-	flow := p.gateway.session.flows[0]
-	flow.socket = &messageSocket{byteCount: 1000}
+	flow := p.gateway.session.flows.Find(0)
+	flow.Attach(p.now, &messageSocket{byteCount: 1000})
 	flow.HandleSocketEvents(p.now, machine.Readable)
 }
 
 func TestWatermarkStaysAtAnUnconfirmedMessageOrReset(t *testing.T) {
 	for name, act := range map[string]func(*testPair){
 		"message": (*testPair).pushMessage,
-		"reset":   func(p *testPair) { p.gateway.session.flows[0].Fail(p.now, wire.ReasonStalled) },
+		"reset":   func(p *testPair) { p.gateway.session.flows.Find(0).Fail(p.now, wire.ReasonStalled) },
 	} {
 		pair := newIdlePair(t)
 		pair.runSteps(1000, nil)
@@ -188,11 +178,11 @@ func TestAnnouncementMovesTheWaitToTheSender(t *testing.T) {
 	pair.runSteps(1000, nil)
 	pair.pushMessage()
 	gateway, pushedAt := pair.gateway.session, pair.now
-	gateway.serviceFlows(pair.now)
+	gateway.flows.ProcessEvents(pair.now)
 	// The scheduler gives the flow no turn.
 	gateway.scheduler = newScheduler()
 	pair.runSteps(4000, nil)
-	waitingSince := pair.sender.session.flows[0].receive.waitingSince
+	waitingSince := pair.sender.session.flows.Find(0).GetStatus().WaitingSince
 	if age := pair.now.Sub(gateway.role.getWatermark(pair.now)); age > announceDelay || waitingSince > pushedAt || pushedAt.Sub(waitingSince) > wire.AgeUnit {
 		t.Errorf("the watermark is %v old and the sender waits from %v after the push, expected about 0s each", age, waitingSince.Sub(pushedAt))
 	}
@@ -201,8 +191,8 @@ func TestAnnouncementMovesTheWaitToTheSender(t *testing.T) {
 func TestConfirmedLateDuplicateIsNoProgress(t *testing.T) {
 	pair := newIdlePair(t)
 	sender, path := pair.getSenderPath()
-	flow, deliveredAt := sender.flows[0], pair.now
-	flow.socket = &messageSocket{byteCount: 10}
+	flow, deliveredAt := sender.flows.Find(0), pair.now
+	flow.Attach(pair.now, &messageSocket{byteCount: 10})
 	flow.HandleSocketEvents(pair.now, machine.Readable)
 	sender.Advance(pair.now)
 	pair.deliver(&pair.sender, &pair.gateway, nil)
@@ -210,8 +200,8 @@ func TestConfirmedLateDuplicateIsNoProgress(t *testing.T) {
 	pair.now = pair.now.Add(5 * time.Second)
 	sender.discardOlderThan(pair.now, path, machine.Never)
 	pair.runSteps(100, nil)
-	if timeout := flow.progressAt.Add(stallTimeout).Sub(deliveredAt); flow.send.hasPendingBytes() || timeout > receiveStallTimeout {
-		t.Errorf("hasPendingBytes = %t, and the timer expires %v after the delivery", flow.send.hasPendingBytes(), timeout)
+	if timeout := flow.GetStatus().ProgressAt.Add(flows.StallTimeout).Sub(deliveredAt); flow.GetStatus().HasPendingBytes || timeout > flows.ReceiveStallTimeout {
+		t.Errorf("hasPendingBytes = %t, and the timer expires %v after the delivery", flow.GetStatus().HasPendingBytes, timeout)
 	}
 }
 
@@ -221,7 +211,7 @@ func TestOutageFollowsTheRoundTripAndLeavesTimeForTheLinkTest(t *testing.T) {
 		sender := pair.sender.session
 		sender.SetInitialRTT(rtt)
 		sender.Advance(pair.now)
-		if timeout, limit := sender.monitor.outageAt.Sub(pair.now), watermarkTimeout-maxKeepaliveInterval-linkSilenceTimeout; timeout <= rtt+outageTimeout || timeout >= limit {
+		if timeout, limit := sender.monitor.outageAt.Sub(pair.now), flows.WatermarkTimeout-maxKeepaliveInterval-linkSilenceTimeout; timeout <= rtt+outageTimeout || timeout >= limit {
 			t.Errorf("outage timeout = %v at a round trip of %v, expected %v to %v", timeout, rtt, rtt+outageTimeout, limit)
 		}
 	}
@@ -244,29 +234,31 @@ func TestWrongClockSampleDoesNotShortenAWait(t *testing.T) {
 	var peer peerState
 	now := machine.Time(time.Hour)
 	// A starved peer has stamped a packet with a time before its arrival.
-	peer.addClockSample(now, convertToTicks(now.Add(-time.Second))-convertToTicks(now))
-	peer.recordAckTime(now, convertToTicks(now))
-	if age := now.Sub(peer.convertToLocalTime(now, convertToTicks(now.Add(-wait)))); age < wait {
+	peer.addClockSample(now, wire.ConvertToTicks(now.Add(-time.Second))-wire.ConvertToTicks(now))
+	peer.recordAckTime(now, wire.ConvertToTicks(now))
+	if age := now.Sub(peer.convertToLocalTime(now, wire.ConvertToTicks(now.Add(-wait)))); age < wait {
 		t.Errorf("a wait of %v converts to %v", wait, age)
 	}
 }
 
 func TestRepairSymbolIsNoTailWhileTheSocketHasMore(t *testing.T) {
 	pair := newIdlePair(t)
-	gateway, flow := pair.gateway.session, pair.gateway.session.flows[0]
+	gateway, flow := pair.gateway.session, pair.gateway.session.flows.Find(0)
 	pair.gateway.socket.isSource = true
-	block := stream.Range{End: wire.Offset(flow.fillSendBuffer(pair.now, 2*wire.MaxSegmentSize))}
-	flow.send.repair.symbols = flow.send.buffer.EncodeRepair(gateway.Resources.pool, block, 1)
-	gateway.sendRepairSymbol(pair.now, gateway.paths[0], flow)
+	flow.HandleSocketEvents(pair.now, machine.Readable)
+	gateway.flows.ProcessEvents(pair.now)
+	end := wire.Offset(flow.CountUnsentBytes())
+	flow.EncodeRepair(stream.Range{Start: end - 2*wire.MaxSegmentSize, End: end}, 1)
+	gateway.sendNextPacket(pair.now, gateway.paths[0], flow)
 	pair.deliver(&pair.gateway, &pair.sender, nil)
-	if receive := &pair.sender.session.flows[0].receive; receive.lastDataAt != pair.now || receive.tailOffset != 0 {
-		t.Errorf("tailOffset = %d after the symbol, expected 0", receive.tailOffset)
+	if status := pair.sender.session.flows.Find(0).GetStatus(); status.LastDataAt != pair.now || status.TailOffset != 0 {
+		t.Errorf("tailOffset = %d after the symbol, expected 0", status.TailOffset)
 	}
 }
 
 // The confirmation restarts the sender's stall timer, so it may precede the write only if the origin has just had bytes.
 func TestGatewayPostponesAWriteOnlyAfterRecentProgress(t *testing.T) {
-	for _, gap := range []time.Duration{maxUnwrittenAge / 2, maxUnwrittenAge} {
+	for _, gap := range []time.Duration{flows.MaxUnwrittenAge / 2, flows.MaxUnwrittenAge} {
 		pair := newIdlePair(t)
 		socket, offset := &pair.gateway.socket, wire.Offset(0)
 		sendSegment := func() {
@@ -275,12 +267,12 @@ func TestGatewayPostponesAWriteOnlyAfterRecentProgress(t *testing.T) {
 			pair.gateway.session.Advance(pair.now)
 			offset += 1000
 		}
-		for offset < minWriteSize {
+		for offset < flows.MinWriteSize {
 			sendSegment()
 		}
 		pair.now = pair.now.Add(gap)
 		sendSegment()
-		if isWritten := socket.writtenBytes == int(offset); isWritten != (gap == maxUnwrittenAge) {
+		if isWritten := socket.writtenBytes == int(offset); isWritten != (gap == flows.MaxUnwrittenAge) {
 			t.Errorf("after a gap of %v, %d of %d bytes are written", gap, socket.writtenBytes, offset)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -85,18 +86,18 @@ func (s *scriptedSocket) sendEvents(now machine.Time) {
 // scriptedFlow holds the sender's end at index 0 and the gateway's at index 1.
 type scriptedFlow struct {
 	network wire.Network
-	ends    [2]*Flow
+	ends    [2]*flows.Flow
 	sockets [2]scriptedSocket
 }
 
-func (f *scriptedFlow) HandleFlowOpened(now machine.Time, flow *Flow) {
+func (f *scriptedFlow) HandleFlowOpened(now machine.Time, flow *flows.Flow) {
 	if socket := &f.sockets[0]; socket.handler == nil {
 		flow.Attach(now, socket)
 		socket.sendEvents(now)
 	}
 }
 
-func (*scriptedFlow) HandleFlowClosed(machine.Time, FlowResult) {}
+func (*scriptedFlow) HandleFlowClosed(machine.Time, flows.Result) {}
 
 func (f *scriptedFlow) acceptOpen(now machine.Time) {
 	if socket := &f.sockets[1]; f.ends[1] != nil && socket.handler == nil {
@@ -120,15 +121,16 @@ func newScriptedSession(t *testing.T, program []byte) *scriptedSession {
 	s.gateway.socket.isSource = false
 	s.sender.session.AddPath(s.now, 1, relayAddress, 0, &RelayBudget{})
 	s.runSteps(100, nil)
-	s.Acceptor, s.gateway.session.Acceptor, s.sender.session.isFastOpenEnabled = &s.gateway, s, true
+	s.Acceptor, s.gateway.session.Acceptor = &s.gateway, s
+	s.sender.session.flows.EnableFastOpen(s.now)
 	return s
 }
 
-func (s *scriptedSession) HandleOpen(_ machine.Time, flow *Flow, target wire.Target) {
+func (s *scriptedSession) HandleOpen(_ machine.Time, flow *flows.Flow, target wire.Target) {
 	if int(target.Port) < len(s.flows) {
 		s.flows[target.Port].ends[1] = flow
 	} else {
-		s.flows = append(s.flows, &scriptedFlow{ends: [2]*Flow{nil, flow}})
+		s.flows = append(s.flows, &scriptedFlow{ends: [2]*flows.Flow{nil, flow}})
 	}
 }
 
@@ -141,11 +143,11 @@ func (s *scriptedSession) readSize(maxShift int) uint64 {
 
 func (s *scriptedSession) openFlow(network wire.Network) *scriptedFlow {
 	flow := &scriptedFlow{network: network}
-	flow.ends[0] = NewFlow(s.now, wire.Target{Network: flow.network, Port: uint16(len(s.flows))}, flow, &Counters{})
+	flow.ends[0] = flows.NewFlow(s.now, wire.Target{Network: flow.network, Port: uint16(len(s.flows))}, flow, &flows.Counters{})
 	if s.flows = append(s.flows, flow); network == wire.NetworkTCP {
 		s.writeEarlyData(flow)
 	}
-	s.sender.session.AddFlow(s.now, flow.ends[0])
+	s.sender.session.flows.AddFlow(s.now, flow.ends[0])
 	return flow
 }
 
@@ -209,7 +211,7 @@ func (s *scriptedSession) buildForgedFrame() []byte {
 	case 0:
 		return wire.Open{Flow: id, Target: wire.Target{Network: wire.Network(s.readChoice(2)), Port: 1<<16 - 1}, HasCredit: true}.Append(nil)
 	case 1:
-		return wire.FlowState{Flow: id, Flags: wire.FlowFlags(s.readChoice(32)) &^ wire.FlowFinishDelivered, Reason: wire.Reason(s.readChoice(8) / 7 * 2), CreditOffset: initialWindow + offset, FinalOffset: offset}.Append(nil)
+		return wire.FlowState{Flow: id, Flags: wire.FlowFlags(s.readChoice(32)) &^ wire.FlowFinishDelivered, Reason: wire.Reason(s.readChoice(8) / 7 * 2), CreditOffset: flows.InitialWindow + offset, FinalOffset: offset}.Append(nil)
 	case 2:
 		return wire.Repair{Flow: id, End: offset, Index: uint8(s.readChoice(4)), Symbol: make([]byte, wire.MaxSegmentSize)}.Append(nil)
 	case 3:
@@ -259,8 +261,8 @@ func (s *scriptedSession) finishFlows() {
 	// Nothing replaces failed paths here. Only a flow that has nothing to receive or send may then wait for the end of its session.
 	for port, flow := range s.flows {
 		end := flow.ends[0]
-		isIdle := end.receive.isFinWritten && !end.send.hasPendingBytes() && end.endedAt == 0
-		if !end.isClosed && (!isIdle || s.sender.session.monitor.outageSince == 0) {
+		isIdle := end.GetStatus().IsFinWritten && !end.GetStatus().HasPendingBytes && !end.GetStatus().HasUnconfirmedEnd
+		if !end.GetStatus().IsClosed && (!isIdle || s.sender.session.monitor.outageSince == 0) {
 			s.t.Fatalf("flow %d has outlived its timers: %+v", port, flow)
 		}
 	}
@@ -273,7 +275,7 @@ func (s *scriptedSession) finishFlows() {
 	for port, flow := range s.flows {
 		for index := range flow.sockets {
 			socket, source := &flow.sockets[index], &flow.sockets[1-index]
-			if !flow.ends[0].isClosed || flow.network == wire.NetworkTCP && (socket.isCorrupt || socket.isFinWritten && socket.writtenBytes != source.availableBytes) {
+			if !flow.ends[0].GetStatus().IsClosed || flow.network == wire.NetworkTCP && (socket.isCorrupt || socket.isFinWritten && socket.writtenBytes != source.availableBytes) {
 				s.t.Fatalf("flow %d is open, corrupt or truncated: %+v", port, flow)
 			}
 		}
@@ -292,7 +294,8 @@ func FuzzSessionOperations(f *testing.F) {
 		s := newScriptedSession(t, program[:min(len(program), 2000)])
 		sessions, memoryLimit := [2]*Session{s.sender.session, s.gateway.session}, int64(256<<10)<<s.readChoice(6)
 		for _, session := range sessions {
-			session.Resources.memoryLimit, session.credits.limit = memoryLimit, 2
+			session.Resources.Memory = flows.NewMemory(memoryLimit)
+			session.flows.AddOpenCredits(wire.Message{Value: 2})
 		}
 		for s.openFlow(wire.NetworkTCP); s.program.Len() > 0; {
 			switch choice := s.readChoice(24); {
@@ -325,7 +328,7 @@ func requireReleasedMemory(t *testing.T, now machine.Time, session *Session) {
 	t.Helper()
 	session.Close(now, wire.ReasonShutdown, false)
 	session.Advance(now)
-	if session.Resources.GetBufferedBytes() != 0 || session.memory.sendBytes.Load() != 0 || session.memory.receiveBytes.Load() != 0 {
+	if session.Resources.GetBufferedBytes() != 0 || session.flows.GetUserBufferedBytes() != 0 {
 		t.Fatalf("a closed session holds %d bytes", session.Resources.GetBufferedBytes())
 	}
 }

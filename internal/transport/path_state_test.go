@@ -74,7 +74,7 @@ func TestBothEndsStayWithinTheAllowanceWithoutAnEviction(t *testing.T) {
 			pair := newTestPair(t)
 			pair.runSteps(20, nil)
 			pair.sender.socket.isSource = true
-			pair.sender.session.flows[0].HandleSocketEvents(pair.now, machine.Readable)
+			pair.sender.session.flows.Find(0).HandleSocketEvents(pair.now, machine.Readable)
 			var bucket machine.TokenBucket
 			lateDropCount, ends := 0, [2]*testEnd{&pair.sender, &pair.gateway}
 			for start := pair.now; pair.now.Sub(start) < time.Minute; pair.now = pair.now.Add(100 * time.Millisecond) {

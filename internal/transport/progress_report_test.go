@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -18,14 +19,14 @@ func TestProgressReportEndsResendsOfReceivedBytes(t *testing.T) {
 	for _, path := range gateway.paths {
 		gateway.discardOlderThan(s.now, path, machine.Never)
 	}
-	if flow.send.resend.IsEmpty() {
+	if !flow.HasResend() {
 		t.Fatal("the gateway has nothing to resend")
 	}
-	s.now = s.now.Add(minProgressAge)
+	s.now = s.now.Add(flows.MinProgressAge)
 	gateway.continueProgressRound(s.now)
 	s.deliver(&s.gateway, &s.sender, nil)
 	s.deliver(&s.sender, &s.gateway, nil)
-	if !flow.send.resend.IsEmpty() || flow.send.heldBytes != 0 {
-		t.Errorf("the gateway would resend %v, although the sender has all bytes", flow.send.resend.First())
+	if flow.HasResend() || s.gateway.session.Resources.GetBufferedBytes() != 0 {
+		t.Errorf("the gateway holds %d bytes for a resend, although the sender has all", gateway.Resources.GetBufferedBytes())
 	}
 }

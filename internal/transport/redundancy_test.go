@@ -4,9 +4,24 @@ import (
 	"testing"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/transport/stream"
 	"lirra.example/lirra/internal/wire"
 )
+
+// readMessage makes the first flow of session read byteCount bytes.
+func readMessage(now machine.Time, session *Session, byteCount int) *flows.Flow {
+	flow := session.flows.Find(0)
+	flow.Attach(now, &scriptedSocket{availableBytes: byteCount})
+	flow.HandleSocketEvents(now, machine.Readable)
+	for flow.GetMessageSize() < byteCount {
+		for range countSegments(flow.CountUnsentBytes()) {
+			flow.TakeSegment()
+		}
+		flow.ReadSocket(now)
+	}
+	return flow
+}
 
 func TestOnlyShortResponsesKeepRepairSymbolsWhenCapacityIsScarce(t *testing.T) {
 	for _, test := range []struct {
@@ -21,64 +36,41 @@ func TestOnlyShortResponsesKeepRepairSymbolsWhenCapacityIsScarce(t *testing.T) {
 		{"response of one packet", true, false, 500, 0},
 		{"request", false, false, 50_000, 8},
 	} {
-		pair := newTestPair(t)
-		flow := &Flow{session: pair.sender.session}
+		pair := newIdlePair(t)
+		session := pair.sender.session
 		if test.isGateway {
-			flow.session = pair.gateway.session
+			session = pair.gateway.session
 		}
-		flow.session.Resources.IsCapacityScarce = test.isScarce
-		if _, err := flow.send.buffer.Fill(flow.session.Resources.pool, test.size, &endlessSocket{isSource: true}); err != nil {
-			t.Fatal(err)
-		}
-		if count := flow.countRepairSymbols(pair.now, countSegments(test.size)); count != test.expectedCount {
+		session.Resources.IsCapacityScarce = test.isScarce
+		if count := session.countRepairSymbols(pair.now, readMessage(pair.now, session, test.size), countSegments(test.size)); count != test.expectedCount {
 			t.Errorf("%s: %d repair symbols, expected %d", test.name, count, test.expectedCount)
 		}
 	}
 }
 
 func TestPlannedRepairSymbolsFitTheBudget(t *testing.T) {
-	pair := newTestPair(t)
-	flow := &Flow{session: pair.gateway.session}
-	flow.session.takeRedundancy(pair.now, maxRedundancyBytes-4*stream.SymbolSize)
-	if count := flow.countRepairSymbols(pair.now, 44); count != 4 {
+	pair := newIdlePair(t)
+	session := pair.gateway.session
+	session.scheduler.redundancy.addTokens(maxRedundancyBytes)
+	session.takeRedundancy(pair.now, maxRedundancyBytes-4*stream.SymbolSize)
+	if count := session.countRepairSymbols(pair.now, session.flows.Find(0), 44); count != 4 {
 		t.Errorf("%d repair symbols are planned, but the budget pays for 4", count)
 	}
 }
 
-func TestFirstResponseAfterATLSHandshakeIsAnInitialExchange(t *testing.T) {
-	for _, test := range []struct {
-		name          string
-		messageStarts []wire.Offset
-		expected      bool
-	}{
-		{"first message", []wire.Offset{0}, true},
-		{"after a handshake and session tickets", []wire.Offset{0, 4500, 5000}, true},
-		{"after a response", []wire.Offset{0, 4500, 30_000}, false},
-		{"after many small messages", []wire.Offset{0, 10, 20, 30, 40}, false},
-	} {
-		flow := &Flow{session: &Session{traits: &gatewayTraits}, receive: receiveSide{lastDataAt: 1}}
-		for _, start := range test.messageStarts {
-			flow.startMessage(start)
-		}
-		if flow.isInitialExchange() != test.expected {
-			t.Errorf("%s: isInitialExchange = %t, expected %t", test.name, !test.expected, test.expected)
-		}
-	}
-}
-
 func TestSenderSendsFewerCopiesAfterARefusal(t *testing.T) {
-	pair := newTestPair(t)
-	session := pair.sender.session
-	initial, later := &Flow{session: session}, &Flow{session: session}
-	initial.startMessage(0)
+	pair := newIdlePair(t)
+	session, later := pair.sender.session, flows.NewFlow(pair.now, wire.Target{}, nil, &flows.Counters{})
+	initial := readMessage(pair.now, session, 1)
+	session.flows.AddFlow(pair.now, later)
 	expectCopyCounts := func(now machine.Time, expectedInitial, expectedLater int) {
 		t.Helper()
-		if initialCount, laterCount := initial.getCopyCount(now), later.getCopyCount(now); initialCount != expectedInitial || laterCount != expectedLater {
+		if initialCount, laterCount := session.getCopyCount(now, initial), session.getCopyCount(now, later); initialCount != expectedInitial || laterCount != expectedLater {
 			t.Errorf("%d and %d copies, expected %d and %d", initialCount, laterCount, expectedInitial, expectedLater)
 		}
 	}
 	expectCopyCounts(pair.now, 2, 1)
-	(&Flow{session: session}).handlePeerReset(pair.now, wire.ReasonOverloaded)
+	session.flows.HandleState(pair.now, wire.FlowState{Flow: later.GetID(), Reason: wire.ReasonOverloaded})
 	expectCopyCounts(pair.now, 1, 0)
-	expectCopyCounts(pair.now.Add(stallTimeout), 2, 1)
+	expectCopyCounts(pair.now.Add(flows.StallTimeout), 2, 1)
 }

@@ -5,6 +5,7 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -19,8 +20,6 @@ type role interface {
 	applyWatermark(watermark machine.Time)
 	// getWaitStart returns the earliest time from which a gap that appears now may have stalled its flow.
 	getWaitStart(now machine.Time) machine.Time
-	// recordMessageStart is called when flow has bytes that the peer does not expect.
-	recordMessageStart(now machine.Time, flow *Flow)
 	// recordEvent returns the earliest time of a socket event that is handled now, and holds the watermark back to it.
 	recordEvent(now machine.Time) machine.Time
 
@@ -42,18 +41,7 @@ type role interface {
 type roleTraits struct {
 	// initialRate is the first estimate of the user's link in the sending direction.
 	initialRate wire.Rate
-	// maxUserBytes bounds one user's flow buffers.
-	maxUserBytes int64
-	// acceptsFlows is set at the end that answers opens.
-	acceptsFlows bool
-	// reportsDelivery measures the delivered offset continually, instead of once after the FIN.
-	reportsDelivery bool
-	// batchesWrites postpones the small socket writes of a long transfer.
-	batchesWrites bool
-	// withholdsFin gives a half-closed socket no EOF before its own bytes are delivered.
-	withholdsFin bool
-	// sendsResponses selects the priority and redundancy of responses instead of requests.
-	sendsResponses bool
+	flows.Traits
 	// measuresLoop is set if the event loop has enough sessions to tell its own delay from theirs.
 	measuresLoop bool
 	// followsRateHints paces each path at the rate that the peer reports.
@@ -64,12 +52,12 @@ type roleTraits struct {
 
 var (
 	senderTraits = roleTraits{
-		initialRate: congestion.InitialUplinkRate, maxUserBytes: maxSenderUserBytes,
-		withholdsFin: true, followsRateHints: true, probesIdlePaths: true,
+		initialRate: congestion.InitialUplinkRate, Traits: flows.SenderTraits,
+		followsRateHints: true, probesIdlePaths: true,
 	}
 	gatewayTraits = roleTraits{
-		initialRate: congestion.InitialDownlinkRate, maxUserBytes: maxGatewayUserBytes,
-		acceptsFlows: true, reportsDelivery: true, batchesWrites: true, sendsResponses: true, measuresLoop: true,
+		initialRate: congestion.InitialDownlinkRate, Traits: flows.GatewayTraits,
+		measuresLoop: true,
 	}
 )
 
@@ -86,8 +74,6 @@ func NewSenderSession(now machine.Time, config Config) *SenderSession {
 	s.monitor.keepaliveAt = now.Add(s.drawJitter(maxKeepaliveInterval))
 	return s
 }
-
-func (*SenderSession) recordMessageStart(machine.Time, *Flow) {}
 
 func (s *SenderSession) recordEvent(now machine.Time) machine.Time {
 	s.scheduleAnnouncements(now)

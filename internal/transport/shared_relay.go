@@ -117,7 +117,7 @@ func (s *Session) updateRateHint(now machine.Time, path *Path) bool {
 	}
 	path.hintedAt = now
 	share, isCrowded := path.shared.GetRateHint(now), path.shared.IsFast() && !path.shared.IsAdmitted(now)
-	if s.scheduler.backloggedSince != 0 && s.dataExpectedAt != 0 && path.getPacer().GetBacklog(now) > bulkQueueDelay {
+	if s.scheduler.backloggedSince != 0 && s.GetDataExpectedTime() != 0 && path.getPacer().GetBacklog(now) > bulkQueueDelay {
 		share /= 2 // Both directions want the user's share, and only the download waits for the relay's pacer.
 	}
 	if path.state == pathActive && isCrowded == path.isCrowded && share > path.hintedRate.Scale(0.95) && share < path.hintedRate.Scale(1.05) {

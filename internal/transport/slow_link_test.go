@@ -6,6 +6,7 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -36,7 +37,7 @@ func TestProbeBehindAFullFlightIsSmall(t *testing.T) {
 
 // addDelaySample confirms a packet after rtt. delay is its one-way delay by the two clocks.
 func addDelaySample(s *Session, path *Path, sendTime machine.Time, delay, rtt time.Duration) {
-	s.sampleDelay(sendTime.Add(rtt), path, transmission{sendTime: sendTime}, 0, 0, &wire.AckBlock{}, convertToTicks(sendTime.Add(delay)))
+	s.sampleDelay(sendTime.Add(rtt), path, transmission{sendTime: sendTime}, 0, 0, &wire.AckBlock{}, wire.ConvertToTicks(sendTime.Add(delay)))
 }
 
 // newUnmeasuredSession returns a sender's session with three paths that have no delay sample.
@@ -114,7 +115,7 @@ func TestProgressRoundsAvoidAnOvertakenPath(t *testing.T) {
 	for _, path := range s.paths {
 		path.state, path.leaseStart = pathActive, now
 	}
-	s.paths[0].trackedSince, s.monitor.confirmedSendTime = now.Add(-2*progressInterval), now
+	s.paths[0].trackedSince, s.monitor.confirmedSendTime = now.Add(-2*flows.ProgressInterval), now
 	if options := s.listProgressPaths(now, true); len(options) != 2 || options[0].path == s.paths[0] || options[1].path == s.paths[0] {
 		t.Errorf("options = %+v, expected the last two paths", options)
 	}
@@ -138,7 +139,7 @@ func TestProgressReportReturnsOnTheActivePathOfItsRequest(t *testing.T) {
 	}
 	path := s.paths[0]
 	for _, state := range []pathState{pathActive, pathActive, pathActive, pathSuspect} {
-		reader, previousNumber := wire.NewReader(wire.ProgressRequest{Segment: wire.Segment{Flow: s.flows[0].id}}.Append(nil)), path.nextNumber
+		reader, previousNumber := wire.NewReader(wire.ProgressRequest{Segment: wire.Segment{Flow: s.flows.Find(0).GetID()}}.Append(nil)), path.nextNumber
 		path.state = state
 		s.handleProgressRequests(now, path, &reader)
 		if isUsed := path.nextNumber != previousNumber; isUsed != (state == pathActive) {
@@ -169,7 +170,7 @@ func TestUrgentRoundsWithholdDataOnlyAtAShortRoundTrip(t *testing.T) {
 		s.rate.commonRTT.base.Update(now, rtt)
 		s.rate.access.Update(now, congestion.AccessSample{BaseRTT: rtt, OverflowLoss: 0.1})
 		s.scheduler.progress.urgentAt = now
-		if room, _ := s.getAccessRoom(now, s.flows[0], demand{maxQueueDelay: bulkQueueDelay}); room > 0 != isRoomExpected {
+		if room, _ := s.getAccessRoom(now, s.flows.Find(0), demand{maxQueueDelay: bulkQueueDelay}); room > 0 != isRoomExpected {
 			t.Errorf("round trip %v: the link admits %d packets", rtt, room)
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -41,11 +42,15 @@ func TestEndAfterAPauseKeepsTheWatermarkAtItsStart(t *testing.T) {
 func TestMessageAfterATailInAProgressRequestIsAnnounced(t *testing.T) {
 	s, flow := newAcceptedFlow(t)
 	for range 2 {
-		flow.ends[1].confirmAnnouncement(machine.Never)
-		flow.sockets[1].availableBytes += maxProgressBytes
+		s.now = s.now.Add(time.Millisecond)
+		// The sender confirms an announcement of the previous message, whose bytes the scheduler has not sent.
+		s.gateway.session.flows.AnnounceWaits(s.now, 0, 0)
+		_, state, _ := s.gateway.session.flows.AppendState(nil, wire.MaxPayloadSize, false)
+		state.Confirm(machine.Never)
+		flow.sockets[1].availableBytes += flows.MaxProgressBytes
 		flow.sockets[1].sendEvents(s.now)
-		if s.gateway.session.serviceFlows(s.now); flow.ends[1].send.unannounced.since == 0 {
-			t.Fatalf("the message that ends at offset %d is not announced", flow.ends[1].send.buffer.GetEnd())
+		if s.gateway.session.flows.ProcessEvents(s.now); flow.ends[1].GetUnannouncedSince(machine.Never) == machine.Never {
+			t.Fatalf("the message that ends at offset %d is not announced", flow.sockets[1].readBytes)
 		}
 	}
 }
@@ -56,8 +61,8 @@ func TestUploadThatArrivesAfterAStallResetIsNotConfirmed(t *testing.T) {
 	pair.gateway.socket.isSource = false
 	pair.runSteps(2000, nil)
 	gateway := pair.gateway.session
-	gateway.flows[0].Fail(pair.now, wire.ReasonStalled)
-	gateway.serviceFlows(pair.now)
+	gateway.flows.Find(0).Fail(pair.now, wire.ReasonStalled)
+	gateway.flows.ProcessEvents(pair.now)
 	number := pair.sender.session.paths[0].nextNumber
 	pair.injectFrames(append(wire.AppendSegmentHeader(nil, wire.FrameStreamTail, 0, 0), "request"...))
 	if gateway.GetCloseReason() != wire.ReasonNone || !gateway.paths[0].received.isNew(number) {

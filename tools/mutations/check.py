@@ -35,19 +35,19 @@ MUTATIONS = {
 
 # Maps a package, receiver type and method to the code that is inserted at the method's start, in whichever file it is.
 PROLOGUES = {
-    ("transport", "Flow", "Accept"): "socket = mutateSocket(socket, true)",
-    ("transport", "Flow", "Attach"): "socket = mutateSocket(socket, false)",
-    ("transport", "Flow", "GetDeliveredOffset"): 'if Mutation == "count_at_relay" { return f.send.nextOffset }',
-    ("transport", "Flow", "queueResend"): 'if Mutation == "no_resend" { return }',
-    ("transport", "Flow", "Fail"): """
+    ("transport/flows", "Flow", "Accept"): "socket = mutateSocket(socket, true)",
+    ("transport/flows", "Flow", "Attach"): "socket = mutateSocket(socket, false)",
+    ("transport/flows", "Flow", "GetDeliveredOffset"): 'if Mutation == "count_at_relay" { return f.send.nextOffset }',
+    ("transport/flows", "Flow", "QueueResend"): 'if Mutation == "no_resend" { return }',
+    ("transport/flows", "Flow", "Fail"): """
         if socket, isAttached := f.socket.(*mutatedSocket); Mutation == "reset_eof_sender" && isAttached && !socket.isOrigin {
             socket.Close()
         }""",
-    ("transport", "Session", "AddFlow"): """
-        if Mutation == "drop_accepted" && len(s.flows) > 20 {
-            s.flows[0].Fail(now, wire.ReasonConnectionReset)
+    ("transport/flows", "Table", "AddFlow"): """
+        if Mutation == "drop_accepted" && len(t.flows) > 20 {
+            t.flows[0].Fail(now, wire.ReasonConnectionReset)
         }""",
-    ("transport", "Flow", "reportClosed"): """
+    ("transport/flows", "Flow", "reportClosed"): """
         if Mutation == "no_stall_break" && (f.reason == wire.ReasonStalled || f.reason == wire.ReasonGatewayUnreachable) {
             f.socket, f.observer = nil, nil
         }""",
@@ -64,7 +64,8 @@ PROLOGUES = {
 
 def insert_prologues() -> dict[Path, str]:
     """Return the text of every source file that changes."""
-    sources = {ROOT / "internal/transport/mutation_helpers.go": Path(__file__).with_name("helpers.go.txt").read_text()}
+    sources = {ROOT / "internal/transport/flows/mutation_helpers.go": Path(__file__).with_name("helpers.go.txt").read_text()}
+    sources[ROOT / "internal/transport/mutation.go"] = 'package transport\nimport "os"\nvar Mutation = os.Getenv("MUTATION")\n'
     for (package, receiver, method), prologue in PROLOGUES.items():
         signature = re.compile(rf"^func \((\w+ )?\*?{receiver}\) {method}\(.*? \{{", re.MULTILINE)
         for path in (ROOT / "internal" / package).glob("*.go"):

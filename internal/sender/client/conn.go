@@ -10,7 +10,7 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender"
-	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -28,7 +28,7 @@ type Conn struct {
 	target                   wire.Target
 	opened, accepted, closed chan struct{}
 	// result is valid once closed is closed.
-	result                                 transport.FlowResult
+	result                                 flows.Result
 	hasWrittenEOF, hasOriginEOF, isAborted atomic.Bool
 
 	// These fields are accessed only on the loop.
@@ -60,7 +60,7 @@ func (o *Opener) startConn(target wire.Target, region string, earlyData []byte, 
 		}
 	})
 	if !isPosted {
-		c.setResult(transport.FlowResult{Reason: wire.ReasonShutdown, IsRefused: true})
+		c.setResult(flows.Result{Reason: wire.ReasonShutdown, IsRefused: true})
 	}
 	return c
 }
@@ -72,7 +72,7 @@ func (c *Conn) attachSocket(now machine.Time) {
 	}
 }
 
-func (c *Conn) setResult(result transport.FlowResult) {
+func (c *Conn) setResult(result flows.Result) {
 	if result.Reason != wire.ReasonNone {
 		c.socket.SetError(convertResult(result))
 		c.socket.Reset()
@@ -88,14 +88,14 @@ func (c *Conn) setResult(result transport.FlowResult) {
 
 type connObserver struct{ conn *Conn }
 
-func (o connObserver) HandleFlowOpened(now machine.Time, _ *transport.Flow) {
+func (o connObserver) HandleFlowOpened(now machine.Time, _ *flows.Flow) {
 	o.conn.attachSocket(now)
 	close(o.conn.opened)
 }
 
 func (o connObserver) HandleFlowAccepted(machine.Time) { close(o.conn.accepted) }
 
-func (o connObserver) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+func (o connObserver) HandleFlowClosed(_ machine.Time, result flows.Result) {
 	c := o.conn
 	c.opener.logResult(result)
 	// setResult wakes the application, whose Close or Write in answer to the failure is no loss.

@@ -9,7 +9,7 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender"
-	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -28,7 +28,7 @@ func NewOpener(loop *netio.Loop, sender *sender.Sender) *Opener {
 }
 
 // openFlow runs on the loop.
-func (o *Opener) openFlow(now machine.Time, target wire.Target, observer transport.FlowObserver) *sender.Flow {
+func (o *Opener) openFlow(now machine.Time, target wire.Target, observer flows.Observer) *sender.Flow {
 	return o.sender.Open(now, encodeTarget(target), observer)
 }
 
@@ -41,14 +41,14 @@ func encodeTarget(target wire.Target) wire.Target {
 }
 
 // logResult reports a broken flow. An application that has closed its socket can learn of the failure only there.
-func (o *Opener) logResult(result transport.FlowResult) {
+func (o *Opener) logResult(result flows.Result) {
 	if result.IsBroken() {
 		o.logger.Warn("flow broken", "reason", result.Reason.String(), "delivered_bytes", uint64(result.DeliveredOffset))
 	}
 }
 
 // convertResult returns nil for a clean end, and otherwise a *FlowError.
-func convertResult(result transport.FlowResult) error {
+func convertResult(result flows.Result) error {
 	if result.Reason == wire.ReasonNone {
 		return nil
 	}

@@ -5,7 +5,7 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/sender"
-	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -28,11 +28,11 @@ func (o *Opener) ReserveFlow(target wire.Target, handleOpened func(), handleClos
 	return r
 }
 
-// HandleFlowOpened implements transport.FlowObserver.
-func (r *Reservation) HandleFlowOpened(machine.Time, *transport.Flow) { r.handleOpened() }
+// HandleFlowOpened implements flows.Observer.
+func (r *Reservation) HandleFlowOpened(machine.Time, *flows.Flow) { r.handleOpened() }
 
-// HandleFlowClosed implements transport.FlowObserver.
-func (r *Reservation) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+// HandleFlowClosed implements flows.Observer.
+func (r *Reservation) HandleFlowClosed(_ machine.Time, result flows.Result) {
 	r.opener.logResult(result)
 	r.handleClosed(convertResult(result))
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -73,7 +73,7 @@ func (t *tunnelObserver) sendReply(outcome error) bool {
 	return err == nil && count == len(reply)
 }
 
-func (t *tunnelObserver) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
+func (t *tunnelObserver) HandleFlowOpened(now machine.Time, flow *flows.Flow) {
 	if t.socket == nil {
 		return
 	}
@@ -87,7 +87,7 @@ func (t *tunnelObserver) HandleFlowOpened(now machine.Time, flow *transport.Flow
 	}
 }
 
-func (t *tunnelObserver) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+func (t *tunnelObserver) HandleFlowClosed(_ machine.Time, result flows.Result) {
 	t.opener.logResult(result)
 	switch {
 	case t.socket == nil:

@@ -9,7 +9,7 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/payload"
-	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 )
 
 // application is a user's end of one flow. It is the flow's machine.Socket, so it
@@ -24,13 +24,13 @@ type application struct {
 	backlog int
 }
 
-func (a *application) HandleFlowOpened(now machine.Time, flow *transport.Flow) {
+func (a *application) HandleFlowOpened(now machine.Time, flow *flows.Flow) {
 	a.worker.applications = append(a.worker.applications, a)
 	flow.Attach(now, a)
 	a.worker.loop.Post(func(now machine.Time) { a.startRequest(now, 1) })
 }
 
-func (a *application) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+func (a *application) HandleFlowClosed(_ machine.Time, result flows.Result) {
 	a.worker.fail(fmt.Errorf("a flow ended during the benchmark (opened: %t): %s", result.Opened, result.Reason))
 }
 

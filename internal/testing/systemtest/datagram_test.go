@@ -11,7 +11,7 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/testing/simulation"
-	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/udpframe"
 )
@@ -64,14 +64,14 @@ func (e *datagramEnd) expectDelays(minCount, percentile int, limit time.Duration
 type datagramFlow struct {
 	user           *userNode
 	client, origin datagramEnd
-	result         *transport.FlowResult
+	result         *flows.Result
 }
 
-func (f *datagramFlow) HandleFlowOpened(now machine.Time, handle *transport.Flow) {
+func (f *datagramFlow) HandleFlowOpened(now machine.Time, handle *flows.Flow) {
 	handle.Attach(now, f.client.connect(f.user.process))
 }
 
-func (f *datagramFlow) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+func (f *datagramFlow) HandleFlowClosed(_ machine.Time, result flows.Result) {
 	f.result = &result
 }
 

@@ -8,7 +8,7 @@ import (
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/testing/simulation"
-	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -23,14 +23,14 @@ func (f earlyFlow) connectClient() machine.Socket {
 	return senderSocket{local, f.flow}
 }
 
-func (f earlyFlow) HandleFlowOpened(now machine.Time, handle *transport.Flow) {
+func (f earlyFlow) HandleFlowOpened(now machine.Time, handle *flows.Flow) {
 	if f.client.socket == nil {
 		f.hasMovedBeforeFastOpen = handle != f.firstAttempt && handle.HasOpenCredit()
 		handle.Attach(now, f.connectClient())
 	}
 }
 
-func (f earlyFlow) HandleFlowClosed(now machine.Time, result transport.FlowResult) {
+func (f earlyFlow) HandleFlowClosed(now machine.Time, result flows.Result) {
 	result.Opened = f.client.socket != nil
 	f.flow.HandleFlowClosed(now, result)
 }
@@ -67,7 +67,7 @@ func (c cluster) runEarlyDataTest(t *testing.T, lossFraction float64, test func(
 
 func TestEarlyDataIsAnsweredInOneRoundTrip(t *testing.T) {
 	cluster{}.runEarlyDataTest(t, 0, func(n *network, user *userNode) {
-		for range 3 * transport.OpenCreditCount {
+		for range 3 * flows.OpenCreditCount {
 			f := user.openEarlyFlow(planUpload(500))
 			f.waitUntil(3*longLinkDelay, "the response", func() bool { return f.client.readBytes == f.origin.writeBytes })
 			f.expectSuccess(time.Second)
@@ -108,7 +108,7 @@ func TestOpensLostInAnOutageKeepNoCredit(t *testing.T) {
 	cluster{}.runEarlyDataTest(t, 0, func(n *network, user *userNode) {
 		user.changeAddress(maxStall)
 		user.allowFailures(0)
-		for range transport.OpenCreditCount {
+		for range flows.OpenCreditCount {
 			user.openEarlyFlow(planUpload(500))
 		}
 		n.world.RunFor(3 * maxStall)
@@ -128,7 +128,7 @@ func TestMovedOpenSendsEarlyDataOnlyToTheSecondGateway(t *testing.T) {
 		n.world.RunFor(time.Second)
 		user.allowFailures(0)
 		user.dropInbound(500 * time.Millisecond)
-		for range transport.OpenCreditCount {
+		for range flows.OpenCreditCount {
 			user.openEarlyFlow(idlePlan)
 		}
 		f := user.openEarlyFlow(planUpload(500))

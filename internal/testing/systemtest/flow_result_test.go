@@ -7,16 +7,16 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/simulation"
-	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
 // resultRecorder keeps the result of a flow unchanged and unchecked.
 type resultRecorder struct{ *flow }
 
-func (resultRecorder) HandleFlowOpened(machine.Time, *transport.Flow) {}
+func (resultRecorder) HandleFlowOpened(machine.Time, *flows.Flow) {}
 
-func (r resultRecorder) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+func (r resultRecorder) HandleFlowClosed(_ machine.Time, result flows.Result) {
 	r.result = &result
 }
 

@@ -9,7 +9,7 @@ import (
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/deployment"
 	"lirra.example/lirra/internal/testing/simulation"
-	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -48,14 +48,14 @@ type flow struct {
 	isEarly bool
 	// hasMovedBeforeFastOpen is set if the second attempt gave the client its socket, which may precede that attempt's connect.
 	hasMovedBeforeFastOpen bool
-	firstAttempt           *transport.Flow
+	firstAttempt           *flows.Flow
 	// gateway serves the flow. dialingGateways adds those from which its open was withdrawn.
 	gateway         *deployment.Gateway
 	dialingGateways []*simulation.Process
 
 	startTime, acceptTime, endTime machine.Time
 	openDuration                   time.Duration
-	result                         *transport.FlowResult
+	result                         *flows.Result
 }
 
 func (u *userNode) addFlow(plan flowPlan) *flow {
@@ -95,7 +95,7 @@ func (n *network) dialOrigin(source *deployment.Gateway, target wire.Target, don
 	})
 }
 
-func (f *flow) HandleFlowOpened(now machine.Time, handle *transport.Flow) {
+func (f *flow) HandleFlowOpened(now machine.Time, handle *flows.Flow) {
 	f.network.require((f.origin.socket != nil || f.user.usesFastOpen) && f.client.socket == nil && f.result == nil, "false report of a connection: %v", f)
 	local, remote := simulation.NewSocketPair(f.senderProcess, f.network.applications, simulation.SocketConfig{})
 	f.acceptTime = f.network.world.Now()
@@ -103,7 +103,7 @@ func (f *flow) HandleFlowOpened(now machine.Time, handle *transport.Flow) {
 	handle.Attach(now, senderSocket{local, f})
 }
 
-func (f *flow) HandleFlowClosed(_ machine.Time, result transport.FlowResult) {
+func (f *flow) HandleFlowClosed(_ machine.Time, result flows.Result) {
 	f.network.require(f.result == nil, "second result: %v", f)
 	f.result, f.endTime = &result, f.network.world.Now()
 	f.checkResult()

@@ -12,6 +12,7 @@ import (
 	"lirra.example/lirra/internal/testing/deployment"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/handshake"
 )
@@ -118,8 +119,8 @@ func (f *forger) HandlePathFailed(now machine.Time, path *transport.Path) {
 
 func (f *forger) openDownload(now machine.Time, byteCount int) {
 	opened := f.addFlow(planDownload(byteCount))
-	opened.handle = &sender.Flow{Flow: transport.NewFlow(f.process.Now(), opened.getTarget(), opened, &f.counters)}
-	f.session.AddFlow(now, opened.handle.Flow)
+	opened.handle = &sender.Flow{Flow: flows.NewFlow(f.process.Now(), opened.getTarget(), opened, &f.counters.Counters)}
+	f.session.GetFlows().AddFlow(now, opened.handle.Flow)
 }
 
 func (f *forger) repeatAction(interval time.Duration, action func(now machine.Time)) {

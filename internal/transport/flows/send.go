@@ -1,4 +1,4 @@
-package transport
+package flows
 
 import (
 	"errors"
@@ -67,34 +67,23 @@ func (s *sendSide) getCreditBytes() wire.Offset {
 	}
 }
 
-func (s *sendSide) hasPacketToSend() bool {
-	return !s.isSuspended() && (s.nextOffset < s.getSendableEnd() || !s.resend.IsEmpty() || s.repair.symbols != nil)
-}
-
 // isTail reports whether no byte is known to follow end.
 func (s *sendSide) isTail(end wire.Offset) bool { return end == s.buffer.GetKnownEnd() }
-
-// getMessageSize returns the bytes read since the flow last had nothing to send.
-func (s *sendSide) getMessageSize() int { return int(min(s.buffer.GetEnd()-s.messageStart, 1<<30)) }
-
-// isWaitingForTail reports whether only unconfirmed packets keep the flow's data from being complete.
-func (f *Flow) isWaitingForTail() bool {
-	return f.isLive() && f.send.nextOffset >= f.send.getSendableEnd()
-}
 
 // getReadDemand returns how much the flow would read with enough memory. It reads
 // nothing beyond the peer's credit, so a blocked reader costs the sending end no memory.
 func (f *Flow) getReadDemand() int {
 	send := &f.send
 	end := send.buffer.GetEnd()
-	if !send.isReadable || !send.hasCredit() || end-send.nextOffset >= maxReadThreshold || end-send.buffer.GetStart() >= maxWindow {
+	if !send.isReadable || !send.hasCredit() || end-send.nextOffset >= maxReadThreshold || end-send.buffer.GetStart() >= MaxWindow {
 		return 0
 	}
 	// Until the flow has shown its rate, a large read would make the writer's kernel enlarge its send buffer for good.
 	return int(min(maxReadSize, send.getCreditBytes(), firstReadSize+send.buffer.GetStart()/4))
 }
 
-func (f *Flow) readSocket(now machine.Time) {
+// ReadSocket refills the send buffer.
+func (f *Flow) ReadSocket(now machine.Time) {
 	if f.datagrams != nil {
 		f.readDatagrams(now)
 		return
@@ -119,7 +108,7 @@ func (f *Flow) fillSendBuffer(now machine.Time, limit int) int {
 	hadPendingBytes, wasAtTail, end := send.hasPendingBytes(), send.isTail(send.nextOffset), send.buffer.GetEnd()
 	// A progress request can deliver a tail that the scheduler has not sent.
 	peerMayHaveTail := send.isTail(send.getMaxSentEnd())
-	count, err := send.buffer.Fill(f.session.Resources.pool, limit, f.socket)
+	count, err := send.buffer.Fill(f.table.memory.pool, limit, f.socket)
 	send.isReadable = err == nil && (send.buffer.HasMore() || send.isPeerClosed)
 	switch {
 	case err == nil:
@@ -127,7 +116,7 @@ func (f *Flow) fillSendBuffer(now machine.Time, limit int) int {
 		send.recordTrailingAlert(count)
 		send.pausedCreditBytes = max(send.pausedCreditBytes-int32(count), 0)
 		if peerMayHaveTail {
-			f.session.role.recordMessageStart(now, f)
+			f.recordMessageStart(now)
 		}
 		if wasAtTail && (!hadPendingBytes || f.receive.lastDataAt > send.queuedAt) {
 			f.startMessage(end)
@@ -136,7 +125,7 @@ func (f *Flow) fillSendBuffer(now machine.Time, limit int) int {
 		if !hadPendingBytes {
 			f.startStallTimer(now)
 		}
-		f.session.queueData(now, f)
+		f.table.session.QueueData(now, f)
 	case errors.Is(err, io.EOF), errors.Is(err, machine.ErrFailedAfterEOF):
 		send.isFinished, send.isExhausted, send.isPeerClosed = true, true, true
 		if f.queueEnd(now, now); !errors.Is(err, io.EOF) {
@@ -149,15 +138,15 @@ func (f *Flow) fillSendBuffer(now machine.Time, limit int) int {
 	return count
 }
 
-// confirm frees the bytes that the far end has received.
-func (f *Flow) confirm(now, sendTime machine.Time, data stream.Range) {
+// Confirm frees the bytes that the far end has received.
+func (f *Flow) Confirm(now, sendTime machine.Time, data stream.Range) {
 	send := &f.send
 	if f.isClosed || data.End <= send.buffer.GetStart() {
 		return
 	}
 	if data.Start > send.buffer.GetStart() {
 		send.resend.Remove(data)
-		send.confirmed.AcquireStorage(f.session.Resources.pool)
+		send.confirmed.AcquireStorage(f.table.memory.pool)
 		send.confirmed.Add(data)
 		return
 	}
@@ -166,11 +155,11 @@ func (f *Flow) confirm(now, sendTime machine.Time, data stream.Range) {
 		send.confirmed.Remove(first)
 	}
 	if send.confirmed.IsEmpty() {
-		send.confirmed.ReleaseStorage(f.session.Resources.pool)
+		send.confirmed.ReleaseStorage(f.table.memory.pool)
 	}
 	send.resend.Remove(stream.Range{End: data.End})
 	send.nextOffset = max(send.nextOffset, data.End)
-	send.buffer.Release(f.session.Resources.pool, data.End)
+	send.buffer.Release(f.table.memory.pool, data.End)
 	f.confirmIfDrained()
 	f.recordProgress(now, sendTime)
 	f.updateHeldBytes()
@@ -179,26 +168,14 @@ func (f *Flow) confirm(now, sendTime machine.Time, data stream.Range) {
 	}
 }
 
-func (f *Flow) queueResend(now machine.Time, data stream.Range) {
+// QueueResend sends the unconfirmed part of data again.
+func (f *Flow) QueueResend(now machine.Time, data stream.Range) {
 	send := &f.send
 	data.Start = max(data.Start, send.buffer.GetStart())
 	if f.isLive() && data.Start < data.End && !send.confirmed.Contains(data) {
 		send.resend.Add(data)
-		f.session.queueData(now, f)
+		f.table.session.QueueData(now, f)
 	}
-}
-
-// takeSegment removes and returns the next bytes to send. Resends come first.
-func (s *sendSide) takeSegment() (data stream.Range, isResend bool) {
-	if !s.resend.IsEmpty() {
-		data = s.resend.First()
-		data.End = min(data.End, data.Start+wire.MaxSegmentSize)
-		s.resend.Remove(data)
-		return data, true
-	}
-	data = stream.Range{Start: s.nextOffset, End: min(s.getSendableEnd(), s.nextOffset+wire.MaxSegmentSize)}
-	s.nextOffset = data.End
-	return data, false
 }
 
 // applyPeerProgress takes the delivered offset and credit from state, and reports whether they are possible.
@@ -221,7 +198,7 @@ func (f *Flow) applyPeerProgress(now machine.Time, state wire.FlowState) bool {
 		if state.Flags&send.pauseFlags&wire.FlowPaused == 0 {
 			send.pausedCreditBytes = 0
 		} else {
-			send.pausedCreditBytes = min(send.pausedCreditBytes+int32(min(state.CreditOffset-send.creditOffset, maxWindow)), maxWindow)
+			send.pausedCreditBytes = min(send.pausedCreditBytes+int32(min(state.CreditOffset-send.creditOffset, MaxWindow)), MaxWindow)
 		}
 		send.creditOffset = state.CreditOffset
 		f.resumeSending(now)
@@ -238,11 +215,11 @@ func (f *Flow) resumeSending(now machine.Time) {
 		f.startStallTimer(now)
 	}
 	f.send.pauseFlags = 0
-	f.session.queueData(now, f)
+	f.table.session.QueueData(now, f)
 }
 
 func (f *Flow) releaseSendSide() {
-	send, pool := &f.send, f.session.Resources.pool
+	send, pool := &f.send, f.table.memory.pool
 	send.buffer.Clear(pool)
 	send.repair.release(pool)
 	send.confirmed.ReleaseStorage(pool)

@@ -1,4 +1,4 @@
-package transport
+package flows
 
 import (
 	"errors"
@@ -10,9 +10,11 @@ import (
 )
 
 const (
-	minWindow     = 32 << 10
-	initialWindow = 512 << 10
-	maxWindow     = 16 << 20
+	minWindow = 32 << 10
+	// InitialWindow is the credit with which each direction starts.
+	InitialWindow = 512 << 10
+	// MaxWindow bounds the credit, and the unconfirmed bytes of a sending side.
+	MaxWindow = 16 << 20
 	// maxExtraWindowBytes bounds the growth of all receive windows of a session.
 	maxExtraWindowBytes = 48 << 20
 	// windowGrowthInterval doubles a window whose reader takes a quarter of it in less time.
@@ -24,9 +26,10 @@ const (
 	finishPollDelay = 2 * time.Millisecond
 	dataPollDelay   = 300 * time.Millisecond
 	maxPollDelay    = time.Second
-	// A postponed write waits up to maxWriteDelay for minWriteSize bytes.
+	// A postponed write waits up to maxWriteDelay for MinWriteSize bytes.
 	maxWriteDelay = 50 * time.Millisecond
-	minWriteSize  = 32 << 10
+	// MinWriteSize also is the least part of a message that precedes a postponed write.
+	MinWriteSize = 32 << 10
 	// deliveredReportDelay lets a delivered offset share a packet with other frames.
 	deliveredReportDelay = 200 * time.Millisecond
 )
@@ -77,50 +80,50 @@ func (r *receiveSide) setFinalOffset(offset wire.Offset) bool {
 }
 
 // findReceivingFlow returns the live flow for data that ends at end, or nil.
-func (s *Session) findReceivingFlow(now machine.Time, id wire.FlowID, end wire.Offset) *Flow {
-	flow := s.findOrCreateFlow(now, id)
+func (t *Table) findReceivingFlow(now machine.Time, id wire.FlowID, end wire.Offset) *Flow {
+	flow := t.findOrCreateFlow(now, id)
 	if flow != nil && flow.datagrams == nil && (end > flow.receive.creditOffset || flow.receive.hasFinalOffset && end > flow.receive.finalOffset) {
-		s.Close(now, wire.ReasonProtocolViolation, true)
+		t.session.Close(now, wire.ReasonProtocolViolation, true)
 		return nil
 	}
 	return flow
 }
 
-func (s *Session) handleSegment(now machine.Time, path *Path, segment wire.Segment, isTail bool) response {
-	if s.lacksRoomForFlow(segment.Flow) {
-		return responseDiscard
+// HandleSegment stores segment. isTaken reports whether its packet may be confirmed, and isPartial whether more of a stream's message follows.
+func (t *Table) HandleSegment(now machine.Time, segment wire.Segment, isTail bool) (isTaken, isPartial bool) {
+	if t.lacksRoomForFlow(segment.Flow) {
+		return false, false
 	}
 	end := segment.Offset + wire.Offset(len(segment.Data))
-	flow := s.findReceivingFlow(now, segment.Flow, end)
-	if flow == nil && s.mayHideStall(segment) {
-		return responseDiscard
+	flow := t.findReceivingFlow(now, segment.Flow, end)
+	if flow == nil && t.mayHideStall(segment) {
+		return false, false
 	}
 	if flow == nil {
-		return responseAck
+		return true, false
 	}
 	if flow.datagrams != nil {
 		flow.handleDatagramSegment(now, segment)
-		return responseAck
+		return true, false
 	}
 	receive := &flow.receive
 	if !flow.storeSegment(now, segment) {
-		return responseDiscard
+		return false, false
 	}
 	if end == receive.buffer.GetHighestEnd() {
 		receive.lacksFinalAlert = lacksTLS13Alert(segment.Data)
 	}
 	if isTail {
 		receive.tailOffset = max(receive.tailOffset, end)
-	} else if path.isPooled() {
-		path.shared.MarkActive(now)
 	}
 	flow.handleInsertion(now)
-	return responseAck
+	return true, !isTail
 }
 
-func (s *Session) handleRepair(now machine.Time, repair wire.Repair) {
-	if flow := s.findReceivingFlow(now, repair.Flow, repair.End); flow != nil && flow.datagrams == nil && s.hasReceiveRoom(suspendShare) {
-		flow.receive.buffer.InsertRepair(s.Resources.pool, stream.Range{Start: repair.Start, End: repair.End}, int(repair.Index), repair.Symbol)
+// HandleRepair stores a repair symbol, and restores the segments that it completes.
+func (t *Table) HandleRepair(now machine.Time, repair wire.Repair) {
+	if flow := t.findReceivingFlow(now, repair.Flow, repair.End); flow != nil && flow.datagrams == nil && t.hasReceiveRoom(suspendShare) {
+		flow.receive.buffer.InsertRepair(t.memory.pool, stream.Range{Start: repair.Start, End: repair.End}, int(repair.Index), repair.Symbol)
 		if repair.IsTail {
 			flow.receive.tailOffset = max(flow.receive.tailOffset, repair.End)
 		}
@@ -129,9 +132,9 @@ func (s *Session) handleRepair(now machine.Time, repair wire.Repair) {
 }
 
 func (f *Flow) handleInsertion(now machine.Time) {
-	f.receive.lastDataAt, f.session.dataExpectedAt = now, 0
+	f.receive.lastDataAt, f.table.dataExpectedAt = now, 0
 	if f.receive.expectsData() {
-		f.session.dataExpectedAt = now
+		f.table.dataExpectedAt = now
 	}
 	f.updateHeldBytes()
 	f.markAccepted()
@@ -145,14 +148,14 @@ func (f *Flow) handleInsertion(now machine.Time) {
 // canPostponeWrite reports whether a gateway may join the writes in the middle of a long message, whose end is never delayed.
 func (f *Flow) canPostponeWrite(now machine.Time) bool {
 	receive, buffer := &f.receive, &f.receive.buffer
-	return f.session.traits.batchesWrites && receive.isWritable && !receive.hasFinalOffset && f.session.hasReceiveRoom(pauseShare) &&
-		now.Sub(receive.progressAt) < maxUnwrittenAge &&
-		buffer.GetDrainedOffset() >= receive.tailOffset+minWriteSize && buffer.GetContiguousEnd() < buffer.GetDrainedOffset()+minWriteSize
+	return f.table.traits.batchesWrites && receive.isWritable && !receive.hasFinalOffset && f.table.hasReceiveRoom(pauseShare) &&
+		now.Sub(receive.progressAt) < MaxUnwrittenAge &&
+		buffer.GetDrainedOffset() >= receive.tailOffset+MinWriteSize && buffer.GetContiguousEnd() < buffer.GetDrainedOffset()+MinWriteSize
 }
 
 func (f *Flow) drainReceiveBuffer(now machine.Time) {
 	if buffer := &f.receive.buffer; f.receive.isWritable && buffer.GetDrainedOffset() < buffer.GetContiguousEnd() {
-		_, err := buffer.Drain(f.session.Resources.pool, f.socket)
+		_, err := buffer.Drain(f.table.memory.pool, f.socket)
 		f.recordWrite(now, buffer.GetDrainedOffset() == buffer.GetContiguousEnd(), err)
 	}
 }
@@ -163,20 +166,20 @@ func (f *Flow) recordWrite(now machine.Time, isComplete bool, err error) {
 		return
 	}
 	f.receive.isWritable, f.receive.waitingSince, f.receive.progressAt = isComplete, 0, now
-	if f.session.traits.reportsDelivery {
+	if f.table.traits.reportsDelivery {
 		// Only users see delivered offsets, so a sender measures its own just once, at the end.
 		f.schedulePoll(now, dataPollDelay)
 	}
 }
 
 func (f *Flow) writeSocket(now machine.Time) {
-	receive, pool := &f.receive, f.session.Resources.pool
+	receive, pool := &f.receive, f.table.memory.pool
 	f.drainReceiveBuffer(now)
 	f.grantCredit(now)
 	if !receive.isWritable || !receive.expectsData() {
 		receive.waitingSince = 0
 	} else if receive.waitingSince == 0 {
-		f.startWaiting(f.session.role.getWaitStart(now))
+		f.startWaiting(f.table.session.GetWaitStart(now))
 	}
 	drainedOffset := receive.buffer.GetDrainedOffset()
 	if receive.expectsData() && drainedOffset < receive.tailOffset+repairLimit {
@@ -196,7 +199,7 @@ func (f *Flow) writeFin(now machine.Time) {
 	if !receive.hasFinalOffset || receive.isFinWritten || receive.buffer.GetDrainedOffset() < receive.finalOffset || f.mustWithholdFin() {
 		return
 	}
-	if f.session.traits.withholdsFin && now.Sub(receive.attachedAt) < finishPollDelay {
+	if f.table.traits.withholdsFin && now.Sub(receive.attachedAt) < finishPollDelay {
 		// A half-close that preceded Attach has not been reported yet.
 		f.schedulePoll(now, finishPollDelay)
 		return
@@ -212,7 +215,7 @@ func (f *Flow) writeFin(now machine.Time) {
 }
 
 func (f *Flow) mustWithholdFin() bool {
-	if !f.session.traits.withholdsFin {
+	if !f.table.traits.withholdsFin {
 		return false
 	}
 	send := &f.send
@@ -223,21 +226,10 @@ func (f *Flow) mustWithholdFin() bool {
 	return send.isPeerClosed && (!send.isFinished || hasUndeliveredBytes)
 }
 
-// getWindowGrowthInterval lets a window grow to four times the bytes of the slowest healthy path's round trip, which covers a resend.
-func (s *Session) getWindowGrowthInterval() time.Duration {
-	interval := windowGrowthInterval
-	for _, path := range s.paths {
-		if path.state == pathActive {
-			interval = max(interval, path.rtt.Smoothed)
-		}
-	}
-	return interval
-}
-
 // grantCredit passes the reader's progress on to the peer. A writer that sees none may time out,
 // so a slow reader waits neither for a quarter of its window nor for the end of a pause.
 func (f *Flow) grantCredit(now machine.Time) {
-	receive, session := &f.receive, f.session
+	receive, table := &f.receive, f.table
 	drainedOffset := receive.buffer.GetDrainedOffset()
 	freedBytes, change := int(receive.window)-int(receive.creditOffset-drainedOffset), 0
 	switch {
@@ -255,18 +247,19 @@ func (f *Flow) grantCredit(now machine.Time) {
 	default:
 		change = f.getWindowGrowth(now.Sub(receive.creditAt))
 	}
-	session.extraWindowBytes += change
+	table.extraWindowBytes += int32(change)
 	receive.window += int32(change)
 	receive.creditOffset, receive.creditAt = drainedOffset+wire.Offset(receive.window), now
-	f.queueState(now.Add(gapAckDelay))
+	f.queueState(now.Add(wire.GapAckDelay))
 }
 
 // getWindowGrowth adapts the window to a reader that has taken a quarter of it in interval.
+// The window may grow to four times the bytes of the slowest healthy path's round trip, which covers a resend.
 func (f *Flow) getWindowGrowth(interval time.Duration) int {
-	session, window := f.session, int(f.receive.window)
-	growth := min(window, maxWindow-2*stream.ChunkSize-window)
-	if interval < session.getWindowGrowthInterval() && session.extraWindowBytes+growth <= maxExtraWindowBytes &&
-		int64(window+growth) <= session.getShareBytes(readAheadShare) {
+	table, window := f.table, int(f.receive.window)
+	growth := min(window, MaxWindow-2*stream.ChunkSize-window)
+	if interval < max(windowGrowthInterval, table.session.GetMaxRTT()) && int(table.extraWindowBytes)+growth <= maxExtraWindowBytes &&
+		int64(window+growth) <= table.getShareBytes(readAheadShare) {
 		return growth
 	}
 	return 0
@@ -291,13 +284,13 @@ func (f *Flow) measureDelivery(now machine.Time) error {
 func (f *Flow) checkDelivery(now machine.Time) bool {
 	receive := &f.receive
 	drainedOffset := receive.buffer.GetDrainedOffset()
-	if receive.deliveredOffset < drainedOffset && (receive.isFinWritten || f.session.traits.reportsDelivery) && f.measureDelivery(now) != nil {
+	if receive.deliveredOffset < drainedOffset && (receive.isFinWritten || f.table.traits.reportsDelivery) && f.measureDelivery(now) != nil {
 		f.handleSocketError(now)
 		return true
 	}
 	if receive.isFinWritten && receive.deliveredOffset == drainedOffset && !receive.isFinishDelivered {
 		receive.isFinishDelivered = true
-		f.queueState(now.Add(maxAckDelay))
+		f.queueState(now.Add(wire.MaxAckDelay))
 		f.requestProcessing()
 	}
 	return receive.deliveredOffset == drainedOffset
@@ -307,23 +300,23 @@ func (f *Flow) schedulePoll(now machine.Time, delay time.Duration) {
 	if receive := &f.receive; !f.isQueued[pollQueueKind] || now.Add(delay) < receive.pollAt {
 		receive.pollAt, receive.pollDelayMilliseconds = now.Add(delay), uint16(delay.Milliseconds())
 	}
-	f.session.pollQueue.push(f)
-	f.session.pollAt = min(f.session.pollAt, f.receive.pollAt)
+	f.table.pollQueue.Push(f)
+	f.table.pollAt = min(f.table.pollAt, f.receive.pollAt)
 }
 
 func (r *receiveSide) getNextPollDelay() time.Duration {
 	return min(max(2*time.Duration(r.pollDelayMilliseconds)*time.Millisecond, finishPollDelay), maxPollDelay)
 }
 
-func (s *Session) pollDelivery(now machine.Time) {
-	s.pollAt = machine.Never
-	for range s.pollQueue.length {
-		switch flow := s.pollQueue.pop(); {
+func (t *Table) pollDelivery(now machine.Time) {
+	t.pollAt = machine.Never
+	for range t.pollQueue.length {
+		switch flow := t.pollQueue.Pop(); {
 		case !flow.isLive():
 		case now < flow.receive.pollAt:
-			s.pollQueue.push(flow)
-			s.pollAt = min(s.pollAt, flow.receive.pollAt)
-		case flow.pendingReset != wire.ReasonNone, flow.isOrphaned(), flow.datagrams != nil, !s.traits.reportsDelivery && !flow.receive.isFinWritten:
+			t.pollQueue.Push(flow)
+			t.pollAt = min(t.pollAt, flow.receive.pollAt)
+		case flow.pendingReset != wire.ReasonNone, flow.isOrphaned(), flow.datagrams != nil, !t.traits.reportsDelivery && !flow.receive.isFinWritten:
 			flow.requestProcessing()
 		case flow.receive.isWritable && flow.receive.buffer.GetDrainedOffset() < flow.receive.buffer.GetContiguousEnd():
 			flow.requestProcessing()
@@ -334,7 +327,7 @@ func (s *Session) pollDelivery(now machine.Time) {
 }
 
 func (f *Flow) releaseReceiveSide() {
-	f.receive.buffer.Clear(f.session.Resources.pool)
+	f.receive.buffer.Clear(f.table.memory.pool)
 	f.updateHeldBytes()
-	f.session.extraWindowBytes -= int(f.receive.window) - initialWindow
+	f.table.extraWindowBytes -= f.receive.window - InitialWindow
 }

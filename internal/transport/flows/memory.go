@@ -1,4 +1,4 @@
-package transport
+package flows
 
 import (
 	"sync/atomic"
@@ -49,63 +49,97 @@ const (
 	minReorderingWindow             = 2 * stream.ChunkSize
 )
 
+// Memory holds the flow buffers of all sessions of one event loop.
+type Memory struct {
+	pool       *stream.Pool
+	limitBytes int64
+}
+
+// NewMemory returns memory that is limited to limitBytes, plus stream.SmallBufferSize per flow.
+func NewMemory(limitBytes int64) Memory {
+	return Memory{pool: stream.NewPool(), limitBytes: limitBytes}
+}
+
+// GetBufferedBytes returns the memory that flow buffers occupy.
+func (m *Memory) GetBufferedBytes() int64 {
+	return m.pool.GetUsedBytes() + m.pool.GetSmallBufferBytes()
+}
+
+func (m *Memory) getFreeBytes() int64 { return m.limitBytes - m.pool.GetUsedBytes() }
+
+// IsMemoryLow reports whether over half of the memory is in use.
+func (m *Memory) IsMemoryLow() bool { return m.pool.GetUsedBytes() > m.limitBytes/2 }
+
+// GetMemoryUsage returns the used fraction of the memory outside the reserve, at most 1.
+func (m *Memory) GetMemoryUsage() float64 {
+	return min(float64(m.pool.GetUsedBytes())/float64(m.limitBytes-m.limitBytes/reserveDivisor), 1)
+}
+
+// Trim releases the free buffers that have not been used since the last call.
+func (m *Memory) Trim() { m.pool.Trim() }
+
 // MemoryAccount counts the flow buffers of one user's sessions. It is safe for concurrent use.
 type MemoryAccount struct {
 	sendBytes, receiveBytes atomic.Int64
-	// unadmittedFlowCount is the sum of flowTable.unadmittedCount over the sessions.
+	// unadmittedFlowCount is the sum of Table.unadmittedCount over the sessions.
 	unadmittedFlowCount atomic.Int32
 }
 
-// SetMemoryAccount replaces the session's own account. It must precede the first flow.
-func (s *Session) SetMemoryAccount(account *MemoryAccount) { s.memory = account }
-
-func (s *Session) getShareBytes(share memoryShare) int64 {
-	freeBytes := s.Resources.getFreeBytes()
-	unreservedBytes := freeBytes - s.Resources.memoryLimit/reserveDivisor
-	if share == pauseShare || share == suspendShare || share == blockedShare {
-		return s.computeShareBytes(unreservedBytes, share)
-	}
-	return s.computeShareBytes(max(unreservedBytes, freeBytes/reserveShareDivisor), share)
+// GetUserBufferedBytes returns the memory that the flow buffers of all the user's sessions occupy.
+func (t *Table) GetUserBufferedBytes() int64 {
+	return t.account.sendBytes.Load() + t.account.receiveBytes.Load()
 }
 
-func (s *Session) computeShareBytes(freeBytes int64, share memoryShare) int64 {
+// SetMemoryAccount replaces the session's own account. It must precede the first flow.
+func (t *Table) SetMemoryAccount(account *MemoryAccount) { t.account = account }
+
+func (t *Table) getShareBytes(share memoryShare) int64 {
+	freeBytes := t.memory.getFreeBytes()
+	unreservedBytes := freeBytes - t.memory.limitBytes/reserveDivisor
+	if share == pauseShare || share == suspendShare || share == blockedShare {
+		return t.computeShareBytes(unreservedBytes, share)
+	}
+	return t.computeShareBytes(max(unreservedBytes, freeBytes/reserveShareDivisor), share)
+}
+
+func (t *Table) computeShareBytes(freeBytes int64, share memoryShare) int64 {
 	// A read or a segment may straddle a chunk boundary.
-	return min(freeBytes, s.traits.maxUserBytes)*int64(share)/int64(fullShare) - 2*stream.ChunkSize
+	return min(freeBytes, t.traits.maxUserBytes)*int64(share)/int64(fullShare) - 2*stream.ChunkSize
 }
 
 // hasDatagramSendRoom uses the full share and counts the whole reserve as free, because datagrams expire.
-func (s *Session) hasDatagramSendRoom() bool {
-	return s.memory.sendBytes.Load()+firstReadSize < s.computeShareBytes(s.Resources.getFreeBytes(), fullShare)
+func (t *Table) hasDatagramSendRoom() bool {
+	return t.account.sendBytes.Load()+firstReadSize < t.computeShareBytes(t.memory.getFreeBytes(), fullShare)
 }
 
 // hasDatagramReceiveRoom is hasDatagramSendRoom for the other direction.
-func (s *Session) hasDatagramReceiveRoom(share memoryShare) bool {
-	return s.memory.receiveBytes.Load() < s.computeShareBytes(s.Resources.getFreeBytes(), share)
+func (t *Table) hasDatagramReceiveRoom(share memoryShare) bool {
+	return t.account.receiveBytes.Load() < t.computeShareBytes(t.memory.getFreeBytes(), share)
 }
 
 // getSendRoom returns how many further bytes the send buffers may take under share.
-func (s *Session) getSendRoom(share memoryShare) int {
-	return int(s.getShareBytes(share) - s.memory.sendBytes.Load())
+func (t *Table) getSendRoom(share memoryShare) int {
+	return int(t.getShareBytes(share) - t.account.sendBytes.Load())
 }
 
-func (s *Session) hasReceiveRoom(share memoryShare) bool {
-	return s.memory.receiveBytes.Load() < s.getShareBytes(share)
+func (t *Table) hasReceiveRoom(share memoryShare) bool {
+	return t.account.receiveBytes.Load() < t.getShareBytes(share)
 }
 
 // hasChunkForTurn ignores the share while the loop has memory to spare, because suspended flows may hold all of it.
-func (s *Session) hasChunkForTurn() bool {
-	return s.getSendRoom(readTurnShare) > 0 || !s.Resources.IsMemoryLow()
+func (t *Table) hasChunkForTurn() bool {
+	return t.getSendRoom(readTurnShare) > 0 || !t.memory.IsMemoryLow()
 }
 
-// hasMemoryForFlow is false for a user who has used up a share while the loop's memory is low.
-func (s *Session) hasMemoryForFlow() bool {
-	return !s.Resources.IsMemoryLow() || s.getSendRoom(readTurnShare) > 0 && s.hasReceiveRoom(blockedShare+reorderingShare)
+// HasMemoryForFlow is false for a user who has used up a share while the loop's memory is low.
+func (t *Table) HasMemoryForFlow() bool {
+	return !t.memory.IsMemoryLow() || t.getSendRoom(readTurnShare) > 0 && t.hasReceiveRoom(blockedShare+reorderingShare)
 }
 
 // updateHeldBytes follows every change of the flow's buffers.
 func (f *Flow) updateHeldBytes() {
-	chargeDifference(&f.session.memory.sendBytes, &f.send.heldBytes, f.send.buffer.GetHeldBytes())
-	chargeDifference(&f.session.memory.receiveBytes, &f.receive.heldBytes, f.receive.buffer.GetHeldBytes())
+	chargeDifference(&f.table.account.sendBytes, &f.send.heldBytes, f.send.buffer.GetHeldBytes())
+	chargeDifference(&f.table.account.receiveBytes, &f.receive.heldBytes, f.receive.buffer.GetHeldBytes())
 }
 
 func chargeDifference(total *atomic.Int64, chargedBytes *int32, heldBytes int) {
@@ -118,27 +152,27 @@ func chargeDifference(total *atomic.Int64, chargedBytes *int32, heldBytes int) {
 // acquireReadLimit returns how much the flow may read now. A flow that lacks memory waits
 // for the confirmation of its own bytes, or if it has none, for a turn in memoryQueue.
 func (f *Flow) acquireReadLimit() int {
-	demand, session := f.getReadDemand(), f.session
+	demand, table := f.getReadDemand(), f.table
 	if demand == 0 {
 		return 0
 	}
-	if room := session.getSendRoom(readAheadShare); room >= stream.ChunkSize && session.memoryQueue.IsEmpty() {
+	if room := table.getSendRoom(readAheadShare); room >= stream.ChunkSize && table.memoryQueue.IsEmpty() {
 		return min(demand, room)
 	}
 	if f.send.heldBytes == 0 {
-		session.memoryQueue.push(f)
+		table.memoryQueue.Push(f)
 	}
 	return 0
 }
 
 // serveMemoryQueue gives the waiting flows turns, which are so short that each flow progresses often.
-func (s *Session) serveMemoryQueue(now machine.Time) {
-	for !s.memoryQueue.IsEmpty() {
-		turnSize := max(s.GetDeliveryRate().GetByteCount(readRoundDuration)/s.GetWaitingFlowCount(), minReadSize)
-		if flow := s.memoryQueue.pop(); flow.isLive() && flow.getReadDemand() > 0 {
+func (t *Table) serveMemoryQueue(now machine.Time) {
+	for !t.memoryQueue.IsEmpty() {
+		turnSize := max(t.session.GetDeliveryRate().GetByteCount(readRoundDuration)/t.CountWaiting(), minReadSize)
+		if flow := t.memoryQueue.Pop(); flow.isLive() && flow.getReadDemand() > 0 {
 			room := int(stream.ChunkSize - flow.send.buffer.GetEnd()%stream.ChunkSize)
-			if !s.hasChunkForTurn() {
-				room = flow.send.buffer.AcquireSmallBuffer(s.Resources.pool)
+			if !t.hasChunkForTurn() {
+				room = flow.send.buffer.AcquireSmallBuffer(t.memory.pool)
 			}
 			flow.fillSendBuffer(now, min(flow.getReadDemand(), turnSize, room))
 			flow.requestProcessing()
@@ -149,12 +183,12 @@ func (s *Session) serveMemoryQueue(now machine.Time) {
 // pauseIfBlocked withdraws the unused credit of a flow whose reader is blocked, because all
 // credits together exceed the memory. A paused peer still sends what it has read, and so holds no memory.
 func (f *Flow) pauseIfBlocked(now machine.Time) {
-	receive, session := &f.receive, f.session
-	if receive.isWritable || session.hasReceiveRoom(pauseShare) {
+	receive, table := &f.receive, f.table
+	if receive.isWritable || table.hasReceiveRoom(pauseShare) {
 		return
 	}
 	flags := receive.pauseFlags | wire.FlowPaused
-	if !session.hasReceiveRoom(suspendShare) {
+	if !table.hasReceiveRoom(suspendShare) {
 		flags |= wire.FlowSuspended
 	}
 	if flags != receive.pauseFlags {
@@ -166,7 +200,7 @@ func (f *Flow) pauseIfBlocked(now machine.Time) {
 // getReceiveShare returns the share up to which the flow stores bytes at offset.
 func (f *Flow) getReceiveShare(offset wire.Offset) memoryShare {
 	receive, share := &f.receive, blockedShare
-	if receive.isWritable && receive.buffer.GetDrainedOffset() >= initialWindow {
+	if receive.isWritable && receive.buffer.GetDrainedOffset() >= InitialWindow {
 		share += establishedShare
 	}
 	if receive.isWritable && offset < receive.buffer.GetDrainedOffset()+minReorderingWindow {
@@ -177,9 +211,9 @@ func (f *Flow) getReceiveShare(offset wire.Offset) memoryShare {
 
 // storeSegment reports whether the flow has taken all of segment. Without memory, it takes only what its socket does.
 func (f *Flow) storeSegment(now machine.Time, segment wire.Segment) bool {
-	receive, pool := &f.receive, f.session.Resources.pool
+	receive, pool := &f.receive, f.table.memory.pool
 	data := stream.Range{Start: segment.Offset, End: segment.Offset + wire.Offset(len(segment.Data))}
-	if f.session.hasReceiveRoom(f.getReceiveShare(data.Start)) {
+	if f.table.hasReceiveRoom(f.getReceiveShare(data.Start)) {
 		return !receive.buffer.IsTooFragmented(data) && receive.buffer.Insert(pool, segment.Offset, segment.Data)
 	}
 	f.drainReceiveBuffer(now)

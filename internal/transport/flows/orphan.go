@@ -1,4 +1,4 @@
-package transport
+package flows
 
 import (
 	"cmp"
@@ -13,10 +13,10 @@ import (
 // takes, and is reset only then.
 
 // orphanReadTimeout is how long an application may go on writing to a closed origin without reading that origin's bytes.
-const orphanReadTimeout = stallTimeout - resetWriteTimeout
+const orphanReadTimeout = StallTimeout - resetWriteTimeout
 
 // maxDiscardedBytes ends an orphaned flow whose far end keeps writing instead of reading. It exceeds an echo of all buffered bytes.
-const maxDiscardedBytes = 2 * maxWindow
+const maxDiscardedBytes = 2 * MaxWindow
 
 // orphanedSocket discards writes, because the far end may not read while its own writes are blocked.
 type orphanedSocket struct {
@@ -57,7 +57,7 @@ func (f *Flow) advanceOrphan(now machine.Time) {
 	}
 	// An application must learn soon that its bytes are lost, and must not take an EOF for their delivery.
 	// The sender therefore gets the reset once it has every byte, and handlePeerReset writes them first.
-	mustReportLoss := f.session.traits.acceptsFlows && receive.deliveredOffset < receive.buffer.GetDrainedOffset()
+	mustReportLoss := f.table.traits.acceptsFlows && receive.deliveredOffset < receive.buffer.GetDrainedOffset()
 	isConfirmed := send.isFinished && send.buffer.GetStart() == send.buffer.GetEnd()
 	switch {
 	case send.isFinishDelivered, mustReportLoss && isConfirmed, socket.discardedBytes > maxDiscardedBytes:

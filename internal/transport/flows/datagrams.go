@@ -1,4 +1,4 @@
-package transport
+package flows
 
 import (
 	"errors"
@@ -16,8 +16,8 @@ import (
 // A wire.NetworkUDP flow uses the offsets, scheduling and resends of a stream. It has no credit, no order and no
 // stall: its sending side drops old datagrams, and its receiving side delivers each complete one (journal/datagrams.md).
 const (
-	// datagramLifetime ends the resends.
-	datagramLifetime = 750 * time.Millisecond
+	// DatagramLifetime ends the resends.
+	DatagramLifetime = 750 * time.Millisecond
 	// A datagram waits maxBurstDelay for a path, but only maxOverloadDelay within overloadDuration of a drop.
 	maxBurstDelay    = 400 * time.Millisecond
 	maxOverloadDelay = 60 * time.Millisecond
@@ -60,8 +60,8 @@ func (d *datagramState) findBatchAfter(offset wire.Offset) int {
 func (f *Flow) readDatagrams(now machine.Time) {
 	send, state := &f.send, f.datagrams
 	f.expireDatagrams(now)
-	for end := send.buffer.GetEnd(); send.isReadable && f.isAccepted && f.session.hasDatagramSendRoom() && send.buffer.GetEnd()-end < stream.DatagramWindow; {
-		_, err := send.buffer.Fill(f.session.Resources.pool, firstReadSize, f.socket)
+	for end := send.buffer.GetEnd(); send.isReadable && f.isAccepted && f.table.hasDatagramSendRoom() && send.buffer.GetEnd()-end < stream.DatagramWindow; {
+		_, err := send.buffer.Fill(f.table.memory.pool, firstReadSize, f.socket)
 		send.isReadable = err == nil && (send.buffer.HasMore() || send.isPeerClosed)
 		send.isExhausted = err != nil && !errors.Is(err, machine.ErrWouldBlock)
 		if send.isExhausted && !errors.Is(err, io.EOF) {
@@ -84,7 +84,7 @@ func (f *Flow) readDatagrams(now machine.Time) {
 func (f *Flow) expireDatagrams(now machine.Time) {
 	state := f.datagrams
 	for _, batch := range state.batches {
-		if now.Sub(batch.readAt) < datagramLifetime {
+		if now.Sub(batch.readAt) < DatagramLifetime {
 			break
 		}
 		f.dropBytes(now, stream.Range{End: batch.end})
@@ -94,7 +94,7 @@ func (f *Flow) expireDatagrams(now machine.Time) {
 
 func (f *Flow) dropBytes(now machine.Time, data stream.Range) {
 	f.send.nextOffset, f.send.creditOffset = max(f.send.nextOffset, data.End), max(f.send.creditOffset, data.End)
-	f.confirm(now, 0, data)
+	f.Confirm(now, 0, data)
 }
 
 // releaseDatagrams passes the oldest batches that have not waited too long to the scheduler.
@@ -117,15 +117,15 @@ func (f *Flow) releaseDatagrams(now machine.Time) {
 			break
 		}
 	}
-	f.session.queueData(now, f)
+	f.table.session.QueueData(now, f)
 }
 
 func (f *Flow) handleDatagramSegment(now machine.Time, segment wire.Segment) {
-	buffer, pool := &f.receive.buffer, f.session.Resources.pool
-	if !f.session.hasDatagramReceiveRoom(blockedShare) {
+	buffer, pool := &f.receive.buffer, f.table.memory.pool
+	if !f.table.hasDatagramReceiveRoom(blockedShare) {
 		buffer.SkipTo(pool, segment.Offset-min(segment.Offset, udpframe.MaxEncodedSize))
 	}
-	if f.socket != nil && !f.receive.isFinWritten && f.session.hasDatagramReceiveRoom(fullShare) {
+	if f.socket != nil && !f.receive.isFinWritten && f.table.hasDatagramReceiveRoom(fullShare) {
 		if err := buffer.InsertDatagrams(pool, segment.Offset, segment.Data, f.socket); err != nil && !errors.Is(err, machine.ErrWouldBlock) {
 			f.Fail(now, wire.ReasonConnectionReset)
 		}
@@ -143,7 +143,7 @@ func (f *Flow) advanceDatagrams(now machine.Time) {
 		f.queueEnd(now, now)
 	}
 	if now >= state.skipAt {
-		receive.buffer.SkipTo(f.session.Resources.pool, state.skipOffset)
+		receive.buffer.SkipTo(f.table.memory.pool, state.skipOffset)
 		state.skipOffset, state.skipAt = receive.buffer.GetHighestEnd(), now.Add(reassemblyTimeout)
 		f.updateHeldBytes()
 	}

@@ -1,19 +1,19 @@
-package transport
+package flows
 
 import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
-// FlowObserver learns the outcome of a flow.
-type FlowObserver interface {
+// Observer learns the outcome of a flow.
+type Observer interface {
 	// HandleFlowOpened reports that the origin accepted. The observer calls flow.Attach, now or later.
 	HandleFlowOpened(now machine.Time, flow *Flow)
 	// HandleFlowClosed is called exactly once, before the flow's socket is released.
-	HandleFlowClosed(now machine.Time, result FlowResult)
+	HandleFlowClosed(now machine.Time, result Result)
 }
 
-// AcceptObserver is a FlowObserver that tells the origin's acceptance from the promise of an open credit.
+// AcceptObserver is a Observer that tells the origin's acceptance from the promise of an open credit.
 type AcceptObserver interface {
 	// HandleFlowAccepted follows HandleFlowOpened once the origin has accepted.
 	HandleFlowAccepted(now machine.Time)
@@ -21,8 +21,8 @@ type AcceptObserver interface {
 
 // Flow is one end of a byte stream. It moves bytes between its socket and its session.
 type Flow struct {
-	session  *Session
-	observer FlowObserver
+	table    *Table
+	observer Observer
 	socket   machine.Socket
 	// target is set at the sender until the gateway confirms the open.
 	target *openRequest
@@ -58,13 +58,13 @@ type Flow struct {
 
 func newFlow() *Flow {
 	return &Flow{
-		send:    sendSide{creditOffset: initialWindow},
-		receive: receiveSide{creditOffset: initialWindow, window: initialWindow},
+		send:    sendSide{creditOffset: InitialWindow},
+		receive: receiveSide{creditOffset: InitialWindow, window: InitialWindow},
 	}
 }
 
 // SetObserver sets the observer of a gateway's flow, and reports false if the flow's end has already passed.
-func (f *Flow) SetObserver(observer FlowObserver) bool {
+func (f *Flow) SetObserver(observer Observer) bool {
 	f.observer = observer
 	return !f.isClosed
 }
@@ -100,10 +100,10 @@ func (f *Flow) Fail(now machine.Time, reason wire.Reason) {
 		return
 	}
 	f.reason = reason
-	if f.session == nil {
+	if f.table == nil {
 		f.reportClosed(now, f.buildResult())
 	} else {
-		f.setUnadmitted(f.session.traits.acceptsFlows)
+		f.setUnadmitted(f.table.traits.acceptsFlows)
 		f.requestProcessing()
 	}
 }
@@ -126,23 +126,26 @@ func (f *Flow) HandleSocketEvents(now machine.Time, events machine.SocketEvents)
 }
 
 func (f *Flow) getCounters() *Counters {
-	if f.session == nil {
+	if f.table == nil {
 		return f.target.counters
 	}
-	return f.session.Counters
+	return f.table.counters
 }
 
 // HasEnded reports whether the flow has finished or failed.
 func (f *Flow) HasEnded() bool { return !f.isLive() }
+
+// GetID returns the flow's ID within its session.
+func (f *Flow) GetID() wire.FlowID { return f.id }
 
 func (f *Flow) isLive() bool { return f.reason == wire.ReasonNone && !f.isClosed }
 
 // requestProcessing defers socket calls and observer callbacks to Advance, where
 // they cover a whole batch of packets and cannot reenter packet processing.
 func (f *Flow) requestProcessing() {
-	if f.session != nil && !f.isQueued[serviceQueueKind] {
-		f.session.serviceQueue.push(f)
-		f.session.Owner.Wake()
+	if f.table != nil && !f.isQueued[serviceQueueKind] {
+		f.table.serviceQueue.Push(f)
+		f.table.session.Wake()
 	}
 }
 
@@ -162,7 +165,7 @@ func (f *Flow) processEvents(now machine.Time) {
 	}
 	if f.send.nextOffset == 0 {
 		// startSending may have added early data.
-		f.session.queueData(now, f)
+		f.table.session.QueueData(now, f)
 	}
 	switch {
 	case !f.isLive():
@@ -171,7 +174,7 @@ func (f *Flow) processEvents(now machine.Time) {
 	case f.socket != nil && f.datagrams != nil:
 		f.advanceDatagrams(now)
 	case f.socket != nil:
-		f.readSocket(now)
+		f.ReadSocket(now)
 		f.writeSocket(now)
 		f.advanceOrphan(now)
 	}
@@ -185,23 +188,23 @@ func (f *Flow) processEvents(now machine.Time) {
 
 // finalize frees the flow's buffers and socket. The session keeps the flow until the peer knows its end.
 func (f *Flow) finalize(now machine.Time) {
-	unannouncedSince, result := f.getUnannouncedSince(now), f.buildResult()
+	unannouncedSince, result := f.GetUnannouncedSince(now), f.buildResult()
 	f.releaseSendSide()
 	f.releaseReceiveSide()
 	switch {
-	case f.isResetByPeer || f.session.closeReason != wire.ReasonNone:
+	case f.isResetByPeer || f.table.session.GetCloseReason() != wire.ReasonNone:
 		f.confirmedVersion = f.stateVersion
 	case f.reason != wire.ReasonNone:
 		f.target = nil
 		f.queueEnd(now, unannouncedSince)
 	}
-	if f.setUnadmitted(f.session.traits.acceptsFlows); f.confirmedVersion == f.stateVersion {
-		f.session.removeFlow(f)
+	if f.setUnadmitted(f.table.traits.acceptsFlows); f.confirmedVersion == f.stateVersion {
+		f.table.removeFlow(f)
 	}
 	f.reportClosed(now, result)
 }
 
-func (f *Flow) reportClosed(now machine.Time, result FlowResult) {
+func (f *Flow) reportClosed(now machine.Time, result Result) {
 	f.isClosed = true
 	f.getCounters().countResult(result)
 	socket, observer := f.socket, f.observer
@@ -216,67 +219,4 @@ func (f *Flow) reportClosed(now machine.Time, result FlowResult) {
 	default:
 		socket.Reset()
 	}
-}
-
-// queueState sends the flow's state with the next packet that has room, and by deadline at the latest.
-func (f *Flow) queueState(deadline machine.Time) {
-	f.stateVersion++
-	f.session.controlQueue.push(f)
-	f.session.controlAt = min(f.session.controlAt, deadline)
-}
-
-// queueEnd is queueState for a FIN or a reset, which the peer should have known of by since.
-// After a pause that may be earlier, because the end, or bytes that it discards, waited in the socket.
-func (f *Flow) queueEnd(now, since machine.Time) {
-	f.queueState(now)
-	f.endedAt, f.endVersion = min(since, f.session.role.recordEvent(now)), f.stateVersion
-	f.session.stallAt = min(f.session.stallAt, now.Add(stallTimeout))
-}
-
-func (f *Flow) confirmState(version uint32) {
-	f.target, f.confirmedVersion = nil, max(f.confirmedVersion, version)
-	if f.confirmedVersion >= f.endVersion {
-		f.endedAt = 0
-	}
-	if f.isClosed && f.confirmedVersion == f.stateVersion {
-		f.session.removeFlow(f)
-	}
-}
-
-func (f *Flow) appendControlFrame(packet []byte) []byte {
-	if f.target != nil {
-		f.startSending() // The final offset must include the early data.
-		if packet = (wire.Open{Flow: f.id, Target: f.target.Target, HasCredit: f.hasOpenCredit}).Append(packet); !f.send.isFinished {
-			return packet
-		}
-	}
-	state := wire.FlowState{
-		Flow: f.id, Flags: f.receive.pauseFlags, Reason: f.reason,
-		DeliveredOffset: f.receive.deliveredOffset, CreditOffset: f.receive.creditOffset,
-	}
-	if f.isAccepted {
-		state.Flags |= wire.FlowAccepted
-	}
-	if f.send.isFinished {
-		state.Flags |= wire.FlowFinished
-		state.FinalOffset = f.send.buffer.GetEnd()
-	}
-	if f.receive.isFinishDelivered {
-		state.Flags |= wire.FlowFinishDelivered
-	}
-	return f.appendAnnouncement(state.Append(packet))
-}
-
-func (f *Flow) handleState(now machine.Time, state wire.FlowState) {
-	if !f.applyPeerProgress(now, state) || state.Flags&wire.FlowFinished != 0 && !f.receive.setFinalOffset(state.FinalOffset) {
-		f.session.Close(now, wire.ReasonProtocolViolation, true)
-		return
-	}
-	if state.Flags&wire.FlowAccepted != 0 {
-		f.markAccepted()
-	}
-	if state.Reason != wire.ReasonNone {
-		f.handlePeerReset(now, state.Reason)
-	}
-	f.requestProcessing()
 }

@@ -1,4 +1,4 @@
-package transport
+package flows
 
 import (
 	"encoding/binary"
@@ -9,8 +9,8 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// FlowResult describes how a flow ended.
-type FlowResult struct {
+// Result describes how a flow ended.
+type Result struct {
 	// Opened reports whether the observer got HandleFlowOpened.
 	Opened bool
 	// Reason is ReasonNone if both directions were delivered in full.
@@ -27,35 +27,20 @@ type FlowResult struct {
 
 // IsBroken reports whether the flow lost bytes, or the network ended it after its open.
 // Any other refusal, or reset by an application or an origin, is a normal ending.
-func (r FlowResult) IsBroken() bool {
+func (r Result) IsBroken() bool {
 	isNormal := r.Reason == wire.ReasonNone || r.Reason == wire.ReasonAborted || r.Reason == wire.ReasonConnectionReset
 	return r.HasLostBytes || !isNormal && (r.Opened || !r.IsRefused)
 }
 
 // buildResult must precede the release of the flow's socket and target.
-func (f *Flow) buildResult() FlowResult {
-	isSender, end := f.session == nil || !f.session.traits.acceptsFlows, f.send.buffer.GetEnd()
+func (f *Flow) buildResult() Result {
+	isSender, end := f.table == nil || !f.table.traits.acceptsFlows, f.send.buffer.GetEnd()
 	// Only the gateway's own refusal shows that sent bytes have not reached the origin.
 	mayHaveDelivered := end > 0 && (f.isAccepted || !f.isResetByPeer)
-	return FlowResult{
+	return Result{
 		Opened: f.isOpenReported, Reason: f.reason, DeliveredOffset: f.send.deliveredOffset, ReadOffset: end,
 		IsRefused:    !f.isAcceptReported && !mayHaveDelivered,
 		HasLostBytes: isSender && f.reason != wire.ReasonNone && f.datagrams == nil && !f.isAbortedLocally() && f.hasUndeliveredBytes(),
-	}
-}
-
-// countResult counts a refusal that loses bytes as both refused and broken.
-func (c *Counters) countResult(result FlowResult) {
-	if result.IsRefused {
-		c.RefusedFlows++
-	}
-	switch {
-	case result.Reason == wire.ReasonNone:
-		c.FinishedFlows++
-	case result.IsBroken():
-		c.BrokenFlows++
-	case !result.IsRefused:
-		c.ResetFlows++
 	}
 }
 
@@ -75,7 +60,7 @@ func (f *Flow) isAbortedLocally() bool {
 // mayHaveUnreadInput reports whether an application's normal close may look like an abort: its kernel sends
 // a reset instead of a FIN if bytes of the origin, or the proxy's reply that early data did not await, are unread.
 func (f *Flow) mayHaveUnreadInput() bool {
-	return f.hasEarlyData || f.receive.buffer.GetDrainedOffset() > 0 && !f.session.traits.acceptsFlows
+	return f.hasEarlyData || f.receive.buffer.GetDrainedOffset() > 0 && !f.table.traits.acceptsFlows
 }
 
 // isDeliveredExceptAlert reports whether the far TCP peer has all bytes read, apart from a final TLS alert.

@@ -1,4 +1,4 @@
-package transport
+package flows
 
 import (
 	"cmp"
@@ -25,7 +25,7 @@ func (f *Flow) handleSocketError(now machine.Time) {
 		return
 	}
 	f.send.isReadable, f.send.isPeerClosed = !f.send.isExhausted, true
-	if f.session == nil {
+	if f.table == nil {
 		return // The last read returns the error again.
 	}
 	f.requestProcessing()
@@ -39,7 +39,7 @@ func (f *Flow) handleSocketError(now machine.Time) {
 	default:
 		f.pendingReset, f.deadline = wire.ReasonConnectionReset, now.Add(resetSendTimeout)
 		// The stall bound counts from now, and no state before the reset ends that wait.
-		f.endedAt, f.endVersion = cmp.Or(f.endedAt, f.session.role.recordEvent(now)), math.MaxUint32
+		f.endedAt, f.endVersion = cmp.Or(f.endedAt, f.table.session.RecordEvent(now)), math.MaxUint32
 	}
 	f.receive.isWritable, f.receive.waitingSince = false, 0
 }
@@ -50,8 +50,8 @@ func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
 		return
 	}
 	f.isResetByPeer, f.target = true, nil
-	if reason == wire.ReasonOverloaded && !f.session.traits.acceptsFlows {
-		f.session.refusedAt = now
+	if reason == wire.ReasonOverloaded && !f.table.traits.acceptsFlows {
+		f.table.refusedAt = now
 	}
 	receive, receivedEnd := &f.receive, f.receive.buffer.GetContiguousEnd()
 	canDeliver := f.isAccepted && !f.isOrphaned() || f.isConnecting() && receivedEnd > 0
@@ -75,7 +75,7 @@ func (f *Flow) advanceReset(now machine.Time) {
 	case f.isResetByPeer:
 		isFlushed = f.socket != nil && f.flushToSocket(now)
 	default:
-		f.readSocket(now)
+		f.ReadSocket(now)
 		// Unless the application certainly aborted, the result must tell whether its bytes arrived.
 		isComplete := f.send.isExhausted && (!f.mayHaveUnreadInput() || f.isDeliveredExceptAlert())
 		isFlushed = f.target == nil && !f.send.hasPendingBytes() && (isComplete || !f.send.hasCredit())
