@@ -14,7 +14,7 @@ import (
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
 
-func loadConfig(t *testing.T, scenarioName string) Config {
+func loadConfig(t testing.TB, scenarioName string) Config {
 	t.Helper()
 	s, scenarioError := scenario.Load("../../../../scenarios/" + scenarioName + ".toml")
 	adaptive, policyError := policy.Parse("adaptive")

@@ -1,0 +1,146 @@
+package virtual
+
+import (
+	"flag"
+	"fmt"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/fleet/checker"
+	"lirra.example/lirra/internal/testing/fleet/population"
+	"lirra.example/lirra/internal/testing/fleet/result"
+	"lirra.example/lirra/internal/testing/fleet/scenario"
+	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/wire"
+)
+
+var gridCaseName = flag.String("grid-case", "gateway/1/packets/25/30ms/1", "case of BenchmarkBottleneck, as location/stride/unit/percent/queue/seed")
+
+const (
+	// The bottleneck exists from gridStartS to gridEndS. Its loss and goodput count from gridSettledS.
+	gridStartS, gridSettledS, gridEndS, gridDrainS = 20, 30, 50, 70
+	// gridScale gives 263 users with about 1,000 flows.
+	gridScale = 0.07
+	// nominalGoodput is the demand of peak.toml in bytes per user and second.
+	nominalGoodput = 25_000
+)
+
+// gridDemand is a limit of 100%, per user and second in both directions together. It is constant, so that every version meets the same limit.
+var gridDemand = map[string]float64{"packets": 32, "bytes": 29_000}
+
+// gridCase is one FIFO queue for both directions.
+type gridCase struct {
+	// location is "gateway" for the gateway's link, or "users" for a link that one user in stride shares.
+	location, unit        string
+	stride, percent, seed int
+	queueLimit            time.Duration
+}
+
+func parseGridCase(name string) (c gridCase, err error) {
+	var queueLimit string
+	if _, err = fmt.Sscan(strings.ReplaceAll(name, "/", " "), &c.location, &c.stride, &c.unit, &c.percent, &queueLimit, &c.seed); err != nil {
+		return c, err
+	}
+	if c.location != "gateway" && c.location != "users" || gridDemand[c.unit] == 0 || c.stride < 1 || c.percent < 1 {
+		return c, fmt.Errorf("case is %+v, expected the location gateway or users, the unit packets or bytes, and a positive stride and percent", c)
+	}
+	c.queueLimit, err = time.ParseDuration(queueLimit)
+	return c, err
+}
+
+func (c gridCase) isBehindLink(s *scenario.Scenario, address netip.AddrPort) bool {
+	const firstUserOctet = 200
+	if c.location == "gateway" {
+		return isGatewayAddress(address)
+	}
+	host := link.GetIPv4Address(address.Addr())
+	return host.As4()[0] != operatorOctet && host.As4()[1] >= firstUserOctet && population.LoopbackAddresses{Scenario: s}.GetHostIndex(host)%c.stride == 0
+}
+
+// gridSample holds the cumulative counts at the start of one second.
+type gridSample struct {
+	queue    datagramQueue
+	progress checker.Progress
+}
+
+// limitLink returns the link's rate in units per second, and the samples, which grow during the run.
+func (c gridCase) limitLink(f *fleet) (rate float64, samples *[]gridSample) {
+	rate, samples = gridDemand[c.unit]*float64(f.Scenario.Population.UserCount/c.stride*c.percent)/100, &[]gridSample{}
+	queue, isLimited := datagramQueue{limit: c.queueLimit}, false
+	for _, world := range f.group.Worlds {
+		world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+			if !isLimited || !c.isBehindLink(f.Scenario, source) && !c.isBehindLink(f.Scenario, destination) {
+				return true
+			}
+			if queue.cost = time.Duration(float64(time.Second) / rate); c.unit == "bytes" {
+				queue.cost *= time.Duration(len(datagram) + wire.IPOverhead)
+			}
+			datagram = slices.Clone(datagram)
+			queue.enqueueDatagram(world, func(machine.Time) { world.Inject(source, destination, datagram) })
+			return false
+		}
+	}
+	f.Progress = func(seconds float64, total checker.Progress) {
+		*samples, isLimited = append(*samples, gridSample{queue, total}), seconds >= gridStartS && seconds < gridEndS
+	}
+	return rate, samples
+}
+
+// countRecoverySeconds returns the time from the end of the bottleneck to the start of the first 2 s with 90% of nominalGoodput.
+func countRecoverySeconds(samples []gridSample, userCount int) (seconds int) {
+	for later := samples[gridEndS:]; seconds+2 < len(later); seconds++ {
+		if later[seconds+2].progress.GoodputBytes-later[seconds].progress.GoodputBytes >= int64(2*nominalGoodput*userCount*9/10) {
+			break
+		}
+	}
+	return seconds
+}
+
+// BenchmarkBottleneck runs peak.toml behind one shared link. Its metrics are in virtual time. tools/bottleneck-grid runs many cases.
+func BenchmarkBottleneck(b *testing.B) {
+	c, err := parseGridCase(*gridCaseName)
+	if err != nil {
+		b.Fatalf("-grid-case=%s: %v", *gridCaseName, err)
+	}
+	for b.Loop() {
+		config := loadConfig(b, "peak")
+		s := config.Scenario
+		if err := s.ApplyScale(gridScale); err != nil {
+			b.Fatal(err)
+		}
+		s.Seed, s.Criteria = int64(c.seed), nil
+		s.Run.MeasureStartS, s.Run.MeasureEndS, s.Run.DrainEndS = gridStartS, gridDrainS, gridDrainS
+		for _, metric := range []string{"stall_s", "eviction_s"} {
+			s.Criteria = append(s.Criteria, scenario.Criterion{Metric: metric, Scope: "all", Statistic: "max", WindowS: scenario.Window{0, gridDrainS}, Operator: "<=", Basis: "advisory"})
+		}
+		f, err := startFleet(config)
+		if err != nil {
+			b.Fatal(err)
+		}
+		rate, samples := c.limitLink(f)
+		output, err := f.runAndCollect(b.Context())
+		if err != nil {
+			b.Fatal(err)
+		}
+		for index, criterion := range result.Evaluate(s, output, result.RunInfo{}).Criteria {
+			b.ReportMetric(float64(criterion.Value), s.Criteria[index].Metric)
+		}
+		first, last := (*samples)[gridSettledS], (*samples)[gridEndS]
+		if c.stride == 1 {
+			capacityBytes := rate * (gridEndS - gridSettledS)
+			if c.unit == "packets" {
+				capacityBytes *= wire.MaxSegmentSize
+			}
+			b.ReportMetric(100*float64(last.progress.GoodputBytes-first.progress.GoodputBytes)/capacityBytes, "goodput_%")
+		}
+		b.ReportMetric(100*float64(last.queue.droppedCount-first.queue.droppedCount)/float64(last.queue.offeredCount-first.queue.offeredCount), "loss_%")
+		b.ReportMetric(float64(countRecoverySeconds(*samples, s.Population.UserCount)), "recovery_s")
+		b.ReportMetric(float64((*samples)[gridStartS].progress.OpenFlowCount), "flows")
+		b.ReportMetric(output.Diagnostics["sender.transport.broken_flows"], "resets")
+		b.ReportMetric(output.Diagnostics["sender.window.blackhole_evictions"]+output.Diagnostics["sender.window.dead_evictions"], "evictions")
+	}
+}
