@@ -107,12 +107,16 @@ func TestQuarantinedRelaysReturnWhenABatchHasNoOthers(t *testing.T) {
 		idle := user.openIdleFlow()
 		n.addPublicRelays(17)
 		n.world.RunFor(45 * time.Second)
-		paused := user.listWindowRelays()
+		paused := user.listWindowRelays()[:16]
 		for _, r := range paused {
 			r.process.Pause(12 * time.Second)
 		}
 		n.world.RunFor(18 * time.Second)
-		user.killWindowRelays()
+		for _, r := range n.relays {
+			if !slices.Contains(paused, r) {
+				r.process.Kill()
+			}
+		}
 		idle.client.expectDelivery(3000, maxStall)
 	})
 }
