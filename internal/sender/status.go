@@ -57,10 +57,8 @@ type Counters struct {
 	MovedOpens uint64 `json:"moved_opens"`
 }
 
-// GetSessionLookupCount returns how often the sender has asked a gateway for candidates or been offered some.
-func (s *Sender) GetSessionLookupCount() uint64 {
-	return s.counters.Window.SessionLookups + s.counters.Window.Offers
-}
+// GetSessionLookupCount returns how often the sender has asked a gateway for candidates.
+func (s *Sender) GetSessionLookupCount() uint64 { return s.counters.Window.SessionLookups }
 
 // GetUnservedOpenCount returns how many opens were refused because no gateway could take them.
 func (s *Sender) GetUnservedOpenCount() uint64 { return s.unservedOpenCount }
