@@ -80,6 +80,11 @@ func (a LoopbackAddresses) GetHostIndex(address netip.Addr) int {
 	return index
 }
 
+// IsUserAddress tells a user's address from a relay's.
+func (LoopbackAddresses) IsUserAddress(address netip.Addr) bool {
+	return !address.Less(makeAddress(firstUserAddress))
+}
+
 // getPrefixIndex returns the lowest index among the relays that share relay's address prefix.
 func getPrefixIndex(relay *scenario.Relay) int {
 	if group := relay.Group; group != nil && group.AddressPrefixCount > 0 {

@@ -26,6 +26,7 @@ func isPartition(event scenario.Event) bool { return event.Action == scenario.Ac
 // scheduleActions schedules the events, profiles and final counters of gateways and directories.
 func (o *operatorNodes) scheduleActions() {
 	r := o.run
+	o.schedulePauses()
 	for eventIndex := range r.scenario.Events {
 		if population.IsOperatorAction(r.scenario.Events[eventIndex].Action) {
 			o.scheduleEvent(eventIndex)

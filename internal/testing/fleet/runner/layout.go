@@ -13,7 +13,6 @@ import (
 )
 
 const (
-	relaysPerGateway = 1000
 	// descriptorsPerWorker leaves a margin below a limit of 20,000 descriptors.
 	descriptorsPerWorker = 12_000
 	minFaultGatewayCount = 4
@@ -51,7 +50,7 @@ func divideRoundingUp(dividend, divisor float64) int { return int(math.Ceil(divi
 func getGatewayCount(s *scenario.Scenario) int {
 	flowCount := s.Population.ExpectedOpenFlowCount
 	neededForFlows := divideRoundingUp(flowCount, scenario.FlowsPerGateway)
-	count := len(s.PlaceNodes(max(1, neededForFlows, int(math.Round(float64(s.Population.RelayCount)/relaysPerGateway))), flowCount))
+	count := len(s.PlaceNodes(max(1, neededForFlows, int(math.Round(float64(s.Population.RelayCount)/float64(s.Population.RelaysPerGateway)))), flowCount))
 	limit := max(minFaultGatewayCount, 3*count)
 	for index, event := range s.Events {
 		if !scenario.IsGatewayAction(event.Action) {

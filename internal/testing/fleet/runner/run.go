@@ -166,6 +166,8 @@ func (r *machineRun) planLayout(ctx context.Context) (err error) {
 		return fmt.Errorf("--host-index %d is not from 0 to %d", r.HostIndex, len(hosts)-1)
 	case r.HostsPath != "" && r.StartTime.IsZero():
 		return errors.New("--hosts needs --start-time")
+	case r.HostsPath != "" && r.scenario.HasRateLimits():
+		return errors.New("--hosts cannot emulate packets_per_user_s or bytes_per_user_s, because their queues need the shared memory of one machine")
 	case r.WorkerCount < 0 || r.GatewayLoopCount < 1:
 		return fmt.Errorf("--workers (%d) must not be negative, and --gateway-loops (%d) must be positive", r.WorkerCount, r.GatewayLoopCount)
 	}
@@ -245,6 +247,7 @@ func (r *machineRun) startWorkers(ctx context.Context) error {
 			MachineAddress: r.layout.hosts[r.HostIndex].Address, SharesAddress: r.HostsPath != "",
 			Senders: population.SenderOptions{UsesFastOpen: r.UsesFastOpen, TraversesNATs: isInOwnNamespace()},
 		}
+		assignment.QueueStatePath = r.operator.getQueueStatePath()
 		assignment.SocketLimit = getSocketLimit(assignment.SharesAddress, workerCount)
 		if r.UsesOriginProxy {
 			assignment.OriginProxyAddress = r.getOriginProxyAddress(r.HostIndex, workerIndex)

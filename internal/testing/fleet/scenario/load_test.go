@@ -84,7 +84,8 @@ func TestHostileScenariosCoverEveryBehaviorAndOption(t *testing.T) {
 }
 
 func TestEveryKeyScenarioIsComplete(t *testing.T) {
-	text := readScenarioText(t, "ci") + readScenarioText(t, "every-key") + readScenarioText(t, "field") + readScenarioText(t, "every-field-key")
+	text := readScenarioText(t, "ci") + readScenarioText(t, "every-key") + readScenarioText(t, "field") + readScenarioText(t, "every-field-key") +
+		readScenarioText(t, "every-slow-key")
 	var checkType func(reflect.Type)
 	checkType = func(structure reflect.Type) {
 		if structure.Kind() == reflect.Slice {

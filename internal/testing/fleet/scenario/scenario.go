@@ -23,6 +23,8 @@ type Scenario struct {
 	DestinationClasses []DestinationClass `key:"destination_class"`
 	TrafficClasses     []TrafficClass     `key:"traffic_class"`
 	HostileGroups      []HostileGroup     `key:"hostile_group"`
+	SlowGateways       []SlowGateway      `key:"slow_gateway"`
+	SharedLinks        []SharedLink       `key:"shared_link"`
 	Events             []Event            `key:"event"`
 	Criteria           []Criterion        `key:"criterion"`
 }
@@ -60,6 +62,7 @@ func (r Run) GetFullWindow() Window { return Window{0, r.DrainEndS} }
 type Population struct {
 	RelayCount              int          `key:"relay_count"`
 	UserCount               int          `key:"user_count"`
+	RelaysPerGateway        int          `key:"relays_per_gateway" default:"1000"`
 	ExpectedOpenFlowCount   float64      `key:"expected_open_flow_count"`
 	ActivityWeight          Distribution `key:"activity_weight"`
 	DestinationCount        int          `key:"destination_count"`

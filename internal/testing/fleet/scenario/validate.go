@@ -20,7 +20,7 @@ func (s *Scenario) validate() error {
 		validateShares("user_class", s.UserClasses, func(class UserClass) float64 { return class.Share }),
 		validateShares("destination_class", s.DestinationClasses, func(class DestinationClass) float64 { return class.Share }),
 		validateNames("region", s.Regions, func(region Region) string { return region.Name }),
-		s.validateRegions(), s.validateHostileGroups(), s.validateEvents(), s.validateCriteria(),
+		s.validateRegions(), s.validateHostileGroups(), s.validateSlowGateways(), s.validateSharedLinks(), s.validateEvents(), s.validateCriteria(),
 	)
 }
 
@@ -41,6 +41,8 @@ func (s *Scenario) validateSizes() error {
 		return newValueError("population.user_count", population.UserCount, countRange)
 	case population.RelayCount <= 0 || population.RelayCount > maxHostCount:
 		return newValueError("population.relay_count", population.RelayCount, countRange)
+	case population.RelaysPerGateway == 0:
+		return newValueError("population.relays_per_gateway", 0, "at least 1")
 	case population.DestinationCount > maxHostCount:
 		return newValueError("population.destination_count", population.DestinationCount, countRange)
 	case population.RelayCount != s.countRelays():

@@ -31,6 +31,8 @@ type Assignment struct {
 	OriginProxyAddress netip.AddrPort
 	// SocketLimit is that of link.Emulator.
 	SocketLimit int
+	// QueueStatePath is the file in which all workers keep the queues of slow gateways and shared links.
+	QueueStatePath string
 	// ProfilePath, unless empty, receives a CPU profile of the measurement window.
 	ProfilePath string
 }

@@ -16,6 +16,7 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/testing/fleet/checker"
+	"lirra.example/lirra/internal/testing/fleet/netqueue"
 	"lirra.example/lirra/internal/testing/fleet/origin"
 	"lirra.example/lirra/internal/testing/fleet/policy"
 	"lirra.example/lirra/internal/testing/fleet/population"
@@ -36,6 +37,8 @@ type worker struct {
 	population *population.Population
 	encoder    *json.Encoder
 	stop       context.CancelCauseFunc
+	// router is nil unless the scenario has rate limits.
+	router *netqueue.Router
 }
 
 // Run reads an Assignment from input, runs it and writes Reports to output. The
@@ -86,9 +89,12 @@ func (w *worker) startPopulation() error {
 	if w.SharesAddress {
 		addresses = population.SharedAddress(w.MachineAddress)
 	}
-	network := link.NewNetwork(w.loop, netio.Now, func(address netip.AddrPort) (*netio.Endpoint, error) {
+	network, err := w.addQueues(link.NewNetwork(w.loop, netio.Now, func(address netip.AddrPort) (*netio.Endpoint, error) {
 		return w.loop.ListenUDP(address, netio.ListenConfig{})
-	})
+	}))
+	if err != nil {
+		return err
+	}
 	w.population = population.Start(population.Config{
 		Scenario: w.Scenario, Policy: selectedPolicy, Partition: w.Partition, StartTime: w.startTime, WarmUp: w.WarmUp,
 		Network: network, Addresses: addresses, Manifest: w.Manifest, RootKey: w.RootKey, SocketLimit: w.SocketLimit,
@@ -117,6 +123,9 @@ func (w *worker) scheduleReports() {
 	w.scheduleAt(w.Scenario.Run.DrainEndS, func(now machine.Time) {
 		w.population.Stop(now)
 		population.VisitCounters("worker", w.loop.GetCounters(), w.recorder.AddDiagnostic)
+		if w.router != nil {
+			w.router.VisitCounters(w.recorder.AddDiagnostic)
+		}
 		pprof.StopCPUProfile()
 		w.sendOutputWhenChecked(now)
 	})
