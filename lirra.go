@@ -34,7 +34,7 @@ type Config struct {
 	// Region, unless empty, carries the flows that match no route. The default is the nearest region.
 	Region string
 	// FastOpen makes DialContext return before the origin has accepted, which saves a round trip. It is off because a
-	// refusal then arrives as the error of a Read or Write. Turn it on where latency matters more: journal/fast-open.md.
+	// refusal then arrives as the error of a Read or Write. Turn it on where latency matters more: journal/early-replies.md.
 	FastOpen bool
 	// Logger may be nil. No record names an origin.
 	Logger *slog.Logger
@@ -53,7 +53,7 @@ type Dialer struct {
 // which ctx limits. ctx has no effect after NewDialer returns.
 func NewDialer(ctx context.Context, config Config) (*Dialer, error) {
 	started, err := client.Start(ctx, client.Config{
-		Invitation: config.Invitation, StateDirectory: config.StateDirectory, Routes: config.Routes, Region: config.Region, FastOpen: config.FastOpen, Logger: config.Logger,
+		Invitation: config.Invitation, StateDirectory: config.StateDirectory, Routes: config.Routes, Region: config.Region, FastOpen: sender.SelectFastOpen(config.FastOpen), Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

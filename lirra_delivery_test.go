@@ -3,6 +3,7 @@ package lirra_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"testing"
@@ -101,8 +102,10 @@ func TestDiscardedInputIsNoCleanEnd(t *testing.T) {
 func TestWaitUntilOpenReportsARefusalWithFastOpen(t *testing.T) {
 	t.Parallel()
 	dialer := startDialer(t, lirra.Config{FastOpen: true})
+	attemptCount := 0
 	clienttest.WaitUntil(t, func() bool {
-		conn, err := dialer.Dial("tcp", "unknown.test:80")
+		attemptCount++ // A target that has been refused gets no early reply.
+		conn, err := dialer.Dial("tcp", fmt.Sprintf("unknown-%d.test:80", attemptCount))
 		if err == nil {
 			checkFlowError(t, conn.(*lirra.Conn).WaitUntilOpen(t.Context()), lirra.FlowError{Reason: lirra.ReasonNameNotResolved})
 		}

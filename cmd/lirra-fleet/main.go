@@ -79,7 +79,7 @@ func addScenarioFlags(command *cobra.Command, options *runner.Options) {
 	addSizeFlags(command, options)
 	flags := command.Flags()
 	flags.StringVar(&options.Policy, "policy", "adaptive", "relay selection policy: adaptive, single, uniform or relay-ack")
-	flags.BoolVar(&options.UsesFastOpen, "fast-open", false, "run the senders with --fast-open")
+	cli.AddFastOpenFlag(flags, &options.FastOpen)
 	flags.DurationVar(&options.WarmUp, "warm-up", 0, "time before second 0 in which relays, then senders, start (default: 2 ms per user, from 4 s to 1 min)")
 }
 

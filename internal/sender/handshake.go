@@ -77,8 +77,8 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 		ID: outcome.Session, SendKey: outcome.Keys.Cipher.NewSecret(outcome.Keys.Send), ReceiveKey: outcome.Keys.Cipher.NewSecret(outcome.Keys.Receive), Host: sender.host,
 		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: c,
 	})
-	if c.sender.config.FastOpen {
-		c.session.GetFlows().EnableFastOpen(now)
+	if c.sender.config.FastOpen != FastOpenOff {
+		c.session.GetFlows().RequestOpenCredits(now)
 	}
 	c.session.SetInitialRTT(rtt)
 	c.window.SetSession(now, c.session)

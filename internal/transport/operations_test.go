@@ -122,7 +122,7 @@ func newScriptedSession(t *testing.T, program []byte) *scriptedSession {
 	s.sender.session.AddPath(s.now, 1, relayAddress, 0, &RelayBudget{})
 	s.runSteps(100, nil)
 	s.Acceptor, s.gateway.session.Acceptor = &s.gateway, s
-	s.sender.session.flows.EnableFastOpen(s.now)
+	s.sender.session.flows.RequestOpenCredits(s.now)
 	return s
 }
 
@@ -147,6 +147,7 @@ func (s *scriptedSession) openFlow(network wire.Network) *scriptedFlow {
 	if s.flows = append(s.flows, flow); network == wire.NetworkTCP {
 		s.writeEarlyData(flow)
 	}
+	flow.ends[0].SetCreditUse(true)
 	s.sender.session.flows.AddFlow(s.now, flow.ends[0])
 	return flow
 }

@@ -60,11 +60,6 @@ func checkSenderSettings(settings *daemon.SenderConfig, proxyAddress netip.AddrP
 	return checkInvitation(settings.Invitation)
 }
 
-// addFastOpenFlag is off by default for the reason that sender.Config.FastOpen gives.
-func addFastOpenFlag(flags *pflag.FlagSet, target *bool) {
-	config.AddBoolean(flags, target, "fast-open", false, "report success before the origin accepts, which saves a round trip; a failed connect is then a reset")
-}
-
 func newSenderCommand(p *cmdline.Program) *cobra.Command {
 	command := &cobra.Command{
 		Short:   "Run a user's local SOCKS5 and HTTP proxy",
@@ -81,7 +76,7 @@ func newSenderCommand(p *cmdline.Program) *cobra.Command {
 	flags.Var(config.NewList(&settings.Forwards, "[IP:]PORT=HOST:PORT", parseForward), "forward", "connect a loopback port to an origin; repeatable")
 	flags.StringVar(&settings.Proxy.Username, "username", "", "proxy user `NAME` that goes with --password (default: any)")
 	flags.StringVar(&settings.Proxy.Password, "password", "", passwordUsage)
-	addFastOpenFlag(flags, &settings.FastOpen)
+	AddFastOpenFlag(flags, &settings.FastOpen)
 	// --tun spares configuring each application. It is off because it needs root and changes the machine's routes. Turn it on for a personal Linux machine: journal/tun-device.md.
 	config.AddBoolean(flags, &settings.UsesTUN, "tun", false, "carry all of this machine's traffic, and block the rest; needs Linux, and root or CAP_NET_ADMIN")
 	command.AddCommand(&cobra.Command{

@@ -16,11 +16,12 @@ import (
 	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/app/localnet"
 	"lirra.example/lirra/internal/app/relayapp"
+	"lirra.example/lirra/internal/sender"
 )
 
 func newUpCommand(p *cmdline.Program) *cobra.Command {
 	var settings localnet.ClusterConfig
-	var usesFastOpen bool
+	var fastOpen sender.FastOpen
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Run a whole network on this machine",
@@ -31,7 +32,7 @@ state directory lists all nodes. A node that exits is not restarted.`,
 		Example:     "  lirra up --relays 32 --relay-rate 2Mbit",
 		Args:        cmdline.RejectArguments,
 		Annotations: map[string]string{cmdline.TableAnnotation: "up"},
-		RunE:        func(command *cobra.Command, _ []string) error { return runCluster(p, command, settings, usesFastOpen) },
+		RunE:        func(command *cobra.Command, _ []string) error { return runCluster(p, command, settings, fastOpen) },
 	}
 	flags := command.Flags()
 	cmdline.AddStateDirectoryFlag(flags, &settings.StateDirectory, "up", "keys, logs and cluster.json")
@@ -41,11 +42,11 @@ state directory lists all nodes. A node that exits is not restarted.`,
 	flags.Var(config.NewValue((*int64)(&settings.RelayRate), "RATE", "2Mbit", relayapp.ParseRate), "relay-rate", "each relay's rate limit, or unlimited")
 	flags.Var(config.NewCount(&settings.GatewayCount, 1, 1, 100), "gateways", "number of gateways")
 	flags.Var(config.NewCount(&settings.DirectoryCount, 1, 1, 100), "directories", "number of directories")
-	addFastOpenFlag(flags, &usesFastOpen)
+	AddFastOpenFlag(flags, &fastOpen)
 	return command
 }
 
-func runCluster(p *cmdline.Program, command *cobra.Command, settings localnet.ClusterConfig, usesFastOpen bool) (err error) {
+func runCluster(p *cmdline.Program, command *cobra.Command, settings localnet.ClusterConfig, fastOpen sender.FastOpen) (err error) {
 	if settings.Executable, err = os.Executable(); err != nil {
 		return err
 	}
@@ -53,7 +54,7 @@ func runCluster(p *cmdline.Program, command *cobra.Command, settings localnet.Cl
 	for role := range describers {
 		settings.Flags[role] = p.ListLogFlags()
 	}
-	settings.Flags[localnet.RoleSender] = append(p.ListLogFlags(), fmt.Sprint("--fast-open=", usesFastOpen))
+	settings.Flags[localnet.RoleSender] = append(p.ListLogFlags(), fmt.Sprint("--fast-open=", fastOpen))
 	origin, err := localnet.StartOrigin()
 	if err != nil {
 		return err

@@ -22,7 +22,7 @@ func EncodeSettings(flags *pflag.FlagSet, table string, omittedNames ...string) 
 // IsEnabled reports whether flags has a boolean flag with the given name that is true.
 func IsEnabled(flags *pflag.FlagSet, name string) (isEnabled bool) {
 	if flag := flags.Lookup(name); flag != nil {
-		isEnabled, _ = parseBoolean(strings.TrimSpace(flag.Value.String()))
+		isEnabled, _ = ParseBoolean(strings.TrimSpace(flag.Value.String()))
 	}
 	return isEnabled
 }

@@ -91,10 +91,11 @@ func parseCount(text string, minimum, maximum int) (int, error) {
 
 // AddBoolean defines a boolean flag that also accepts yes, no, on and off.
 func AddBoolean(flags *pflag.FlagSet, target *bool, name string, defaultValue bool, usage string) {
-	flags.VarPF(NewValue(target, "bool", strconv.FormatBool(defaultValue), parseBoolean), name, "", usage).NoOptDefVal = "true"
+	flags.VarPF(NewValue(target, "bool", strconv.FormatBool(defaultValue), ParseBoolean), name, "", usage).NoOptDefVal = "true"
 }
 
-func parseBoolean(text string) (bool, error) {
+// ParseBoolean also accepts yes, no, on and off.
+func ParseBoolean(text string) (bool, error) {
 	switch strings.ToLower(text) {
 	case "true", "yes", "on", "1":
 		return true, nil

@@ -31,7 +31,7 @@ type SenderConfig struct {
 	Proxy      proxy.Config
 	// UDPAddress is the local address for relays. Zero selects a free port on all interfaces.
 	UDPAddress netip.AddrPort
-	FastOpen   bool
+	FastOpen   sender.FastOpen
 	UsesTUN    bool
 }
 

@@ -35,7 +35,7 @@ type Config struct {
 	ListenAddress netip.AddrPort
 	Routes        []sender.Route
 	Region        string
-	FastOpen      bool
+	FastOpen      sender.FastOpen
 	// RetriesManifest lets Start succeed if the first download of the manifest fails. Flows are refused until a later one succeeds.
 	RetriesManifest bool
 	// ProtectSocket, unless nil, exempts each of the sender's own sockets from a tunnel.

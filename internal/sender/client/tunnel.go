@@ -23,6 +23,8 @@ type Tunnel struct {
 	// EncodeReply returns the proxy's reply for the outcome of the open, which is nil
 	// or the *FlowError of a refusal. Without it, Conn is read at once, and a refusal resets Conn.
 	EncodeReply func(outcome error) []byte
+	// AllowsEarlyReply is sender.IsTLSTarget for a proxy request.
+	AllowsEarlyReply bool
 	// Release is called once, when Conn's descriptor is closed.
 	Release func()
 }
@@ -36,7 +38,9 @@ func (o *Opener) OpenTunnel(tunnel Tunnel) {
 			flow.Attach(now, socket)
 		} else {
 			observer.socket = socket
-			flow.SetEarlyData(tunnel.EarlyData)
+			if flow.SetEarlyData(tunnel.EarlyData); tunnel.AllowsEarlyReply {
+				flow.AllowEarlyReply()
+			}
 		}
 	}, tunnel.Release)
 }

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/client"
 	"lirra.example/lirra/internal/wire"
 )
@@ -207,6 +208,7 @@ func (s *Server) openTunnel(conn *applicationConn, target wire.Target, encodeRep
 	}
 	s.opener.OpenTunnel(client.Tunnel{
 		Conn: conn.tcpConn, Target: target, EarlyData: getBufferedBytes(conn.reader), EncodeReply: encodeReply, Release: conn.releaseDescriptor,
+		AllowsEarlyReply: sender.IsTLSTarget(target),
 	})
 }
 

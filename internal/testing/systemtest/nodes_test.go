@@ -77,14 +77,14 @@ func (n *network) findBusiestRelay() *relayNode {
 
 type userNode struct {
 	node
-	usesFastOpen bool
-	label        hostile.User
-	credential   identity.Credential
-	routes       []sender.Route
-	region       string
-	sender       *sender.Sender
-	directory    *deployment.DirectoryClient
-	log          strings.Builder
+	usesFastOpen, repliesEarlyToTLS bool
+	label                           hostile.User
+	credential                      identity.Credential
+	routes                          []sender.Route
+	region                          string
+	sender                          *sender.Sender
+	directory                       *deployment.DirectoryClient
+	log                             strings.Builder
 	// unavailableUntil ends a pause of the sender or an outage of its link.
 	unavailableUntil machine.Time
 	// inboundDownUntil and outboundDownUntil end a partition of the link in one direction.
@@ -113,7 +113,7 @@ func (u *userNode) restartSender() {
 	u.directory = &deployment.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, User: u.credential.Certificate.User, Latency: 3 * u.link.Delay}
 	ports := nat.NewPortSet(u.host, u.host)
 	u.sender = sender.New(hostile.LabelUser(ports, u.label), sender.Config{
-		Ports: ports, Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Region: u.region, FastOpen: u.usesFastOpen, Seed: deployment.DrawSeed(n.entropy),
+		Ports: ports, Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Region: u.region, FastOpen: u.getFastOpen(), Seed: deployment.DrawSeed(n.entropy),
 		Directory: u.directory, Logger: slog.New(slog.NewTextHandler(&u.log, nil)),
 	})
 	ports.SetMachine(u.sender)

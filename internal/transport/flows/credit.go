@@ -17,7 +17,8 @@ const creditTimeout = 10 * time.Second
 // openCredits counts the opens that a gateway has promised to admit. serial is that of the latest grant or revocation.
 type openCredits struct {
 	usedCount, limit, serial uint32
-	isEnabled                bool
+	// firstUnconfirmedID is a lower bound of the IDs of a sender's unconfirmed opens.
+	firstUnconfirmedID wire.FlowID
 }
 
 func (c *openCredits) take() bool {
@@ -28,24 +29,38 @@ func (c *openCredits) take() bool {
 	return true
 }
 
-// EnableFastOpen makes the table report a flow as opened at once, whenever it has a credit for it.
-func (t *Table) EnableFastOpen(now machine.Time) {
-	t.credits.isEnabled = true
-	t.session.SendMessage(now, wire.Message{Kind: wire.MessageRequestCredits})
+// RequestOpenCredits asks the gateway for credits. The flows that use them request further ones in time.
+func (t *Table) RequestOpenCredits(now machine.Time) {
+	t.session.SendMessage(now, wire.Message{Kind: wire.MessageRequestCredits, Value: uint64(t.credits.usedCount)})
 }
 
-// useOpenCredit reports whether a sender's new flow gets a credit, and requests more in time.
+// SetCreditUse lets a flow that belongs to no session yet be reported as opened at once, if a credit is available.
+func (f *Flow) SetCreditUse(mayUseCredit bool) { f.target.mayUseCredit = mayUseCredit }
+
+// useOpenCredit reports whether a sender's new flow gets a credit.
 func (t *Table) useOpenCredit(now machine.Time, flow *Flow) bool {
-	if !t.credits.isEnabled || flow.datagrams != nil {
+	if !flow.target.mayUseCredit || flow.datagrams != nil || t.hasOverdueOpen(now) {
 		return false
 	}
 	if now.Sub(t.session.GetLastReceiveTime()) > creditTimeout {
 		t.credits.limit = t.credits.usedCount
 	}
 	if t.credits.limit-t.credits.usedCount <= OpenCreditCount*3/4 {
-		t.session.SendMessage(now, wire.Message{Kind: wire.MessageRequestCredits, Value: uint64(t.credits.usedCount)})
+		t.RequestOpenCredits(now)
 	}
 	return t.credits.take()
+}
+
+// hasOverdueOpen reports whether the gateway has left an open unconfirmed for longer than any healthy path needs.
+// The gateway may then be dead, and only an open without an early reply can move to another.
+func (t *Table) hasOverdueOpen(now machine.Time) bool {
+	index, _ := t.searchFlow(t.credits.firstUnconfirmedID)
+	for _, flow := range t.flows[index:] {
+		if t.credits.firstUnconfirmedID = flow.id; flow.target != nil {
+			return now.Sub(flow.progressAt) > t.session.GetMaxRTT()+wire.MaxAckDelay
+		}
+	}
+	return false
 }
 
 // AddOpenCredits applies a wire.MessageGrantCredits, unless a later one has arrived.

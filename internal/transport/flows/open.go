@@ -9,9 +9,9 @@ import (
 type openRequest struct {
 	wire.Target
 	// counters applies while the flow has no session.
-	counters  *Counters
-	earlyData []byte
-	isSent    bool
+	counters             *Counters
+	earlyData            []byte
+	isSent, mayUseCredit bool
 }
 
 // NewFlow returns a sender's flow, which Table.AddFlow or Fail resolves.

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/fleet/checker"
 	"lirra.example/lirra/internal/testing/fleet/policy"
 	"lirra.example/lirra/internal/testing/fleet/population"
@@ -31,7 +32,7 @@ type Options struct {
 	// GatewayCount and DirectoryCount are derived from the scenario if they are zero.
 	GatewayCount, DirectoryCount int
 	WarmUp                       time.Duration
-	UsesFastOpen                 bool
+	FastOpen                     sender.FastOpen
 	// Stdout receives the table of criteria, and Stderr the progress and warnings.
 	Stdout, Stderr io.Writer
 }

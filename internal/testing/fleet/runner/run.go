@@ -245,7 +245,7 @@ func (r *machineRun) startWorkers(ctx context.Context) error {
 			Scenario: r.scenario, Policy: r.Policy, Partition: r.partition.GetPart(workerIndex, workerCount), StartTime: r.StartTime, WarmUp: r.WarmUp,
 			Manifest: r.operator.network.Manifest, RootKey: r.operator.network.RootKey, OperatorRegions: r.layout.regions,
 			MachineAddress: r.layout.hosts[r.HostIndex].Address, SharesAddress: r.HostsPath != "",
-			Senders: population.SenderOptions{UsesFastOpen: r.UsesFastOpen, TraversesNATs: isInOwnNamespace()},
+			Senders: population.SenderOptions{FastOpen: r.FastOpen, TraversesNATs: isInOwnNamespace()},
 		}
 		assignment.QueueStatePath = r.operator.getQueueStatePath()
 		assignment.SocketLimit = getSocketLimit(assignment.SharesAddress, workerCount)

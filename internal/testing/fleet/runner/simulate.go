@@ -27,7 +27,7 @@ func Simulate(ctx context.Context, options SimulateOptions) (int, error) {
 	output, err := virtual.Run(ctx, virtual.Config{
 		Scenario: s, Policy: policy.Policy(options.Policy), ThreadCount: options.ThreadCount, WarmUp: options.WarmUp, Progress: printer.printProgress,
 		DisablePooledState: !options.UsesPooledState, HeapBytes: int64(options.HeapGiB) << 30,
-		UsesFastOpen: options.UsesFastOpen, Regions: placeOperatorNodes(s, options.GatewayCount, options.DirectoryCount),
+		FastOpen: options.FastOpen, Regions: placeOperatorNodes(s, options.GatewayCount, options.DirectoryCount),
 	})
 	printer.clearLine()
 	if output == nil {
