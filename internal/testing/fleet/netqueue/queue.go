@@ -33,7 +33,7 @@ func (q *queue) reserveInterval(now time.Duration, wireSize int) (delay time.Dur
 			q.counters.DroppedPackets++
 			return 0, false
 		}
-		if endTime := startTime + scenario.ConvertSeconds(costS); q.idleTime.CompareAndSwap(idleTime, int64(endTime)) {
+		if endTime := startTime + max(scenario.ConvertSeconds(costS), time.Nanosecond); q.idleTime.CompareAndSwap(idleTime, int64(endTime)) {
 			q.counters.AcceptedBytes += uint64(wireSize)
 			q.counters.DelayMicroseconds += uint64((endTime - now).Microseconds())
 			return endTime - now, true

@@ -23,8 +23,8 @@ type Config struct {
 	StartTime machine.Time
 	// State has GetQueueCount words, which all routers of a run share.
 	State []atomic.Int64
-	// Schedule runs callback after delay on the router's event loop.
-	Schedule func(delay time.Duration, callback func(now machine.Time))
+	// Endpoint runs the router's timers.
+	Endpoint link.Endpoint
 }
 
 // Counters are one router's totals for the queues of one entry of the scenario.
@@ -48,6 +48,8 @@ type Router struct {
 	config     Config
 	entries    []*entry
 	queueCount int
+	// departures has absolute times, which differ within each queue, so that no queue reorders datagrams.
+	departures machine.TimerQueue[func(now machine.Time)]
 	// These hold the queues in front of each node.
 	gatewayQueues           link.AddressMap[[]*queue]
 	userQueues, relayQueues [][]*queue
@@ -78,6 +80,7 @@ func NewRouter(config Config) *Router {
 	for index := range s.SharedLinks {
 		r.addSharedLinks(&s.SharedLinks[index])
 	}
+	config.Endpoint.Start(r)
 	return r
 }
 
@@ -152,8 +155,21 @@ func (r *Router) Forward(now machine.Time, route Route, wireSize int, deliver fu
 	if len(route) == 0 {
 		deliver(now)
 	} else if delay, isAccepted := route[0].reserveInterval(now.Sub(r.config.StartTime), wireSize); isAccepted {
-		r.config.Schedule(delay, func(now machine.Time) { r.Forward(now, route[1:], wireSize, deliver) })
+		forward := func(now machine.Time) { r.Forward(now, route[1:], wireSize, deliver) }
+		r.departures.Schedule(&machine.Timer[func(machine.Time)]{Owner: forward}, now.Add(delay))
+		r.config.Endpoint.Wake()
 	}
+}
+
+// HandleDatagram implements machine.Machine. The router has no socket of its own.
+func (r *Router) HandleDatagram(machine.Time, netip.AddrPort, []byte) {}
+
+// Advance implements machine.Machine.
+func (r *Router) Advance(now machine.Time) machine.Time {
+	for forward, found := r.departures.PopExpired(now); found; forward, found = r.departures.PopExpired(now) {
+		forward(now)
+	}
+	return r.departures.GetNextDeadline()
 }
 
 // VisitCounters calls visit for each counter of each entry, with a name such as shared_link.NAME.dropped_packets.

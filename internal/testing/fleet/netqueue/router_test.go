@@ -33,7 +33,7 @@ func newTestNetwork(t *testing.T, keys string) testNetwork {
 		manifest.Gateways = append(manifest.Gateways, identity.GatewayEntry{Addresses: []netip.AddrPort{netip.MustParseAddrPort(address)}})
 	}
 	state := make([]atomic.Int64, GetQueueCount(s, len(manifest.Gateways)))
-	return testNetwork{NewRouter(Config{s, manifest, world.Now(), state, world.Schedule}), world}
+	return testNetwork{NewRouter(Config{s, manifest, world.Now(), state, world.NewProcess(0).NewEndpoint()}), world}
 }
 
 func (n testNetwork) getGateway(index int) netip.AddrPort {
@@ -141,12 +141,13 @@ func TestConcurrentRoutersReserveDisjointIntervals(t *testing.T) {
 	var routers sync.WaitGroup
 	for range 4 {
 		config := n.config
-		config.Schedule = func(time.Duration, func(machine.Time)) { acceptedCount.Add(1) }
+		config.Endpoint = simulation.NewWorld().NewProcess(0).NewEndpoint()
 		routers.Go(func() {
 			router := NewRouter(config)
 			for range 20_000 {
 				router.Forward(config.StartTime, router.FindRoute(config.StartTime, n.getGateway(0), n.getUser(0)), 100, nil)
 			}
+			acceptedCount.Add(20_000 - int64(router.entries[0].counters.DroppedPackets))
 		})
 	}
 	if routers.Wait(); acceptedCount.Load() != 24_001 {

@@ -25,12 +25,12 @@ func (f *fleet) startSlowMachines() {
 }
 
 // startRouter runs all queues in one world, so that their order does not depend on the threads.
-// A datagram reaches that world one step after it was sent.
+// A datagram reaches that world at the start of the next step. Only calls without a delay keep their order.
 func (f *fleet) startRouter() {
 	routerWorld := f.group.Worlds[len(f.group.Worlds)-1]
 	process := routerWorld.NewProcess(0)
 	router := netqueue.NewRouter(netqueue.Config{
-		Scenario: f.Scenario, Manifest: f.deployment.Manifest, StartTime: f.startTime, Schedule: process.Schedule,
+		Scenario: f.Scenario, Manifest: f.deployment.Manifest, StartTime: f.startTime, Endpoint: process.NewEndpoint(),
 		State: make([]atomic.Int64, netqueue.GetQueueCount(f.Scenario, len(f.deployment.Gateways))),
 	})
 	for _, world := range f.group.Worlds {
@@ -40,7 +40,7 @@ func (f *fleet) startRouter() {
 				return true
 			}
 			retained := slices.Clone(datagram)
-			world.Call(process, stepDuration, func(now machine.Time) {
+			world.Call(process, 0, func(now machine.Time) {
 				router.Forward(now, route, link.GetWireSize(destination, retained), func(machine.Time) { routerWorld.Inject(source, destination, retained) })
 			})
 			return false

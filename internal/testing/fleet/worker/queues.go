@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -29,8 +28,7 @@ func (w *worker) addQueues(network link.Network) (link.Network, error) {
 		return nil, fmt.Errorf("map the state of %d queues at %s: %w", queueCount, w.QueueStatePath, err)
 	}
 	w.router = netqueue.NewRouter(netqueue.Config{
-		Scenario: w.Scenario, Manifest: w.Manifest, StartTime: w.startTime, State: state,
-		Schedule: func(delay time.Duration, callback func(machine.Time)) { w.loop.Schedule(delay, callback) },
+		Scenario: w.Scenario, Manifest: w.Manifest, StartTime: w.startTime, State: state, Endpoint: network.NewEndpoint(),
 	})
 	return &queuedNetwork{network, w.router, population.LoopbackAddresses{Scenario: w.Scenario}}, nil
 }
