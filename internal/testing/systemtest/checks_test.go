@@ -76,6 +76,7 @@ var overloadTests = []string{
 	"TestRefusalMovesOnlyLaterOpensToAnotherGateway",
 	"TestRefusalsEndWhileUsersFillTheirOwnLinks",
 	"TestSaturatedCellAdmitsLightUser",
+	"TestSaturatedCellRevokesOpenCredits",
 	"TestUsersWithManyFlowsLeaveRoomForOthers",
 }
 

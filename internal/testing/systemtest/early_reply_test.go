@@ -1,11 +1,13 @@
 package systemtest
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/testing/hostile"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
 )
@@ -75,20 +77,27 @@ func TestOpensAfterAnOverdueOneMoveToTheStandby(t *testing.T) {
 }
 
 func TestSaturatedCellRevokesOpenCredits(t *testing.T) {
-	cluster{relayCount: 8, relayRate: wire.Mbit}.runTest(t, func(n *network, first *userNode) {
-		user, users := n.addProxyUser(), []*userNode{first}
-		for range 40 {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		// Only even network seeds have pooled relay state, which measures the load.
+		n := newNetwork(t, networkConfig{seed: 2 * seed})
+		for range 8 {
+			n.addRelay(link.Config{}, wire.Mbit, hostile.Config{})
+		}
+		n.world.RunFor(3 * time.Second)
+		user, users := n.addProxyUser(), []*userNode{}
+		for range 24 {
 			users = append(users, n.addUser(link.Config{}))
 		}
 		for _, heavy := range users {
-			heavy.allowFailures(0)
 			n.waitUntil(time.Minute, "the session", heavy.isConnected)
-			for range 4 {
-				heavy.openFlow(planDownload(20_000_000))
-			}
 		}
-		n.world.RunFor(10 * time.Second)
-		user.allowFailures(0)
+		isRefused := func(f *flow) bool { return f.result != nil && f.result.Reason == wire.ReasonOverloaded }
+		for index := 0; !slices.ContainsFunc(n.flows, isRefused); index++ {
+			n.require(index < 1000, "no refusal among %d opens", index)
+			users[index%len(users)].openFlow(planDownload(2_000_000))
+			n.world.RunFor(40 * time.Millisecond)
+		}
+		n.world.RunFor(time.Second)
 		f, isEarly := user.openTLSFlow(planUpload(500))
 		n.require(!isEarly, "an early reply in a saturated cell: %v", f)
 	})
