@@ -1,4 +1,4 @@
-// Package knownbug marks a test as expected to fail because of a bug in the README's known issues.
+// Package knownbug marks a test as expected to fail because of a bug in docs/known-issues.md.
 //
 // The testing package cannot undo a failure, so the test runs in a child process of the test binary.
 // That process also runs the code before the call: do the setup inside the marked function.
