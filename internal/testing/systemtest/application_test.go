@@ -105,7 +105,7 @@ func (a *application) readSocket() {
 			return
 		case errors.Is(err, io.EOF):
 			a.hasEOF = true
-			n.require(a.peer.finTime != 0 && a.readBytes == a.peer.writtenBytes, "silent truncation: %v", a.flow)
+			n.requireSafety(a.peer.finTime != 0 && a.readBytes == a.peer.writtenBytes, "silent truncation: %v", a.flow)
 		case err != nil:
 			a.endScript(err)
 		default:
@@ -117,7 +117,7 @@ func (a *application) readSocket() {
 func (a *application) verifyBytes(data []byte) {
 	n := a.flow.network
 	expected := a.peer.getContent(a.readBytes, min(len(data), a.peer.writtenBytes-a.readBytes))
-	n.require(bytes.Equal(data, expected), "integrity error: %v", a.flow)
+	n.requireSafety(bytes.Equal(data, expected), "integrity error: %v", a.flow)
 	if a.readBytes > 0 {
 		a.longestGap = max(a.longestGap, n.world.Now().Sub(a.lastReadTime))
 	}

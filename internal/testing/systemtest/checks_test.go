@@ -55,7 +55,7 @@ func (a *application) checkStall() {
 }
 
 func (f *flow) checkDeliveredOffset(offset wire.Offset) {
-	f.network.require(offset == 0 || f.origin.socket != nil && offset <= f.origin.socket.GetReceivedBytes(), "overcounted bytes: %v", f)
+	f.network.requireSafety(offset == 0 || f.origin.socket != nil && offset <= f.origin.socket.GetReceivedBytes(), "overcounted bytes: %v", f)
 }
 
 func (a *application) isDelivered() bool {
@@ -87,10 +87,10 @@ func (n *network) hasDeclaredOverload() bool {
 
 func (f *flow) checkResult() {
 	n, result := f.network, f.result
-	n.require(result.Opened == (f.client.socket != nil), "false report of a connection: %v", f)
+	n.requireSafety(result.Opened == (f.client.socket != nil), "false report of a connection: %v", f)
 	f.checkDeliveredOffset(result.DeliveredOffset)
 	if result.Reason == wire.ReasonNone {
-		n.require(f.client.isDelivered() && f.origin.isDelivered() && int(result.DeliveredOffset) == f.client.writtenBytes,
+		n.requireSafety(f.client.isDelivered() && f.origin.isDelivered() && int(result.DeliveredOffset) == f.client.writtenBytes,
 			"false report of success: %v", f)
 		return
 	}
@@ -113,7 +113,7 @@ type senderSocket struct {
 // CloseWrite checks that a client whose FIN has arrived gets none before its upload is delivered.
 func (s senderSocket) CloseWrite() error {
 	n := s.flow.network
-	n.require(s.GetFINTime() >= n.world.Now() || s.flow.client.isDelivered(), "EOF before the upload was delivered: %v", s.flow)
+	n.requireSafety(s.GetFINTime() >= n.world.Now() || s.flow.client.isDelivered(), "EOF before the upload was delivered: %v", s.flow)
 	return s.Socket.CloseWrite()
 }
 
@@ -195,15 +195,15 @@ func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []b
 	switch sourceRole, destinationRole := getRole(source), getRole(destination); {
 	case destinationRole == roleForgedSource:
 		m.forgedSourceCredit[destination] -= len(datagram)
-		n.require(err != nil && m.forgedSourceCredit[destination] >= 0, "amplification: %v sent %d bytes of type %#x to a forged source",
+		n.requireSafety(err != nil && m.forgedSourceCredit[destination] >= 0, "amplification: %v sent %d bytes of type %#x to a forged source",
 			source, len(datagram), datagram[0])
 	case err != nil:
 	case sourceRole == roleRelay && destinationRole != roleGateway && destinationRole != roleUser, sourceRole != roleRelay && destinationRole != roleRelay:
-		n.require(false, "misrouted datagram from %v to %v", source, destination)
+		n.requireSafety(false, "misrouted datagram from %v to %v", source, destination)
 	case route.Type == wire.TypeData && sourceRole != roleRelay:
 		identity := packetIdentity{source: sourceRole}
 		copy(identity.header[:], datagram[sessionIDIndex:])
-		n.require(!m.packets[identity], "nonce reuse")
+		n.requireSafety(!m.packets[identity], "nonce reuse")
 		m.packets[identity] = true
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -118,31 +118,29 @@ func TestOriginThatNeverReadsCannotWriteToAClosedClientForEver(t *testing.T) {
 
 // The upload fills every buffer up to the client's own, where its FIN waits.
 func TestEOFIsWithheldFromARemoteClientWhoseFINIsBlocked(t *testing.T) {
-	knownbug.ExpectFailure(t, "known-3", "EOF before the blocked upload's delivery", func(t *testing.T) {
-		cluster{}.runTest(t, func(n *network, user *userNode) {
-			f := user.openFlow(flowPlan{client: script{writeBytes: 1 << 30}, origin: script{staysOpen: true, readDelay: time.Minute}})
-			n.world.RunFor(5 * time.Second)
-			f.client.appendBytes(f.client.writtenBytes - f.client.writeBytes)
-			f.origin.staysOpen = false
-			f.origin.appendBytes(0)
-			n.world.RunFor(5 * time.Second)
-			n.require(f.client.finTime != 0, "expected a half-closed client: %v", f)
-			n.require(!f.client.hasEOF, "EOF before the blocked upload's delivery: %v", f)
-		})
+	seeded.MarkKnownBug(t, "known-3", "EOF before the blocked upload's delivery")
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		f := user.openFlow(flowPlan{client: script{writeBytes: 1 << 30}, origin: script{staysOpen: true, readDelay: time.Minute}})
+		n.world.RunFor(5 * time.Second)
+		f.client.appendBytes(f.client.writtenBytes - f.client.writeBytes)
+		f.origin.staysOpen = false
+		f.origin.appendBytes(0)
+		n.world.RunFor(5 * time.Second)
+		n.require(f.client.finTime != 0, "expected a half-closed client: %v", f)
+		n.require(!f.client.hasEOF, "EOF before the blocked upload's delivery: %v", f)
 	})
 }
 
 // The origin's FIN is already in the sender's socket when the client writes.
 func TestSlowReaderThatWritesToAClosedOriginGetsAllBytes(t *testing.T) {
-	knownbug.ExpectFailure(t, "record-5", "the download is incomplete", func(t *testing.T) {
-		cluster{}.runTest(t, func(n *network, user *userNode) {
-			user.allowFailures(0)
-			f := user.openFlow(flowPlan{client: script{staysOpen: true, readRate: 80 * wire.Kbit}, origin: script{writeBytes: 250_000, closesAfterFIN: true}})
-			n.world.RunFor(time.Second)
-			f.client.appendBytes(1)
-			f.expectLoss(time.Minute, true)
-			f.waitUntil(time.Minute, "the end", f.isEnded)
-			n.require(f.client.readBytes == f.origin.writtenBytes, "the download is incomplete: %v", f)
-		})
+	seeded.MarkKnownBug(t, "record-5", "the download is incomplete")
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		user.allowFailures(0)
+		f := user.openFlow(flowPlan{client: script{staysOpen: true, readRate: 80 * wire.Kbit}, origin: script{writeBytes: 250_000, closesAfterFIN: true}})
+		n.world.RunFor(time.Second)
+		f.client.appendBytes(1)
+		f.expectLoss(time.Minute, true)
+		f.waitUntil(time.Minute, "the end", f.isEnded)
+		n.require(f.client.readBytes == f.origin.writtenBytes, "the download is incomplete: %v", f)
 	})
 }

@@ -41,7 +41,7 @@ func (e *datagramEnd) Read(buffer []byte) (int, error) { return e.socket.Read([]
 func (e *datagramEnd) HandleSocketEvents(machine.Time, machine.SocketEvents) {
 	for frame, err := e.reader.ReadFrame(); err == nil; frame, err = e.reader.ReadFrame() {
 		sendTime := machine.Time(binary.BigEndian.Uint64(frame.Payload))
-		e.network.require(e.delays[sendTime] == 0 && bytes.Equal(frame.Payload, buildDatagram(sendTime)), "duplicate or corrupt datagram")
+		e.network.requireSafety(e.delays[sendTime] == 0 && bytes.Equal(frame.Payload, buildDatagram(sendTime)), "duplicate or corrupt datagram")
 		e.delays[sendTime] = e.network.world.Now().Sub(sendTime)
 	}
 }

@@ -3,13 +3,15 @@ package systemtest
 import (
 	"fmt"
 	"net/netip"
+	"regexp"
 	"slices"
-	"sync/atomic"
+	"strconv"
 	"testing"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -173,8 +175,8 @@ func TestLossAtTheGatewayBreaksNoFlow(t *testing.T) {
 }
 
 func TestHeavyLossAtTheGatewayBreaksNoFlow(t *testing.T) {
-	t.Parallel()
-	seededBug{"known-35", resetPattern, []uint64{0, 4, 9, 11, 22, 28, 30, 33}}.runTest(t, buildGatewayLossTest(0, 0.1, 0.3, 0.6))
+	seeded.MarkKnownBug(t, "known-35", resetPattern)
+	runSeeds(t, 8, buildGatewayLossTest(0, 0.1, 0.3, 0.6))
 }
 
 // runDegradedGateway sends messages through random loss, delay and pauses at the gateway.
@@ -229,16 +231,19 @@ func (n *network) runGatewayFaults(faults gatewayFaults) (deliveredBytes int) {
 
 // runDegradedSeeds is runSeeds with a minimum for the mean of the delivered bytes.
 // Some degradations let nothing through, so no single seed has a minimum.
-func runDegradedSeeds(t *testing.T, defaultCount uint64, newTestNetwork func(t *testing.T, seed uint64) *network) {
+func runDegradedSeeds(t *testing.T, defaultCount int, newTestNetwork func(t *testing.T, seed uint64) *network) {
 	const minMeanBytes, minRunCount = 30_000, 100
-	var deliveredBytes, runCount atomic.Int64
-	t.Cleanup(func() {
-		if count := runCount.Load(); count >= minRunCount && deliveredBytes.Load() < count*minMeanBytes {
-			t.Errorf("the mean run delivered %d bytes, expected at least %d", deliveredBytes.Load()/count, minMeanBytes)
+	outcomes := runSeeds(t, defaultCount, func(t *testing.T, seed uint64) {
+		t.Log("delivered bytes:", newTestNetwork(t, seed).runDegradedGateway())
+	})
+	deliveredBytes, pattern := 0, regexp.MustCompile(`delivered bytes: (\d+)`)
+	for _, outcome := range outcomes {
+		if match := pattern.FindStringSubmatch(outcome.Output); match != nil {
+			byteCount, _ := strconv.Atoi(match[1])
+			deliveredBytes += byteCount
 		}
-	})
-	runSeeds(t, defaultCount, func(t *testing.T, seed uint64) {
-		deliveredBytes.Add(int64(newTestNetwork(t, seed).runDegradedGateway()))
-		runCount.Add(1)
-	})
+	}
+	if count := len(outcomes); count >= minRunCount && deliveredBytes < count*minMeanBytes {
+		t.Errorf("the mean run delivered %d bytes, expected at least %d", deliveredBytes/count, minMeanBytes)
+	}
 }

@@ -4,12 +4,13 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/wire"
 )
 
 func TestDelayJumpsStayWithinTheEvictionBound(t *testing.T) {
-	t.Parallel()
-	seededBug{"known-23", "violation: late eviction", []uint64{97000210, 97000618, 97000658, 97000887, 97001091}}.runTest(t, checkBlackholesWithDelayJumps)
+	seeded.MarkKnownBug(t, "known-23", "violation: late eviction")
+	runSeeds(t, 5, checkBlackholesWithDelayJumps)
 }
 
 // The gateway's outbound delay alternates between under 0.5 s and 3.5 to 6 s.

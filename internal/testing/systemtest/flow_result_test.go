@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
@@ -110,18 +110,16 @@ func (u *userNode) writeToClosedOrigin(originSendsAlert bool, writes ...[]byte) 
 
 // The record holds two bytes of data, the content type and the authentication tag.
 func TestLossOfTwoBytesAfterATLS13AlertIsReported(t *testing.T) {
-	knownbug.ExpectFailure(t, "ending-6", "expected a reported loss to be true", func(t *testing.T) {
-		cluster{}.runTest(t, func(_ *network, user *userNode) {
-			user.writeToClosedOrigin(true, buildRecord(23, 2+1+16)).expectLoss(time.Second, true)
-		})
+	seeded.MarkKnownBug(t, "ending-6", "expected a reported loss to be true")
+	cluster{}.runTest(t, func(_ *network, user *userNode) {
+		user.writeToClosedOrigin(true, buildRecord(23, 2+1+16)).expectLoss(time.Second, true)
 	})
 }
 
 func TestAlertToATLS13OriginThatSentNoneIsNoLoss(t *testing.T) {
-	knownbug.ExpectFailure(t, "record-2", "expected a reported loss to be false", func(t *testing.T) {
-		cluster{}.runTest(t, func(_ *network, user *userNode) {
-			user.writeToClosedOrigin(false, buildRecord(23, 2+1+16)).expectLoss(time.Second, false)
-		})
+	seeded.MarkKnownBug(t, "record-2", "expected a reported loss to be false")
+	cluster{}.runTest(t, func(_ *network, user *userNode) {
+		user.writeToClosedOrigin(false, buildRecord(23, 2+1+16)).expectLoss(time.Second, false)
 	})
 }
 

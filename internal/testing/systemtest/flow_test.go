@@ -96,7 +96,7 @@ func (n *network) dialOrigin(source *deployment.Gateway, target wire.Target, don
 }
 
 func (f *flow) HandleFlowOpened(now machine.Time, handle *flows.Flow) {
-	f.network.require((f.origin.socket != nil || f.user.usesFastOpen) && f.client.socket == nil && f.result == nil, "false report of a connection: %v", f)
+	f.network.requireSafety((f.origin.socket != nil || f.user.usesFastOpen) && f.client.socket == nil && f.result == nil, "false report of a connection: %v", f)
 	local, remote := simulation.NewSocketPair(f.senderProcess, f.network.applications, simulation.SocketConfig{})
 	f.acceptTime = f.network.world.Now()
 	f.client.startScript(remote)
@@ -104,7 +104,7 @@ func (f *flow) HandleFlowOpened(now machine.Time, handle *flows.Flow) {
 }
 
 func (f *flow) HandleFlowClosed(_ machine.Time, result flows.Result) {
-	f.network.require(f.result == nil, "second result: %v", f)
+	f.network.requireSafety(f.result == nil, "second result: %v", f)
 	f.result, f.endTime = &result, f.network.world.Now()
 	f.checkResult()
 }

@@ -138,7 +138,7 @@ func TestReplayOfAllTrafficConnectsNothing(t *testing.T) {
 func TestDestinationAndUserAddressStayPrivate(t *testing.T) {
 	cluster{nat: wire.ReachabilityCone}.runTest(t, func(n *network, user *userNode) {
 		n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
-			n.require(!bytes.Contains(datagram, []byte(originDomain)), "a datagram from %v shows the destination", source)
+			n.requireSafety(!bytes.Contains(datagram, []byte(originDomain)), "a datagram from %v shows the destination", source)
 			n.require(getRole(destination) != roleGateway || getRole(source) == roleRelay && !bytes.Contains(datagram, user.link.Address.AsSlice()),
 				"a datagram from %v shows the user's address to the gateway", source)
 			return true

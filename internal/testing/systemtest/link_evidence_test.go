@@ -10,8 +10,8 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/deployment"
-	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/seeded"
 )
 
 func TestIdleFlowSurvivesUplinkOutageBesideADownload(t *testing.T) {
@@ -136,12 +136,11 @@ func buildTestWithoutUDP(check func(*network, *flow)) func(*testing.T, uint64) {
 }
 
 func TestSenderWithoutUDPReportsAPushAfterItsRelaysDiedInAnOutage(t *testing.T) {
-	knownbug.AllowFailure(t, "rollback-4", "violation: (stall|timeout)", func(t *testing.T) {
-		runTestWithoutUDP(t, func(n *network, idle *flow) {
-			const outage = 8 * time.Second
-			idle.user.partitionLink(outage)
-			n.world.RunFor(outage)
-			checkPushAfterDeathOfAllRelays(n, idle)
-		})
+	seeded.MarkKnownBug(t, "rollback-4", "violation: (stall|timeout)")
+	runTestWithoutUDP(t, func(n *network, idle *flow) {
+		const outage = 8 * time.Second
+		idle.user.partitionLink(outage)
+		n.world.RunFor(outage)
+		checkPushAfterDeathOfAllRelays(n, idle)
 	})
 }

@@ -3,7 +3,6 @@ package systemtest
 import (
 	"cmp"
 	"encoding/binary"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -12,12 +11,8 @@ import (
 
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/testing/deployment"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/testing/simulation"
-)
-
-var (
-	firstSeed = flag.Uint64("first-seed", 0, "first seed of every test")
-	seedCount = flag.Uint64("seed-count", 0, "number of seeds of every test; 0 selects each test's default")
 )
 
 // role is the first octet of a node's address.
@@ -132,6 +127,14 @@ func (n *network) require(condition bool, format string, arguments ...any) {
 		n.t.Logf("%v: %+v", user, user.getStatus())
 	}
 	n.t.Fatal(n.formatEvent("violation: "+format, arguments...))
+}
+
+// requireSafety is require for a condition that must hold on every seed, whatever the case's recorded failure rate.
+func (n *network) requireSafety(condition bool, format string, arguments ...any) {
+	if !condition {
+		n.t.Helper()
+		n.require(false, seeded.SafetyViolation+": "+format, arguments...)
+	}
 }
 
 func (n *network) requireNoError(err error) { n.require(err == nil, "%v", err) }

@@ -9,8 +9,8 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/hostile"
-	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -39,11 +39,13 @@ func TestOutageBeyondTheNATTimeoutEvictsNoRelay(t *testing.T) {
 }
 
 func TestIdleFlowSurvivesUplinkOutageBesideUnrequestedReceipts(t *testing.T) {
-	knownbug.AllowFailure(t, "trace-2", "violation: failure without a cause", func(t *testing.T) { runUnrequestedReceiptTest(t, 1) })
+	seeded.MarkKnownBug(t, "trace-2", "violation: failure without a cause")
+	runUnrequestedReceiptTest(t, 1)
 }
 
 func TestIdleFlowSurvivesUplinkOutageBesideColludingRelays(t *testing.T) {
-	knownbug.AllowFailure(t, "trace-2", "violation: failure without a cause", func(t *testing.T) { runUnrequestedReceiptTest(t, 2) })
+	seeded.MarkKnownBug(t, "trace-2", "violation: failure without a cause")
+	runUnrequestedReceiptTest(t, 2)
 }
 
 func runUnrequestedReceiptTest(t *testing.T, hostileCount int) {
@@ -104,7 +106,8 @@ func TestIdleFlowWithFewRelaysSurvivesASecondOutage(t *testing.T) {
 }
 
 func TestIdleFlowWithFewRelaysSurvivesASecondOutageBeforeTheNextLookup(t *testing.T) {
-	knownbug.AllowFailure(t, "audit-1", "violation: failure without a cause", func(t *testing.T) { runSecondOutageTest(t, 2*time.Second) })
+	seeded.MarkKnownBug(t, "audit-1", "violation: failure without a cause")
+	runSecondOutageTest(t, 2*time.Second)
 }
 
 func runSecondOutageTest(t *testing.T, interval time.Duration) {

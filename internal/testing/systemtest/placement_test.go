@@ -14,8 +14,8 @@ import (
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/deployment"
 	"lirra.example/lirra/internal/testing/hostile"
-	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -231,7 +231,8 @@ func TestFailoverAtLongRoundTrips(t *testing.T) {
 const maxPromisedFailoverRTT = 1500 * time.Millisecond
 
 func TestFailoverAtTheLongestPromisedRoundTrip(t *testing.T) {
-	knownbug.ExpectFailure(t, "known-20", "no new flow was accepted", func(t *testing.T) { checkFailoverAtRoundTrip(t, maxPromisedFailoverRTT) })
+	seeded.MarkKnownBug(t, "known-20", "no new flow was accepted")
+	checkFailoverAtRoundTrip(t, maxPromisedFailoverRTT)
 }
 
 func checkFailoverAtRoundTrip(t *testing.T, rtt time.Duration) {

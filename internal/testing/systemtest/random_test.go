@@ -10,6 +10,7 @@ import (
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/testing/hostile"
 	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/wire"
 )
@@ -44,7 +45,7 @@ func TestSameSeedGivesSameTrace(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, seed uint64) {
 		first, second, other := runRandomNetwork(t, seed), runRandomNetwork(t, seed), runRandomNetwork(t, seed+1)
 		if first != second || first == other {
-			t.Fatalf("digests = %x and %x, and %x for the next seed; expected only the first two to be equal", first, second, other)
+			t.Fatalf("%s: digests = %x and %x, and %x for the next seed; expected only the first two to be equal", seeded.SafetyViolation, first, second, other)
 		}
 	})
 }

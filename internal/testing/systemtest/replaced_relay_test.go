@@ -9,6 +9,7 @@ import (
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/testing/hostile"
 	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -47,8 +48,8 @@ func TestFlowSurvivesRestartOfPublicRelaysWithNewKeys(t *testing.T) {
 }
 
 func TestIdleFlowWithoutUDPSurvivesRestartOfAllRelaysWithNewKeys(t *testing.T) {
-	t.Parallel()
-	seededBug{"trace-6", resetPattern, []uint64{4, 12, 24, 25}}.runTest(t, buildTestWithoutUDP(func(n *network, idle *flow) {
+	seeded.MarkKnownBug(t, "trace-6", resetPattern)
+	runSeeds(t, 4, buildTestWithoutUDP(func(n *network, idle *flow) {
 		for _, r := range slices.Clone(n.relays) {
 			r.restartWithNewKey()
 		}

@@ -1,10 +1,10 @@
 package systemtest
 
 import (
-	"cmp"
-	"fmt"
 	"strings"
 	"testing"
+
+	"lirra.example/lirra/internal/testing/seeded"
 )
 
 // regressionSeeds lists, by top-level test, the seeds that once failed. runSeeds adds them to the default ones.
@@ -31,26 +31,12 @@ var regressionSeeds = map[string][]uint64{
 	"TestTransferSurvivesALongerRoute":              {7, 84, 31000012, 31000039, 31000052},
 }
 
-// runSeeds runs test as one parallel subtest per seed. In short mode it uses a tenth of defaultCount.
-func runSeeds(t *testing.T, defaultCount uint64, test func(t *testing.T, seed uint64)) {
-	t.Parallel()
-	if testing.Short() {
-		defaultCount = max(defaultCount/10, 1)
+// runSeeds is seeded.Run with the test's regression seeds and known bugs.
+func runSeeds(t *testing.T, defaultCount int, test func(t *testing.T, seed uint64)) []seeded.Outcome {
+	t.Helper()
+	name, _, _ := strings.Cut(t.Name(), "/")
+	for _, bug := range rareKnownBugs[name] {
+		seeded.MarkKnownBug(t, bug.id, bug.failurePattern)
 	}
-	var seeds []uint64
-	for index := range cmp.Or(*seedCount, defaultCount) {
-		seeds = append(seeds, *firstSeed+index)
-	}
-	if name, _, _ := strings.Cut(t.Name(), "/"); *seedCount == 0 {
-		seeds = append(seeds, regressionSeeds[name]...)
-		for _, bug := range knownBugSeeds[name] {
-			bug.runTest(t, test)
-		}
-	}
-	for _, seed := range seeds {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
-			t.Parallel()
-			test(t, seed)
-		})
-	}
+	return seeded.Run(t, defaultCount, test, regressionSeeds[name]...)
 }

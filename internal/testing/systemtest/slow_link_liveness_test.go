@@ -3,6 +3,8 @@ package systemtest
 import (
 	"testing"
 	"time"
+
+	"lirra.example/lirra/internal/testing/seeded"
 )
 
 // runAtRoundTrips is runIdleFlowTest for each of rtts.
@@ -58,8 +60,8 @@ func TestIdleSenderOnASlowAndLossyLinkMakesNoLookup(t *testing.T) {
 
 // The watermark's timer skips a flow whose EOF has been written, so only the session's end resets it.
 func TestHalfClosedFlowOnSlowLinkEndsSoonAfterItsGatewayDies(t *testing.T) {
-	t.Parallel()
-	seededBug{"stall-2", "waiting for the flow's end", []uint64{3, 4, 5, 6, 7}}.runTest(t,
+	seeded.MarkKnownBug(t, "stall-2", "waiting for the flow's end")
+	runSeeds(t, 5,
 		buildIdleFlowTest(12, 2930*time.Millisecond, func(n *network, idle *flow) {
 			halfClosed := idle.user.openFlow(flowPlan{client: script{staysOpen: true}, origin: script{writeBytes: 10}})
 			halfClosed.waitUntil(2*maxStall, "the origin's EOF", func() bool { return halfClosed.client.hasEOF })

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/testing/knownbug"
 	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -80,7 +80,6 @@ func TestGatewayDeathResetsTheWriterOfASlowlyReadUpload(t *testing.T) {
 }
 
 func TestSenderDeathResetsTheWriterOfASlowlyReadDownload(t *testing.T) {
-	knownbug.ExpectFailure(t, "stream-15", "the writer's reset", func(t *testing.T) {
-		cluster{}.runTest(t, func(n *network, user *userNode) { checkResetOfASlowReadersWriter(n, user, false) })
-	})
+	seeded.MarkKnownBug(t, "stream-15", "the writer's reset")
+	cluster{}.runTest(t, func(n *network, user *userNode) { checkResetOfASlowReadersWriter(n, user, false) })
 }

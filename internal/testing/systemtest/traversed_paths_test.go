@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -62,8 +63,8 @@ func TestSenderReplacesTraversedPathsAfterItsSessionHasEnded(t *testing.T) {
 }
 
 func TestIdleFlowOnTraversedPathsSurvivesAnOutageWithANewAddress(t *testing.T) {
-	t.Parallel()
-	seededBug{"replay-2", resetPattern, []uint64{91000013, 91000018, 91000038, 91000044}}.runTest(t, buildTraversedFlowTest(36, func(n *network, idle *flow) {
+	seeded.MarkKnownBug(t, "replay-2", resetPattern)
+	runSeeds(t, 4, buildTraversedFlowTest(36, func(n *network, idle *flow) {
 		const outage = 15 * time.Second
 		idle.user.changeAddress(outage)
 		n.world.RunFor(outage)

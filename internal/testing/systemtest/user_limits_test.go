@@ -6,7 +6,7 @@ import (
 
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -83,20 +83,18 @@ func TestUsersWithManyFlowsLeaveRoomForOthers(t *testing.T) {
 }
 
 func TestEarlyUsersWithManyFlowsLeaveRoomForThePeak(t *testing.T) {
-	knownbug.ExpectFailure(t, "known-6", "Reason:overloaded", func(t *testing.T) {
-		runCrowdedTest(t, func(n *network) {
-			n.requestIdleFlows(n.users[1:2], 250)
-			n.requestIdleFlows(n.users, 5)
-			n.users[0].openFlow(planDownload(100)).expectSuccess(maxStall)
-		})
+	seeded.MarkKnownBug(t, "known-6", "Reason:overloaded")
+	runCrowdedTest(t, func(n *network) {
+		n.requestIdleFlows(n.users[1:2], 250)
+		n.requestIdleFlows(n.users, 5)
+		n.users[0].openFlow(planDownload(100)).expectSuccess(maxStall)
 	})
 }
 
 func TestFlowTableHasRoomAfterASurge(t *testing.T) {
-	knownbug.ExpectFailure(t, "known-16", "Reason:overloaded", func(t *testing.T) {
-		runCrowdedTest(t, func(n *network) {
-			n.requestIdleFlows(n.users, 10)
-			n.users[0].openFlow(planDownload(100)).expectSuccess(maxStall)
-		})
+	seeded.MarkKnownBug(t, "known-16", "Reason:overloaded")
+	runCrowdedTest(t, func(n *network) {
+		n.requestIdleFlows(n.users, 10)
+		n.users[0].openFlow(planDownload(100)).expectSuccess(maxStall)
 	})
 }

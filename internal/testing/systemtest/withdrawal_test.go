@@ -11,9 +11,9 @@ import (
 // recordConnect allows one connect per gateway process, and two in all. An unanswered open that has moved belongs to the sender's current gateway.
 func (f *flow) recordConnect(source *deployment.Gateway) {
 	n := f.network
-	n.require(!slices.Contains(f.dialingGateways, source.Process) && len(f.dialingGateways) < 2, "second connect: %v", f)
+	n.requireSafety(!slices.Contains(f.dialingGateways, source.Process) && len(f.dialingGateways) < 2, "second connect: %v", f)
 	isAnswered := f.client.socket != nil && !f.hasMovedBeforeFastOpen
-	n.require(source != f.gateway || !isAnswered, "a restarted gateway connected an open flow again: %v", f)
+	n.requireSafety(source != f.gateway || !isAnswered, "a restarted gateway connected an open flow again: %v", f)
 	f.dialingGateways = append(f.dialingGateways, source.Process)
 	if f.gateway != nil && source != f.gateway && (isAnswered || f.user.getStatus().Gateway != n.deployment.Manifest.FindGateway(source.ID).Name) {
 		return
@@ -44,5 +44,5 @@ func (o withdrawnOrigin) watchSocket() {
 }
 
 func (o withdrawnOrigin) HandleSocketEvents(machine.Time, machine.SocketEvents) {
-	o.flow.network.require(o.socket.GetReceivedBytes() == 0, "bytes reached the origin on two connections: %v", o.flow)
+	o.flow.network.requireSafety(o.socket.GetReceivedBytes() == 0, "bytes reached the origin on two connections: %v", o.flow)
 }

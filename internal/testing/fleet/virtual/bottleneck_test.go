@@ -7,8 +7,9 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/testing/fleet/result"
 	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/testing/simulation"
 )
 
@@ -57,13 +58,13 @@ func (b bottleneck) installFilters(f *fleet) {
 	}
 }
 
-func (b bottleneck) expectNoReset(t *testing.T) {
+func (b bottleneck) expectNoReset(t *testing.T, seed uint64) {
 	config := loadConfig(t, "peak")
 	s := config.Scenario
 	if err := s.ApplyScale(0.07); err != nil {
 		t.Fatal(err)
 	}
-	s.Seed, s.Run.DrainEndS = 8, 40
+	s.Seed, s.Run.DrainEndS = 8+int64(seed), 40
 	f, err := startFleet(config)
 	if err != nil {
 		t.Fatal(err)
@@ -73,14 +74,14 @@ func (b bottleneck) expectNoReset(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	checkSafety(t, result.Evaluate(s, output, result.RunInfo{}))
 	if count, found := output.Diagnostics["sender.transport.broken_flows"]; count > 0 || !found {
 		t.Errorf("%v accepted flows were reset, expected none", count)
 	}
 }
 
 func TestSuddenBottleneckAtTheGatewayResetsNoFlow(t *testing.T) {
-	t.Parallel()
-	bottleneck{datagramsPerUserSecond: 16, queueLimit: time.Minute, isGatewayOnly: true}.expectNoReset(t)
+	seeded.Run(t, 1, bottleneck{datagramsPerUserSecond: 16, queueLimit: time.Minute, isGatewayOnly: true}.expectNoReset)
 }
 
 func TestSevereBottleneckResetsNoFlow(t *testing.T) {
@@ -90,8 +91,8 @@ func TestSevereBottleneckResetsNoFlow(t *testing.T) {
 	t.Parallel()
 	for name, queueLimit := range map[string]time.Duration{"deep-queue": time.Minute, "shallow-queue": 30 * time.Millisecond} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			knownbug.AllowFailure(t, "known-11", "accepted flows were reset", bottleneck{datagramsPerUserSecond: 28, queueLimit: queueLimit}.expectNoReset)
+			seeded.MarkKnownBug(t, "known-11", "accepted flows were reset")
+			seeded.Run(t, 1, bottleneck{datagramsPerUserSecond: 28, queueLimit: queueLimit}.expectNoReset)
 		})
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"lirra.example/lirra/internal/testing/fleet/scenario"
-	"lirra.example/lirra/internal/testing/knownbug"
+	"lirra.example/lirra/internal/testing/seeded"
 )
 
 // raiseLoadByHalf takes a load ratio of 0.4 to 0.6.
@@ -31,7 +31,7 @@ func requireRecovery(s *scenario.Scenario) {
 	}
 }
 
-// The scales keep each run within about a minute of CPU time. A run's trace changes with the protocol, so it may pass.
+// The scales keep each run within about a minute of CPU time.
 func TestScenariosWithKnownIssues(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the scenarios last up to 930 s")
@@ -55,9 +55,9 @@ func TestScenariosWithKnownIssues(t *testing.T) {
 		"known-41": {"thousand-machines", 0.1, 1, []string{failedRequests}, starveDirectories},
 	} {
 		t.Run(bugID, func(t *testing.T) {
-			t.Parallel()
-			knownbug.AllowFailure(t, bugID, "misses its limit", func(t *testing.T) {
-				config := loadConfig(t, test.scenarioName)
+			seeded.MarkKnownBug(t, bugID, "misses its limit")
+			seeded.Run(t, 1, func(t *testing.T, seed uint64) {
+				config := loadSeededConfig(t, test.scenarioName, seed)
 				if test.editScenario != nil {
 					test.editScenario(config.Scenario)
 				}

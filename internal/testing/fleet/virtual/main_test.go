@@ -3,10 +3,7 @@ package virtual
 import (
 	"testing"
 
-	"lirra.example/lirra/internal/testing/priority"
+	"lirra.example/lirra/internal/testing/seeded"
 )
 
-func TestMain(m *testing.M) {
-	priority.Lower()
-	m.Run()
-}
+func TestMain(m *testing.M) { seeded.Main(m) }
