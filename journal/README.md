@@ -70,6 +70,7 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Relays and reachability
 
+- [Relay protocol 3: one design for the attach, the masking and the header](relay-protocol-3.md)
 - [Registration and NAT classification](relay-registration.md)
 - [Classifying relays per family, and keeping their mappings](relay-classification.md)
 - [The relay's rate limit and queue](relay-queue.md)
