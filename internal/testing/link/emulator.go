@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
 )
 
 // Endpoint is a machine.Host with a life cycle.
@@ -37,6 +38,8 @@ const lagSamplingInterval = 16
 // Emulator runs the links of all hosts of one event loop from one timer queue
 // and one packet pool.
 type Emulator struct {
+	// OnControlDatagram, unless nil, observes every datagram other than a session's packet that leaves or reaches a NAT mapping. peer is an IPv4 address.
+	OnControlDatagram func(now machine.Time, peer netip.AddrPort, datagramType wire.Type, wireSize int, isInbound bool)
 	// SocketLimit, unless zero, is the socket count beyond which a host with many
 	// mappings replaces its least recently used one, as a NAT with a full table
 	// does. Otherwise senders that try many relays exhaust descriptors or ports.

@@ -86,6 +86,8 @@ type Host struct {
 	// runTime is the time of the current call of run, and zero outside of one.
 	runTime                          machine.Time
 	isReady, needsAdvance, isStopped bool
+	// lastCrossingTime is the time that the last delivered packet spent on the downlink.
+	lastCrossingTime time.Duration
 
 	operatorBytes, peerBytes, crossMachineBytes                    uint64
 	filteredPackets, evictedMappings, refusedPorts, portPoolMisses uint64
@@ -342,7 +344,7 @@ func (h *Host) TransmitDue(now machine.Time) machine.Time {
 func (h *Host) deliverDue(now machine.Time) {
 	for due, deliveryTime := h.downlink.popDue(now); due != nil; due, deliveryTime = h.downlink.popDue(now) {
 		h.emulator.sampleLag(max(deliveryTime, h.resumeTime))
-		h.needsAdvance = true
+		h.needsAdvance, h.lastCrossingTime = true, due.arrivalTime.Sub(due.enqueueTime)
 		due.port.deliver(now, due.peer, due.payload[:due.size])
 		h.emulator.pool.release(due)
 	}

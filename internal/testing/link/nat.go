@@ -86,6 +86,7 @@ func newFirewall(port *localPort) *nat {
 func (n *nat) send(now machine.Time, peer peerKey, datagram []byte) {
 	if used := n.getMapping(now, peer); used != nil {
 		n.refreshMapping(now, used, peer)
+		n.host.emulator.observeDatagram(now, peer, datagram, false)
 		used.endpoint.Send(peer.getAddress(), datagram)
 	}
 }
@@ -198,6 +199,7 @@ func (m *mapping) HandleDatagram(now machine.Time, source netip.AddrPort, datagr
 	if peer == 0 {
 		return
 	}
+	n.host.emulator.observeDatagram(now, peer, datagram, true)
 	if now >= m.expiryTime || n.hasMappingPerPeer && peer != m.peer || n.isFilteringCone && !m.isMapped && now >= n.permissions.Get(peer) {
 		n.host.filteredPackets++
 		return

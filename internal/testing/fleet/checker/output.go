@@ -20,6 +20,11 @@ type Output struct {
 	Histograms map[string]Histogram `json:"histograms,omitempty"`
 	// ProbeBins maps a logarithmic bin of completion time to sums indexed by ProbeField.
 	ProbeBins map[int][]int64 `json:"probe_bins,omitempty"`
+	// RequestBins holds such bins, with the fields from RequestCount on, for each phase and traffic class.
+	RequestBins map[string]map[int][]int64 `json:"request_bins,omitempty"`
+	// DatagramCounts and DatagramBytes are keyed by purpose.
+	DatagramCounts PhaseTotals `json:"datagram_counts,omitempty"`
+	DatagramBytes  PhaseTotals `json:"datagram_bytes,omitempty"`
 	// RelayLoads maps a sample of relay slots to their uplink kbit and capacity kbit in the measurement window.
 	RelayLoads map[int][]int64 `json:"relay_loads,omitempty"`
 	// Transfers maps a traffic class's index to the bytes and microseconds of
@@ -61,6 +66,12 @@ func (o *Output) Merge(other *Output) {
 	mergeMaps(&o.Histograms, other.Histograms, addHistograms)
 	mergeMaps(&o.NetworkRTTs, other.NetworkRTTs, addHistograms)
 	mergeMaps(&o.ProbeBins, other.ProbeBins, addVectors)
+	mergeMaps(&o.RequestBins, other.RequestBins, func(sum, addend map[int][]int64) map[int][]int64 {
+		mergeMaps(&sum, addend, addVectors)
+		return sum
+	})
+	mergePhaseTotals(&o.DatagramCounts, other.DatagramCounts)
+	mergePhaseTotals(&o.DatagramBytes, other.DatagramBytes)
 	mergeMaps(&o.RelayLoads, other.RelayLoads, addVectors)
 	mergeMaps(&o.Transfers, other.Transfers, addVectors)
 	mergeMaps(&o.SourceFlows, other.SourceFlows, func(sum, addend map[netip.Addr]int64) map[netip.Addr]int64 {
@@ -90,8 +101,8 @@ func addHistograms(sum, addend Histogram) Histogram {
 	return sum
 }
 
-func addVectors(sum, addend []int64) []int64 {
-	sum = append(sum, make([]int64, max(len(addend)-len(sum), 0))...)
+func addVectors[T int64 | float64](sum, addend []T) []T {
+	sum = append(sum, make([]T, max(len(addend)-len(sum), 0))...)
 	for index, value := range addend {
 		sum[index] += value
 	}

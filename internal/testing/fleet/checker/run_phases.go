@@ -96,3 +96,33 @@ func listRunPhaseQueries(s *scenario.Scenario) (queries []Query) {
 	}
 	return queries
 }
+
+// PhaseTotals maps a name to its total in each of ListRunPhases.
+type PhaseTotals map[string][]float64
+
+// AddInterval divides amount evenly over interval, which must not be empty.
+func (t PhaseTotals) AddInterval(phases []RunPhase, name string, interval scenario.Window, amount float64) {
+	if t[name] == nil {
+		t[name] = make([]float64, len(phases))
+	}
+	for index, phase := range phases {
+		t[name][index] += amount * getOverlapSeconds(interval, phase.Window) / interval.GetSeconds()
+	}
+}
+
+// GetTotal returns 0 for a name that was never added.
+func (t PhaseTotals) GetTotal(name string, phaseIndex int) float64 {
+	if phaseIndex >= len(t[name]) {
+		return 0
+	}
+	return t[name][phaseIndex]
+}
+
+func mergePhaseTotals(target *PhaseTotals, source PhaseTotals) {
+	mergeMaps((*map[string][]float64)(target), source, addVectors)
+}
+
+// RecordDatagrams adds totals to Output.DatagramCounts and Output.DatagramBytes.
+func (r *Recorder) RecordDatagrams(counts, wireBytes PhaseTotals) {
+	r.output.Merge(&Output{DatagramCounts: counts, DatagramBytes: wireBytes})
+}

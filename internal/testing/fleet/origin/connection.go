@@ -215,6 +215,9 @@ func (c *connection) scheduleResponses(now machine.Time) {
 		if request.responseTime == 0 {
 			request.responseTime = now.Add(request.Delay)
 			c.server.host.Wake()
+			if observe := c.exchange.OnRequest; observe != nil {
+				observe(now, request.responseTime, request.EndOffset)
+			}
 		}
 	}
 }

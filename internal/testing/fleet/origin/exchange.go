@@ -29,6 +29,8 @@ type Exchange struct {
 	Session *checker.SessionMonitor
 	// Tag must be the first bytes of the upload.
 	Tag uint32
+	// OnRequest, unless nil, is called when the Request with endOffset is complete.
+	OnRequest func(now, responseTime machine.Time, endOffset int64)
 
 	server     *Server
 	requests   []Request

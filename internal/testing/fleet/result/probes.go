@@ -1,10 +1,6 @@
 package result
 
 import (
-	"maps"
-	"math"
-	"slices"
-
 	"lirra.example/lirra/internal/testing/fleet/checker"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
@@ -27,28 +23,10 @@ type ProbePhase struct {
 	IdealS Number `json:"ideal_s"`
 }
 
-// buildProbeBreakdown describes the slowest fraction of the probes. The bin at the boundary contributes in proportion.
+// buildProbeBreakdown describes the slowest fraction of the probes.
 func buildProbeBreakdown(s *scenario.Scenario, output *checker.Output, fraction float64) ProbeBreakdown {
-	var bins [][]int64
-	var totalCount int64
-	for _, key := range slices.Sorted(maps.Keys(output.ProbeBins)) {
-		if bin := output.ProbeBins[key]; len(bin) > 0 && bin[checker.ProbeCount] > 0 {
-			bins, totalCount = append(bins, bin), totalCount+bin[checker.ProbeCount]
-		}
-	}
-	breakdown := ProbeBreakdown{
-		Count:           int64(math.Ceil(fraction * float64(totalCount))),
-		UserClassShares: map[string]Number{}, NATShares: map[string]Number{},
-	}
-	means, remainingCount := make([]Number, checker.ProbeUserClass+len(s.UserClasses)), breakdown.Count
-	for index := len(bins) - 1; index >= 0 && remainingCount > 0; index-- {
-		bin := bins[index]
-		count := min(remainingCount, bin[checker.ProbeCount])
-		for field := range min(len(bin), len(means)) {
-			means[field] += Number(bin[field]) / Number(bin[checker.ProbeCount]) * Number(count) / Number(breakdown.Count)
-		}
-		remainingCount -= count
-	}
+	means, count := averageBins(output.ProbeBins, checker.ProbeUserClass+len(s.UserClasses), 1-fraction, 1)
+	breakdown := ProbeBreakdown{Count: count, UserClassShares: map[string]Number{}, NATShares: map[string]Number{}}
 	breakdown.FailedShare = means[checker.ProbeFailed]
 	getMeanS := func(field checker.ProbeField) Number {
 		return Number(ComputeRatio(float64(means[field]), float64(1-breakdown.FailedShare))) / 1e6

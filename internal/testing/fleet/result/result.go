@@ -50,7 +50,14 @@ func (n Number) String() string { return n.formatDigits(4) }
 func (n Number) formatShort() string { return n.formatDigits(3) }
 
 // formatMilliseconds converts seconds to whole milliseconds.
-func (n Number) formatMilliseconds() string { return Number(math.Round(float64(n) * 1000)).String() }
+func (n Number) formatMilliseconds() string { return (1000 * n).formatDecimals(0) }
+
+func (n Number) formatDecimals(decimalCount int) string {
+	if math.IsInf(float64(n), 0) || math.IsNaN(float64(n)) {
+		return n.String()
+	}
+	return strconv.FormatFloat(float64(n), 'f', decimalCount, 64)
+}
 
 func (n Number) formatDigits(digitCount int) string {
 	value := float64(n)

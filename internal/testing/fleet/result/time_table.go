@@ -17,6 +17,8 @@ type PhaseSummary struct {
 	DirectoryRequestsPerS Number `json:"directory_requests_per_s"`
 	// TrafficClasses omits the classes without a request in the phase.
 	TrafficClasses []ClassTimes `json:"traffic_classes"`
+	// Datagrams is keyed by purpose.
+	Datagrams map[string]DatagramRate `json:"datagrams"`
 }
 
 // ClassTimes holds the completion times of one traffic class beside their lower bounds. A failed request takes infinitely long.
@@ -31,16 +33,19 @@ type ClassTimes struct {
 	// BoundRatioP50 and BoundRatioP99 are quantiles of each request's time divided by its own bound.
 	BoundRatioP50 Number `json:"bound_ratio_p50"`
 	BoundRatioP99 Number `json:"bound_ratio_p99"`
+	// Typical describes the requests from p40 to p60, and Slowest those above p99.
+	Typical RequestGroup `json:"typical"`
+	Slowest RequestGroup `json:"slowest"`
 }
 
 func summarizePhases(s *scenario.Scenario, output *checker.Output) (summaries []PhaseSummary) {
-	for _, phase := range checker.ListRunPhases(s) {
-		summaries = append(summaries, summarizePhase(s, output, phase))
+	for phaseIndex, phase := range checker.ListRunPhases(s) {
+		summaries = append(summaries, summarizePhase(s, output, phaseIndex, phase))
 	}
 	return summaries
 }
 
-func summarizePhase(s *scenario.Scenario, output *checker.Output, phase checker.RunPhase) PhaseSummary {
+func summarizePhase(s *scenario.Scenario, output *checker.Output, phaseIndex int, phase checker.RunPhase) PhaseSummary {
 	all := scopeReader{output, phase.NewQuery(0, scenario.All)}
 	summary := PhaseSummary{
 		RunPhase:              phase,
@@ -49,15 +54,17 @@ func summarizePhase(s *scenario.Scenario, output *checker.Output, phase checker.
 		OfferedMbitS:          all.getRate(checker.OfferedBytes) / BytesPerMbit,
 		GoodputMbitS:          all.getRate(checker.GoodputBytes) / BytesPerMbit,
 		DirectoryRequestsPerS: all.getRate(checker.DirectoryRequests),
+		Datagrams:             summarizeDatagrams(s, output, phaseIndex, phase.Window),
 	}
-	for _, class := range s.TrafficClasses {
-		reader := scopeReader{output, phase.NewQuery(checker.CompletionSeconds, class.Name)}
+	for classIndex, class := range s.TrafficClasses {
+		reader, bins := scopeReader{output, phase.NewQuery(checker.CompletionSeconds, class.Name)}, output.GetRequestBins(phaseIndex, classIndex)
 		if samples := output.GetHistogram(reader.query); samples.Count > 0 {
 			summary.TrafficClasses = append(summary.TrafficClasses, ClassTimes{
 				Name: class.Name, RequestCount: samples.Count, FailedFraction: Number(samples.InfiniteCount) / Number(samples.Count),
 				P50S: reader.getQuantile(checker.CompletionSeconds, 0.5), P99S: reader.getQuantile(checker.CompletionSeconds, 0.99),
 				BoundP50S: reader.getQuantile(checker.BoundSeconds, 0.5), BoundP99S: reader.getQuantile(checker.BoundSeconds, 0.99),
 				BoundRatioP50: reader.getQuantile(checker.BoundRatio, 0.5), BoundRatioP99: reader.getQuantile(checker.BoundRatio, 0.99),
+				Typical: summarizeRequests(bins, 0.4, 0.6), Slowest: summarizeRequests(bins, 0.99, 1),
 			})
 		}
 	}
@@ -69,7 +76,10 @@ func FormatWindow(window scenario.Window) string { return fmt.Sprintf("%v-%v", w
 
 // BuildTimeTables returns the tables that say, for each phase, how long requests took and why.
 func (r *Result) BuildTimeTables() []Table {
-	return removeEmptyTables(r.buildPhaseTable(), r.buildBoundTable())
+	return removeEmptyTables(r.buildPhaseTable(), r.buildBoundTable(),
+		r.buildBreakdownTable("Where the time went, by stage (mean ms)", checker.StageNames[:], func(group *RequestGroup) map[string]Number { return group.StagesS }),
+		r.buildBreakdownTable("Where the time went, by cause (mean ms)", checker.CauseNames[:], func(group *RequestGroup) map[string]Number { return group.CausesS }),
+		r.buildDatagramTable())
 }
 
 func (r *Result) buildPhaseTable() Table {

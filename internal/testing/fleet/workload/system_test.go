@@ -13,6 +13,7 @@ import (
 	"lirra.example/lirra/internal/testing/fleet/origin"
 	"lirra.example/lirra/internal/testing/fleet/result"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
+	"lirra.example/lirra/internal/testing/fleet/trace"
 	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/wire"
 )
@@ -62,7 +63,7 @@ func newTestSystem(s *scenario.Scenario, partitionIndex, partitionCount int) *te
 	originHost, generatorHost := system.process.NewEndpoint(), system.process.NewEndpoint()
 	system.origin = origin.NewServer(originHost, system.recorder)
 	system.generator = New(generatorHost, Config{
-		Scenario: s, Start: world.Now(), Now: world.Now, Recorder: system.recorder,
+		Scenario: s, Start: world.Now(), Now: world.Now, Recorder: system.recorder, Tracer: trace.NewSenderTracer(s, world.Now(), nil),
 		Origin: system.origin, OriginAddress: netip.MustParseAddrPort("127.0.0.1:80"),
 	})
 	for index := partitionIndex; index < s.Population.UserCount; index += partitionCount {

@@ -11,6 +11,7 @@ import (
 	"lirra.example/lirra/internal/testing/fleet/checker"
 	"lirra.example/lirra/internal/testing/fleet/origin"
 	"lirra.example/lirra/internal/testing/fleet/result"
+	"lirra.example/lirra/internal/testing/fleet/trace"
 )
 
 func TestEveryCloseModeOverRealSockets(t *testing.T) {
@@ -34,7 +35,7 @@ func TestEveryCloseModeOverRealSockets(t *testing.T) {
 		t.Fatal(err)
 	}
 	generator := New(generatorHost, Config{
-		Scenario: s, Start: start, Now: netio.Now, Recorder: recorder, Origin: server,
+		Scenario: s, Start: start, Now: netio.Now, Recorder: recorder, Tracer: trace.NewSenderTracer(s, start, nil), Origin: server,
 		OriginAddress: netip.MustParseAddrPort("127.0.0.1:80"), // The scripted proxy never dials it.
 	})
 	for index := range s.Population.UserCount {

@@ -8,10 +8,14 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/fleet/checker"
+	"lirra.example/lirra/internal/testing/fleet/trace"
 )
 
 // User holds the applications of one user.
 type User struct {
+	// TracedLink, unless nil, lets the tracer find the causes of the requests' times.
+	TracedLink trace.Link
+
 	generator    *Generator
 	monitor      *checker.UserMonitor
 	getLinkState func(now machine.Time) LinkState
