@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"math"
 	"time"
+
+	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
 
 // The stages of a request, in order. The application and the origin observe them.
@@ -53,7 +55,7 @@ type Breakdown struct {
 	Causes [CauseCount]time.Duration
 }
 
-// The fields of a bin of Output.RequestBins. Times are sums of microseconds. Failed requests are in the last bin, without times.
+// The fields of a bin of Output.RequestBins. Times are sums of milliseconds. Failed requests are in the last bin, without times.
 const (
 	RequestCount = iota
 	RequestFailed
@@ -64,10 +66,10 @@ const (
 	RequestFieldCount = RequestCauses + CauseCount
 )
 
-// binsPerLogUnit makes the bins of completion times 4% wide.
-const binsPerLogUnit = 25
+// Probe bins are 4% wide. Request bins are 10% wide, because their number dominates the size of an Output.
+const probeBinsPerLogUnit, requestBinsPerLogUnit = 25, 10
 
-func getCompletionBin(outcome *RequestOutcome) int {
+func getCompletionBin(outcome *RequestOutcome, binsPerLogUnit float64) int {
 	if outcome.FailureReason != "" {
 		return math.MaxInt16
 	}
@@ -83,24 +85,39 @@ func (o *Output) GetRequestBins(phaseIndex, classIndex int) map[int][]int64 {
 	return o.RequestBins[formatRequestBinsKey(phaseIndex, classIndex)]
 }
 
+// GetMainClassIndex returns the index of the probes, or else 0. The other classes have request bins only in the measurement window.
+func GetMainClassIndex(s *scenario.Scenario) int {
+	return max(s.FindTrafficClass(scenario.ProbeClassName), 0)
+}
+
+func roundToMilliseconds(duration time.Duration) int64 {
+	return duration.Round(time.Millisecond).Milliseconds()
+}
+
+// roundParts converts parts to milliseconds that sum to their rounded total.
+func roundParts(milliseconds []int64, parts []time.Duration) {
+	var sum time.Duration
+	for index, part := range parts {
+		milliseconds[index] = roundToMilliseconds(sum+part) - roundToMilliseconds(sum)
+		sum += part
+	}
+}
+
 func (r *Recorder) recordBreakdown(outcome *RequestOutcome) {
 	fields := [RequestFieldCount]int64{RequestCount: 1, RequestFailed: 1}
 	if outcome.FailureReason == "" {
-		fields[RequestFailed], fields[RequestBound] = 0, outcome.Bound.Microseconds()
-		for stage, duration := range outcome.Breakdown.Stages {
-			fields[RequestStages+stage] = duration.Microseconds()
-		}
-		for cause, duration := range outcome.Breakdown.Causes {
-			if duration > 0 {
-				fields[RequestTraced], fields[RequestCauses+cause] = 1, duration.Microseconds()
-			}
+		fields[RequestFailed], fields[RequestBound] = 0, roundToMilliseconds(outcome.Bound)
+		roundParts(fields[RequestStages:], outcome.Breakdown.Stages[:])
+		roundParts(fields[RequestCauses:], outcome.Breakdown.Causes[:])
+		if outcome.Breakdown.Causes != [CauseCount]time.Duration{} {
+			fields[RequestTraced] = 1
 		}
 	}
 	for phaseIndex, phase := range r.phases {
-		if !phase.Window.Contains(r.getSeconds(outcome.Scheduled)) {
+		if !phase.Window.Contains(r.getSeconds(outcome.Scheduled)) || phaseIndex > 0 && outcome.ClassIndex != GetMainClassIndex(r.scenario) {
 			continue
 		}
-		key, bin := formatRequestBinsKey(phaseIndex, outcome.ClassIndex), getCompletionBin(outcome)
+		key, bin := formatRequestBinsKey(phaseIndex, outcome.ClassIndex), getCompletionBin(outcome, requestBinsPerLogUnit)
 		if r.output.RequestBins[key] == nil {
 			r.output.RequestBins[key] = map[int][]int64{}
 		}

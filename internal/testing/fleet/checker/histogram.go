@@ -8,6 +8,8 @@ import (
 const (
 	// bucketsPerLogUnit makes buckets 1% wide, so a bucket's midpoint is within 0.5% of its samples.
 	bucketsPerLogUnit = 100
+	// coarseStepsPerLogUnit is the resolution of Query.IsCoarse.
+	coarseStepsPerLogUnit = 20
 	// histogramResolution is the value below which samples count as zero in quantiles.
 	histogramResolution = 1e-4
 )

@@ -81,10 +81,12 @@ type Query struct {
 	Window scenario.Window
 	// BucketS is the width of a series' buckets; 0 gives one bucket for the whole window.
 	BucketS float64
+	// IsCoarse rounds samples to steps of 5%, which makes a histogram several times smaller.
+	IsCoarse bool
 }
 
 func (q Query) getKey() string {
-	return fmt.Sprintf("%d/%s/%v-%v/%v", q.Quantity, q.Scope, q.Window[0], q.Window[1], q.BucketS) + q.Cells
+	return fmt.Sprintf("%d/%s/%v-%v/%v/%t", q.Quantity, q.Scope, q.Window[0], q.Window[1], q.BucketS, q.IsCoarse) + q.Cells
 }
 
 // GetBucketCount returns the length of the query's series.

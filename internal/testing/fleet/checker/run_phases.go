@@ -83,14 +83,21 @@ func (p RunPhase) NewQuery(quantity Quantity, scope string) Query {
 	return Query{Quantity: quantity, Scope: scope, Window: p.Window}
 }
 
+// NewClassQuery returns the query for the samples of the traffic class at classIndex. Outside the measurement window, only the main class is exact.
+func (p RunPhase) NewClassQuery(s *scenario.Scenario, quantity Quantity, classIndex int) Query {
+	query := p.NewQuery(quantity, s.TrafficClasses[classIndex].Name)
+	query.IsCoarse = p.Window != s.Run.GetMeasurementWindow() && classIndex != GetMainClassIndex(s)
+	return query
+}
+
 func listRunPhaseQueries(s *scenario.Scenario) (queries []Query) {
 	for _, phase := range ListRunPhases(s) {
 		for _, quantity := range []Quantity{Requests, FailedRequests, AcceptedFlows, BrokenFlows, OfferedBytes, GoodputBytes, DirectoryRequests} {
 			queries = append(queries, phase.NewQuery(quantity, scenario.All))
 		}
-		for _, class := range s.TrafficClasses {
+		for classIndex := range s.TrafficClasses {
 			for _, quantity := range []Quantity{CompletionSeconds, BoundSeconds, BoundRatio} {
-				queries = append(queries, phase.NewQuery(quantity, class.Name))
+				queries = append(queries, phase.NewClassQuery(s, quantity, classIndex))
 			}
 		}
 	}

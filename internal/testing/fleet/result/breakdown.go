@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"lirra.example/lirra/internal/testing/fleet/checker"
-	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
 
 // RequestGroup says where a group of requests spent their time. The means are those of the requests that completed.
@@ -42,13 +41,16 @@ func averageBins(bins map[int][]int64, fieldCount int, lowQuantile, highQuantile
 	return means, count
 }
 
-func summarizeRequests(bins map[int][]int64, lowQuantile, highQuantile float64) RequestGroup {
+func summarizeRequests(bins map[int][]int64, lowQuantile, highQuantile float64) *RequestGroup {
+	if len(bins) == 0 {
+		return nil
+	}
 	means, count := averageBins(bins, checker.RequestFieldCount, lowQuantile, highQuantile)
 	getMeanS := func(field int, share Number) Number {
-		return Number(ComputeRatio(float64(means[field]), float64(share))) / 1e6
+		return Number(ComputeRatio(float64(means[field]), float64(share))) / 1000
 	}
 	completedShare := means[checker.RequestCount] - means[checker.RequestFailed]
-	group := RequestGroup{Count: count, FailedShare: means[checker.RequestFailed], BoundS: getMeanS(checker.RequestBound, completedShare), StagesS: map[string]Number{}}
+	group := &RequestGroup{Count: count, FailedShare: means[checker.RequestFailed], BoundS: getMeanS(checker.RequestBound, completedShare), StagesS: map[string]Number{}}
 	for stage, name := range checker.StageNames {
 		group.StagesS[name] = getMeanS(checker.RequestStages+stage, completedShare)
 		group.MeanS += group.StagesS[name]
@@ -62,18 +64,12 @@ func summarizeRequests(bins map[int][]int64, lowQuantile, highQuantile float64) 
 	return group
 }
 
-// buildBreakdownTable lists every class in the measurement window, and the probes, or else the first class, in the other phases.
 func (r *Result) buildBreakdownTable(title string, names []string, getParts func(*RequestGroup) map[string]Number) Table {
 	table := Table{Title: title, Columns: append([]string{"seconds", "class", "requests", "failed (%)", "time", "bound"}, names...)}
-	for phaseIndex, phase := range r.Phases {
-		classes := phase.TrafficClasses
-		if mainClass := phase.findMainClass(); phaseIndex > 0 && mainClass != nil {
-			classes = []ClassTimes{*mainClass}
-		}
-		for _, class := range classes {
-			for index, group := range []*RequestGroup{&class.Typical, &class.Slowest} {
-				parts := getParts(group)
-				if parts == nil || group.MeanS == 0 {
+	for _, phase := range r.Phases {
+		for _, class := range phase.TrafficClasses {
+			for index, group := range []*RequestGroup{class.Typical, class.Slowest} {
+				if group == nil || group.MeanS == 0 || getParts(group) == nil {
 					continue
 				}
 				row := []any{
@@ -81,19 +77,11 @@ func (r *Result) buildBreakdownTable(title string, names []string, getParts func
 					(100 * group.FailedShare).formatShort(), group.MeanS.formatMilliseconds(), group.BoundS.formatMilliseconds(),
 				}
 				for _, name := range names {
-					row = append(row, parts[name].formatMilliseconds())
+					row = append(row, getParts(group)[name].formatMilliseconds())
 				}
 				table.addRow(row...)
 			}
 		}
 	}
 	return table
-}
-
-// findMainClass returns the probes, or else the first class, or nil in a phase without requests.
-func (p *PhaseSummary) findMainClass() *ClassTimes {
-	if len(p.TrafficClasses) == 0 {
-		return nil
-	}
-	return &p.TrafficClasses[max(slices.IndexFunc(p.TrafficClasses, func(class ClassTimes) bool { return class.Name == scenario.ProbeClassName }), 0)]
 }

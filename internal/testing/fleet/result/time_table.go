@@ -33,9 +33,9 @@ type ClassTimes struct {
 	// BoundRatioP50 and BoundRatioP99 are quantiles of each request's time divided by its own bound.
 	BoundRatioP50 Number `json:"bound_ratio_p50"`
 	BoundRatioP99 Number `json:"bound_ratio_p99"`
-	// Typical describes the requests from p40 to p60, and Slowest those above p99.
-	Typical RequestGroup `json:"typical"`
-	Slowest RequestGroup `json:"slowest"`
+	// Typical describes the requests from p40 to p60, and Slowest those above p99. Outside the measurement window, only the probes have them.
+	Typical *RequestGroup `json:"typical,omitempty"`
+	Slowest *RequestGroup `json:"slowest,omitempty"`
 }
 
 func summarizePhases(s *scenario.Scenario, output *checker.Output) (summaries []PhaseSummary) {
@@ -57,7 +57,7 @@ func summarizePhase(s *scenario.Scenario, output *checker.Output, phaseIndex int
 		Datagrams:             summarizeDatagrams(s, output, phaseIndex, phase.Window),
 	}
 	for classIndex, class := range s.TrafficClasses {
-		reader, bins := scopeReader{output, phase.NewQuery(checker.CompletionSeconds, class.Name)}, output.GetRequestBins(phaseIndex, classIndex)
+		reader, bins := scopeReader{output, phase.NewClassQuery(s, checker.CompletionSeconds, classIndex)}, output.GetRequestBins(phaseIndex, classIndex)
 		if samples := output.GetHistogram(reader.query); samples.Count > 0 {
 			summary.TrafficClasses = append(summary.TrafficClasses, ClassTimes{
 				Name: class.Name, RequestCount: samples.Count, FailedFraction: Number(samples.InfiniteCount) / Number(samples.Count),
