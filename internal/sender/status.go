@@ -60,6 +60,9 @@ type Counters struct {
 // GetSessionLookupCount returns how often the sender has asked a gateway for candidates.
 func (s *Sender) GetSessionLookupCount() uint64 { return s.counters.Window.SessionLookups }
 
+// GetOfferBytes returns the size of all offers of relays that gateways have sent.
+func (s *Sender) GetOfferBytes() uint64 { return s.counters.Window.OfferBytes }
+
 // GetUnservedOpenCount returns how many opens were refused because no gateway could take them.
 func (s *Sender) GetUnservedOpenCount() uint64 { return s.unservedOpenCount }
 

@@ -122,6 +122,11 @@ func (r *Recorder) RecordDirectoryBytes(now machine.Time, user, byteCount int) {
 	r.addAmount(DirectoryBytes, r.getLinkScopes(user), user, r.getSeconds(now), float64(byteCount))
 }
 
+// RecordOfferBytes records the payload of a gateway's offers of relays to a user.
+func (r *Recorder) RecordOfferBytes(now machine.Time, user, byteCount int) {
+	r.addAmount(OfferBytes, r.getLinkScopes(user), user, r.getSeconds(now), float64(byteCount))
+}
+
 func (r *Recorder) finishLinks() {
 	stride := (len(r.relays) + maxPlottedRelayCount - 1) / maxPlottedRelayCount
 	for index := 0; index < len(r.relays); index += stride {

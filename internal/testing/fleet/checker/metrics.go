@@ -48,6 +48,7 @@ var ratioMetrics = map[string][2]Quantity{
 	"broken_flow_fraction":           {BrokenFlows, AcceptedFlows},
 	"late_request_fraction":          {LateRequests, Requests},
 	"swallowed_byte_fraction":        {SwallowedBytes, RelayInputBytes},
+	"offer_byte_fraction":            {OfferBytes, RelayInputBytes},
 	"goodput_to_offered_ratio":       {GoodputBytes, OfferedBytes},
 	"relay_bytes_per_goodput_byte":   {RelayInputBytes, GoodputBytes},
 	"directory_requests_per_user_s":  {DirectoryRequests, UserMilliseconds},

@@ -30,6 +30,7 @@ const (
 	accessBytes
 	DirectoryRequests
 	DirectoryBytes
+	OfferBytes
 	RelayInputBytes
 	HostileInputBytes
 	SwallowedBytes
@@ -142,7 +143,7 @@ func ListQueries(s *scenario.Scenario) []Query {
 		}
 	}
 	addSummaries(scenario.All, Requests, FailedRequests, OfferedBytes, GoodputBytes, OpenFlowMilliseconds, RelayInputBytes,
-		SwallowedBytes, DirectoryRequests, DirectoryBytes, OperatorWireBytes, OperatorCPUMicroseconds, OperatorRSSByteSeconds)
+		SwallowedBytes, OfferBytes, DirectoryRequests, DirectoryBytes, OperatorWireBytes, OperatorCPUMicroseconds, OperatorRSSByteSeconds)
 	for _, class := range s.TrafficClasses {
 		addSummaries(class.Name, Requests, FailedRequests, LateRequests, OfferedBytes, GoodputBytes, CompletionSeconds)
 	}

@@ -23,6 +23,7 @@ type Summary struct {
 	FailedRequestFraction     Number `json:"failed_request_fraction"`
 	RelayBytesPerGoodputByte  Number `json:"relay_bytes_per_goodput_byte"`
 	SwallowedByteFraction     Number `json:"swallowed_byte_fraction"`
+	OfferByteFraction         Number `json:"offer_byte_fraction"`
 	DirectoryRequestsPerUserS Number `json:"directory_requests_per_user_s"`
 
 	// These describe the whole run.
@@ -125,6 +126,7 @@ func buildSummary(s *scenario.Scenario, output *checker.Output) Summary {
 		FailedRequestFraction:     all.getRatio(checker.FailedRequests, checker.Requests),
 		RelayBytesPerGoodputByte:  all.getRatio(checker.RelayInputBytes, checker.GoodputBytes),
 		SwallowedByteFraction:     all.getRatio(checker.SwallowedBytes, checker.RelayInputBytes),
+		OfferByteFraction:         all.getRatio(checker.OfferBytes, checker.RelayInputBytes),
 		DirectoryRequestsPerUserS: all.getRate(checker.DirectoryRequests) / Number(s.Population.UserCount),
 		NetworkPaths:              listNetworkPaths(output),
 		SlowestProbes:             buildProbeBreakdown(s, output, 0.01),

@@ -117,8 +117,8 @@ func (r *Result) ListHeadlines() []string {
 	lines = append(lines,
 		fmt.Sprintf("Traffic: goodput %v of %v Mbit/s offered, %v open flows, %v of %v flows broken",
 			s.GoodputMbitS, s.OfferedMbitS, s.OpenFlowCount, s.BrokenFlowCount, s.AcceptedFlowCount),
-		fmt.Sprintf("Relays: %v wire bytes per goodput byte, %v%% swallowed, eviction p99 %v s and max %v s",
-			s.RelayBytesPerGoodputByte, s.SwallowedByteFraction*100, s.EvictionP99S, s.EvictionMaxS),
+		fmt.Sprintf("Relays: %v wire bytes per goodput byte, %v%% swallowed, %v%% offers, eviction p99 %v s and max %v s",
+			s.RelayBytesPerGoodputByte, s.SwallowedByteFraction*100, s.OfferByteFraction*100, s.EvictionP99S, s.EvictionMaxS),
 	)
 	if s.ProxyStallMaxS > 0 {
 		lines = append(lines, fmt.Sprintf("Stalls: max %v s, and %v s without the hop between the origin proxy and the origin", s.StallMaxS, s.ProxyStallMaxS))

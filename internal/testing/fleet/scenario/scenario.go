@@ -270,7 +270,7 @@ type Event struct {
 
 // Criterion is a limit on one statistic of one metric.
 type Criterion struct {
-	Metric    string  `json:"metric" key:"metric" enum:",integrity_error_count,silent_truncation_count,overcounted_bytes,stall_s,eviction_s,completion_s,failed_request_fraction,broken_flow_fraction,refusal_s,late_request_fraction,swallowed_byte_fraction,goodput_to_offered_ratio,goodput_to_capacity_ratio,goodput_share,relay_bytes_per_goodput_byte,relay_utilization,directory_requests_per_user_s,directory_bytes_per_user_s,user_overhead_bytes_per_s,collapsed_time_fraction,memory_growth_ratio,starved_user_fraction,source_address_change_fraction,cell_balance_ratio"`
+	Metric    string  `json:"metric" key:"metric" enum:",integrity_error_count,silent_truncation_count,overcounted_bytes,stall_s,eviction_s,completion_s,failed_request_fraction,broken_flow_fraction,refusal_s,late_request_fraction,swallowed_byte_fraction,offer_byte_fraction,goodput_to_offered_ratio,goodput_to_capacity_ratio,goodput_share,relay_bytes_per_goodput_byte,relay_utilization,directory_requests_per_user_s,directory_bytes_per_user_s,user_overhead_bytes_per_s,collapsed_time_fraction,memory_growth_ratio,starved_user_fraction,source_address_change_fraction,cell_balance_ratio"`
 	Scope     string  `json:"scope" key:"scope" default:"all"`
 	Statistic string  `json:"statistic" key:"statistic" enum:"total,mean,max,p50,p99,p95"`
 	WindowS   Window  `json:"window_s" key:"window_s"`

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/fleet/policy"
 	"lirra.example/lirra/internal/testing/fleet/population"
 	"lirra.example/lirra/internal/testing/fleet/result"
@@ -31,6 +32,7 @@ func runTracedScenario(t *testing.T, configure func(s *scenario.Scenario)) *resu
 	configure(s)
 	output, err := Run(t.Context(), Config{
 		Scenario: s, Policy: policy.Adaptive, Regions: population.OperatorRegions{Gateways: []int{0}, Directories: []int{0}}, ThreadCount: 2,
+		FastOpen: sender.FastOpenTLS,
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -48,6 +50,9 @@ func TestCausesMatchTheEmulatedConditions(t *testing.T) {
 	}{
 		"distance": {configure: func(*scenario.Scenario) {}, expected: map[string]bounds{
 			"open": {100, 110}, "origin": {49, 51}, "propagation": {99, 101}, "user_link": {0, 1}, "relay": {0, 8}, "pacing": {0, 2}, "recovery": {0, 0},
+		}},
+		"early reply with TLS": {configure: func(s *scenario.Scenario) { s.TrafficClasses[0].TLSHandshake = true }, expected: map[string]bounds{
+			"open": {0, 1}, "origin": {59, 61}, "propagation": {199, 201},
 		}},
 		"slow start": {configure: func(s *scenario.Scenario) { s.DestinationClasses[0].InitialWindowBytes = 150 }, expected: map[string]bounds{
 			"origin": {69, 71}, "propagation": {99, 101}, "pacing": {0, 3},
@@ -119,5 +124,17 @@ func TestCensusMatchesTheCountersOfTheSessions(t *testing.T) {
 		if datagrams[purpose].CountPerUserS == 0 {
 			t.Errorf("no datagram has the purpose %q: %v", purpose, datagrams)
 		}
+	}
+}
+
+func TestOfferByteFractionMatchesTheSendersCounter(t *testing.T) {
+	t.Parallel()
+	summary := runTracedScenario(t, func(s *scenario.Scenario) {
+		s.Run.MeasureStartS, s.Run.MeasureEndS, s.Run.DrainEndS, s.RelayClasses[0].HonestCount, s.Population.RelayCount = 0, 30, 30, 100, 100
+		s.RelayClasses[0].UplinkKbitS.Value, s.TrafficClasses[0].SessionsPerUserS, s.TrafficClasses[0].ResponseBytes.Value = 300, 0.05, 2_000_000
+	}).Summary
+	relayBytes := float64(summary.RelayBytesPerGoodputByte*summary.GoodputMbitS) * result.BytesPerMbit * 30
+	if actual, expected := float64(summary.OfferByteFraction)*relayBytes, summary.Counters["sender.window.offer_bytes"]; expected == 0 || math.Abs(actual-expected) > 1 {
+		t.Errorf("offer_byte_fraction amounts to %v bytes, expected the senders' positive count of %v", actual, expected)
 	}
 }

@@ -127,9 +127,8 @@ func (a *arrival) startSession() {
 		if f.isOpenLoop = f.isPersistent && !class.RequestIntervalS.IsZero(); f.isOpenLoop {
 			requestS += class.RequestIntervalS.SampleResidual(random)
 		}
-		destination := g.drawDestination(random)
-		f.destination = destination
-		f.plan = newRequestPlan(g.config.Scenario, class, destination, random, requestS)
+		f.destination = g.drawDestination(random)
+		f.plan = newRequestPlan(g.config.Scenario, class, f.destination.Destination, random, requestS)
 		f.scheduleOpen(g.getTime(openS), g.getTime(requestS))
 	}
 }
