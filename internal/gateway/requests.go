@@ -21,7 +21,7 @@ var requestLimits = [requestKindCount]struct {
 }{
 	openRequest:         {machine.RateLimit{PerSecond: 1000, Burst: 2000}, 2},
 	lookupRequest:       {machine.RateLimit{PerSecond: 0.05, Burst: 2}, maxUserSessionCount},
-	introductionRequest: {machine.RateLimit{PerSecond: 3, Burst: 48}, maxUserSessionCount},
+	introductionRequest: {machine.RateLimit{PerSecond: 9, Burst: 64}, maxUserSessionCount},
 }
 
 // admitRequest charges a request to the session and to its user.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"lirra.example/lirra/internal/gateway/offer"
 	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport/congestion"
@@ -29,6 +30,7 @@ type user struct {
 	flowCount, busySessionCount atomic.Int64
 	activity                    userActivity
 	backlog                     backlogVote
+	offers                      offer.Account
 	memory                      flows.MemoryAccount
 	// pacer enforces Limits.UserRate, and datagramPacer the half of it that outgoing datagrams may take from streams.
 	pacer, datagramPacer congestion.Pacer

@@ -18,6 +18,7 @@ type SharedRelay interface {
 	PrefetchForCharge(now machine.Time)
 	GetQueueLimit() time.Duration
 	GetProvenPacketCount() int
+	HasConfirmedData() bool
 	GetRateHint(now machine.Time) wire.Rate
 
 	IsSilent(now machine.Time) bool
@@ -59,6 +60,10 @@ type unpooledState struct {
 }
 
 func (p *Path) isPooled() bool { return p.shared != nil }
+
+// HasConfirmedData reports whether the sender has confirmed a data packet on a gateway's path.
+// Without pooled state no count exists, and every path qualifies.
+func (p *Path) HasConfirmedData() bool { return !p.isPooled() || p.shared.HasConfirmedData() }
 
 // setSharedRelay selects the pooled state of the relay, or unpooled state if shared is nil.
 func (p *Path) setSharedRelay(shared SharedRelay) {

@@ -47,6 +47,8 @@ func (s *SenderStatus) CollectMetrics(samples admin.Samples) {
 	samples.AddGauge("flows", int64(flowCount), "Open flows.")
 	samples.AddGauge("window_relays", int64(relayCount), "Relays in all windows.")
 	samples.AddCounter("lookups", window.Lookups, "Candidate lookups.")
+	samples.AddCounter("offers", window.Offers, "Messages in which a gateway offered relays.")
+	samples.AddCounter("offer_bytes", window.OfferBytes, "Bytes of the relays that gateways offered.")
 	samples.AddCounter("attaches", window.Attaches, "Relay attachments.")
 	samples.AddCounter("blackhole_evictions", window.BlackholeEvictions, "Relays evicted because they sent receipts but did not deliver.")
 	samples.AddCounter("dead_evictions", window.DeadEvictions, "Relays evicted because they stopped responding.")

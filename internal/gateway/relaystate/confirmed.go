@@ -22,6 +22,9 @@ func (a *Attachment) GetProvenPacketCount() int {
 	return int(max(a.confirmedCount+a.Outcomes.ConfirmedCount, a.provenPacketCount.Load()))
 }
 
+// HasConfirmedData reports whether the relay has delivered a data packet on this path.
+func (a *Attachment) HasConfirmedData() bool { return a.confirmedCount+a.Outcomes.ConfirmedCount > 0 }
+
 func (a *Attachment) addConfirmedPackets(packetCount int32) {
 	a.confirmedCount = min(a.confirmedCount+packetCount, maxConfirmedCount)
 	if a.confirmedCount <= a.provenPacketCount.Load() {

@@ -1,0 +1,48 @@
+package offer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+const (
+	// The budget of a waiting session rises from minBusyBudget to maxBusyBudget with the share of
+	// the recent time for which it has waited. While capacity is scarce, wide windows would only add attachments.
+	minBusyBudget = 24
+	maxBusyBudget = 60
+	scarceBudget  = 16
+
+	// The users of a cell share attachmentsPerMbit attachments per Mbit/s of its capacity, which is half of a relay's limit.
+	attachmentsPerMbit = 48
+	minIdleBudget      = 3
+	// MaxIdleBudget is the idle budget of a cell that is not crowded, which a sender assumes until it is told another.
+	MaxIdleBudget = 10
+	// idleBudgetMargin keeps the budget from following the noise of the capacity.
+	idleBudgetMargin = 0.25
+)
+
+func computeBusyBudget(recentWait time.Duration, isScarce bool) int {
+	if isScarce {
+		return scarceBudget
+	}
+	return minBusyBudget + int((maxBusyBudget-minBusyBudget)*min(recentWait.Seconds()/waitTimeConstant.Seconds(), 1))
+}
+
+// IdleBudget is the number of relays that a sender without a backlog may hold. It is safe for one writer and many readers.
+type IdleBudget struct {
+	// reduction is relative to MaxIdleBudget.
+	reduction atomic.Int64
+}
+
+// Get returns the budget.
+func (b *IdleBudget) Get() int { return MaxIdleBudget - int(b.reduction.Load()) }
+
+// Update divides the attachments that capacity supports among userCount users.
+func (b *IdleBudget) Update(capacity wire.Rate, userCount int) {
+	share := attachmentsPerMbit * float64(capacity) / float64(wire.Mbit) / float64(max(userCount, 1))
+	if current := float64(b.Get()); share < current-idleBudgetMargin || share > current+1+idleBudgetMargin {
+		b.reduction.Store(MaxIdleBudget - int64(min(max(share, minIdleBudget), MaxIdleBudget)))
+	}
+}
