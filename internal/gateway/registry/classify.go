@@ -90,12 +90,3 @@ func (r *Relay) listEndpoints() (first, alternate wire.Endpoint) {
 }
 
 func (r *Relay) getReachability() wire.Reachability { return wire.Reachability(r.reachability.Load()) }
-
-// GetReachability returns the NAT class of the relay registered as id, or ReachabilityUnknown
-// if there is none. An unclassified relay counts as cone. It is goroutine-safe.
-func (r *Registry) GetReachability(id wire.RelayID) wire.Reachability {
-	if relay := r.FindByID(id); relay != nil {
-		return cmp.Or(relay.getReachability(), wire.ReachabilityCone)
-	}
-	return wire.ReachabilityUnknown
-}

@@ -211,6 +211,8 @@ func TestConeUsersLeaveScarcePublicRelaysToSymmetricUsers(t *testing.T) {
 		n, cone := newNetwork(t, networkConfig{seed: 2 * seed}), buildNATLink(wire.ReachabilityCone, 30*time.Second)
 		n.addHonestRelays(20, buildNATLink(wire.ReachabilityPublic, 0), 300*wire.Kbit)
 		n.addHonestRelays(100, cone, 300*wire.Kbit)
+		// Faster users would fill the cone relays too, and the gateway would rightly end the reservation.
+		cone.DownlinkRate, cone.QueueDuration = 5*wire.Mbit, 100*time.Millisecond
 		for range 2 {
 			n.addUser(cone).openFlow(planDownload(1 << 30))
 		}
