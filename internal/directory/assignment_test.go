@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -37,7 +38,7 @@ func newFleetFixture(gatewayCount, regionCount int) *fleetFixture {
 	for index := range gatewayCount {
 		id := wire.GatewayID(index + 1)
 		f.manifest.Gateways = append(f.manifest.Gateways, identity.GatewayEntry{ID: id, Region: fmt.Sprint(index % regionCount)})
-		f.tables = append(f.tables, discovery.CellTable{Summary: discovery.CellSummary{Gateway: id, RelayCount: len(entries), Headroom: 1}, Entries: entries})
+		f.tables = append(f.tables, discovery.CellTable{Summary: discovery.CellSummary{Gateway: id, RelayCount: len(entries), Weight: 1}, Entries: entries})
 	}
 	f.restartCache()
 	f.pushTables()
@@ -100,11 +101,12 @@ func TestUserCanListOnlyThreeCellsPerRegion(t *testing.T) {
 
 func TestStandbyReplacesAPrimaryThatCannotServe(t *testing.T) {
 	for name, changeSummary := range map[string]func(*discovery.CellSummary){
-		"full":       func(s *discovery.CellSummary) { s.Headroom = 0 },
-		"overloaded": func(s *discovery.CellSummary) { s.Headroom = -1 },
-		"draining":   func(s *discovery.CellSummary) { s.Draining = true },
-		"empty":      func(s *discovery.CellSummary) { s.RelayCount = 0 },
-		"silent":     func(s *discovery.CellSummary) { s.Gateway = 99 },
+		"full":     func(s *discovery.CellSummary) { s.Weight = 0 },
+		"slow":     func(s *discovery.CellSummary) { s.Weight = 0.001 },
+		"short":    func(s *discovery.CellSummary) { s.LacksRelays = true },
+		"draining": func(s *discovery.CellSummary) { s.Draining = true },
+		"empty":    func(s *discovery.CellSummary) { s.RelayCount = 0 },
+		"silent":   func(s *discovery.CellSummary) { s.Gateway = 99 },
 	} {
 		f := newFleetFixture(40, 1)
 		first := f.getAssignment()
@@ -180,19 +182,69 @@ func BenchmarkAssignment(b *testing.B) {
 	}
 }
 
-func TestFailoverIgnoresHeadroom(t *testing.T) {
+func TestBacklogChangesNoAssignment(t *testing.T) {
 	f := newFleetFixture(40, 1)
 	first := f.getAssignment()
-	f.tables[first.Standby.Gateway-1].Summary.Headroom = -1
-	f.pushTables()
-	if f.getAssignment(first.Gateway).Gateway == first.Standby.Gateway {
-		t.Error("a user who left a live gateway was assigned to an overloaded cell")
+	for _, gateway := range []wire.GatewayID{first.Gateway, first.Standby.Gateway} {
+		f.tables[gateway-1].Summary.Pressure, f.tables[gateway-1].Summary.Saturated = 2, true
 	}
-	f.tables[first.Gateway-1].Summary.Gateway = 99
-	for range assignmentLifetime / discovery.PushInterval {
-		f.pushTables()
+	f.pushTables()
+	if second := f.getAssignment(); second.Gateway != first.Gateway || second.Standby.Gateway != first.Standby.Gateway {
+		t.Errorf("the assignment changed from %d and %d to %d and %d", first.Gateway, first.Standby.Gateway, second.Gateway, second.Standby.Gateway)
 	}
 	if actual := f.getAssignment(first.Gateway).Gateway; actual != first.Standby.Gateway {
-		t.Errorf("the user of a dead gateway was assigned to gateway %d, expected the next in rendezvous order, %d", actual, first.Standby.Gateway)
+		t.Errorf("a failover was assigned to gateway %d, expected the next in rendezvous order, %d", actual, first.Standby.Gateway)
+	}
+}
+
+func TestStandbyIsSlowOnlyIfAllOtherCellsAre(t *testing.T) {
+	f := newFleetFixture(3, 1)
+	first := f.getAssignment()
+	f.tables[first.Standby.Gateway-1].Summary.Weight = 0.99 * placement.SlowWeight
+	f.pushTables()
+	second := identitytest.RequireValue(f.lookUp(first.Gateway, discovery.AssignmentRequest{}))
+	if second.Standby.Gateway == first.Standby.Gateway {
+		t.Fatalf("the slow gateway %d remained the standby", first.Standby.Gateway)
+	}
+	f.tables[second.Standby.Gateway-1].Summary.Weight = 0.01
+	if f.pushTables(); len(f.getAssignment().Standby.Candidates) == 0 {
+		t.Error("a user whose other cells are all slow has no standby")
+	}
+}
+
+func TestRestartedReplicaAssignsNoWrongCell(t *testing.T) {
+	f := newFleetFixture(40, 1)
+	expected := f.getAssignment()
+	expectedStandbys := []wire.GatewayID{0, expected.Standby.Gateway, f.getAssignment(expected.Gateway, expected.Standby.Gateway).Gateway}
+	for range 20 {
+		f.restartCache()
+		for _, index := range f.random.Perm(len(f.tables)) {
+			// The pushes take 40 s in all, as under an overload.
+			f.now = f.now.Add(time.Second)
+			f.pushTable(index)
+			for other := range f.tables {
+				if f.cache.findTable(wire.GatewayID(other+1)) != nil {
+					f.pushTable(other)
+				}
+			}
+			actual, err := f.lookUp(0, discovery.AssignmentRequest{})
+			isKnown := f.cache.findTable(expected.Gateway) != nil
+			if isKnown != (err == nil) || isKnown && (actual.Gateway != expected.Gateway || !slices.Contains(expectedStandbys, actual.Standby.Gateway)) {
+				t.Fatalf("the assignment is %d and %d with error %v, expected %d once it has pushed, and one of %v", actual.Gateway, actual.Standby.Gateway, err, expected.Gateway, expectedStandbys)
+			}
+		}
+	}
+}
+
+func TestRestartedReplicaStopsWaitingForADeadGateway(t *testing.T) {
+	f := newFleetFixture(4, 1)
+	first := f.getAssignment()
+	f.tables[first.Gateway-1].Summary.Gateway = 99
+	f.restartCache()
+	for range warmUpSilence/discovery.PushInterval + 1 {
+		f.pushTables()
+	}
+	if actual := f.getAssignment().Gateway; actual != first.Standby.Gateway {
+		t.Errorf("the assignment is gateway %d, expected the standby %d", actual, first.Standby.Gateway)
 	}
 }

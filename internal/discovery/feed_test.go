@@ -1,6 +1,7 @@
 package discovery
 
 import (
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
@@ -102,10 +103,13 @@ func TestLargeFleetReceivesImportantChangesFirst(t *testing.T) {
 }
 
 func TestSummaryRecordCarriesEveryField(t *testing.T) {
+	maxValues := map[string]any{"Pressure": math.MaxUint16 * pressureUnit, "Delay": math.MaxUint16 * delayUnit}
 	for field := range reflect.TypeFor[CellSummary]().Fields() {
 		var summary CellSummary
 		if value := reflect.ValueOf(&summary).Elem().FieldByIndex(field.Index); value.Kind() == reflect.Bool {
 			value.SetBool(true)
+		} else if maxValue, isBounded := maxValues[field.Name]; isBounded {
+			value.Set(reflect.ValueOf(maxValue))
 		} else {
 			value.Set(reflect.ValueOf(1 << 30).Convert(field.Type))
 		}

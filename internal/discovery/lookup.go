@@ -96,19 +96,3 @@ func (t *EncodedTable) AppendLandmarks(buffer []byte, request LookupRequest, cou
 	}
 	return buffer
 }
-
-// GetState returns the placement state of a cell that has recently pushed s.
-func (s *CellSummary) GetState() placement.State {
-	switch {
-	case s.Draining:
-		return placement.StateDraining
-	case s.RelayCount == 0:
-		return placement.StateEmpty
-	case s.Headroom < 0:
-		return placement.StateOverloaded
-	case s.Headroom > 0:
-		return placement.StateOpen
-	default:
-		return placement.StateFull
-	}
-}

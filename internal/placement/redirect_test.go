@@ -13,16 +13,24 @@ import (
 const testUserCount = 3750
 
 var (
-	openCell       = Cell{Headroom: 1}
-	overloadedCell = Cell{State: StateOverloaded, Headroom: -1}
+	openCell = Cell{Weight: 1}
+	slowCell = Cell{Weight: minDelayWeight}
+	fullCell = Cell{State: StateFull}
 )
 
 // newFleet returns the view of gateway 1.
 func newFleet(cells ...Cell) Fleet {
+	slowUserCount := 0
 	for index := range cells {
+		if cells[index].Weight < SlowWeight {
+			slowUserCount += testUserCount
+		}
 		cells[index].Gateway = wire.GatewayID(index + 1)
 	}
-	return Fleet{Manifest: newManifest(len(cells)), Own: cells[0], Others: cells[1:], UserCount: testUserCount, RelayCount: 1000}
+	return Fleet{
+		Manifest: newManifest(len(cells)), Own: cells[0], Others: cells[1:], UserCount: testUserCount, RelayCount: 1000,
+		TotalUserCount: len(cells) * testUserCount, SlowUserCount: slowUserCount,
+	}
 }
 
 func listUsers(fleet Fleet, home wire.GatewayID, count int) (users []User) {
@@ -35,11 +43,11 @@ func listUsers(fleet Fleet, home wire.GatewayID, count int) (users []User) {
 }
 
 // countRedirects checks each user once within 5 s.
-func countRedirects(redirector *Redirector, users []User, activity Activity) (count int) {
+func countRedirects(redirector *Redirector, users []User, isOpening bool) (count int) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for index := range users {
 		now := startTime.Add(5 * time.Second * time.Duration(index) / time.Duration(len(users)))
-		if _, isRedirected := redirector.CheckUser(now, &users[index], activity, random); isRedirected {
+		if _, isRedirected := redirector.CheckUser(now, &users[index], isOpening, random); isRedirected {
 			count++
 		}
 	}
@@ -47,58 +55,93 @@ func countRedirects(redirector *Redirector, users []User, activity Activity) (co
 }
 
 func TestRedirectCounts(t *testing.T) {
-	severeCell := Cell{State: StateOverloaded, Headroom: -2}
-	impaired := newFleet(severeCell, openCell)
-	impaired.IsImpaired = true
 	const maxCount = 5 * 33 * testUserCount / 1000
+	shortCell := Cell{State: StateShort, Weight: 1}
+	// All slow gateways of a fleet of 40 together may cause 2,250 lookups per second, and a burst of a quarter of a second.
+	const maxFleetCount = 2250 * 21 / 4
+	buildLaunchFleet := func(slowCount int) Fleet {
+		return newFleet(slices.Concat(slices.Repeat([]Cell{slowCell}, slowCount), slices.Repeat([]Cell{openCell}, 40-slowCount))...)
+	}
 	for name, c := range map[string]struct {
 		fleet              Fleet
 		home               wire.GatewayID
-		activity           Activity
 		minCount, maxCount int
-		canShed            bool
 	}{
-		"users at home stay":                  {newFleet(Cell{State: StateFull}, openCell), 1, ActivityBusy, 0, 0, true},
-		"displaced users return":              {newFleet(openCell, openCell), 2, ActivityIdle, 400, maxCount, true},
-		"also from an overloaded cell":        {newFleet(overloadedCell, openCell), 2, ActivityIdle, 400, maxCount, true},
-		"but not to little headroom":          {newFleet(openCell, Cell{Headroom: 0.4}), 2, ActivityIdle, 0, 0, false},
-		"busy users leave an overload":        {newFleet(overloadedCell, openCell), 1, ActivityBusy, 400, maxCount, true},
-		"idle users stay":                     {newFleet(severeCell, openCell), 1, ActivityIdle, 0, 0, true},
-		"unless the gateway is impaired":      {impaired, 1, ActivityIdle, 400, maxCount, true},
-		"refusals cause no stampede":          {newFleet(overloadedCell, openCell, openCell), 1, ActivityRefused, 400, maxCount, true},
-		"nobody moves between overloads":      {newFleet(overloadedCell, overloadedCell, Cell{State: StateDraining}), 1, ActivityRefused, 0, 0, false},
-		"39 cells divide the last one's room": {newFleet(append(slices.Repeat([]Cell{overloadedCell}, 39), openCell)...), 1, ActivityRefused, 1, maxCount / 10, false},
+		"users at home stay":                {newFleet(openCell, openCell), 1, 0, 0},
+		"also without relays":               {newFleet(shortCell, openCell), 1, 0, 0},
+		"also with a backlog":               {newFleet(Cell{State: StateFull, Weight: 1}, openCell), 1, 0, 0},
+		"also after a small loss of weight": {newFleet(Cell{Weight: 0.8}, openCell), 1, 0, 0},
+		"displaced users return":            {newFleet(openCell, openCell), 2, 400, maxCount},
+		"but not before the relays":         {newFleet(openCell, shortCell), 2, 0, 0},
+		"and few to a slow gateway":         {newFleet(openCell, slowCell), 2, 0, testUserCount / 100},
+		"a limit causes no stampede":        {newFleet(fullCell, openCell, openCell), 1, 400, 2 * maxCount},
+		"nobody moves between full cells":   {newFleet(fullCell, fullCell, Cell{State: StateDraining}), 1, 0, 0},
+		"one slow gateway empties at once":  {buildLaunchFleet(1), 1, testUserCount * 98 / 100, testUserCount},
+		"ten divide one budget":             {buildLaunchFleet(10), 1, maxFleetCount / 11, maxFleetCount / 10},
 	} {
 		var redirector Redirector
 		redirector.SetFleet(c.fleet)
-		count := countRedirects(&redirector, listUsers(c.fleet, c.home, testUserCount), c.activity)
-		if count < c.minCount || count > c.maxCount || redirector.CanShed() != c.canShed {
-			t.Errorf("%s: %d redirects and CanShed = %t, expected %d to %d and %t", name, count, redirector.CanShed(), c.minCount, c.maxCount, c.canShed)
+		if count := countRedirects(&redirector, listUsers(c.fleet, c.home, testUserCount), true); count < c.minCount || count > c.maxCount {
+			t.Errorf("%s: %d redirects, expected %d to %d", name, count, c.minCount, c.maxCount)
+		}
+	}
+}
+
+func TestIdleUsersLeaveForADelayButNotForALimit(t *testing.T) {
+	for _, hasHighDelay := range []bool{false, true} {
+		fleet := newFleet(slowCell, openCell)
+		fleet.HasHighDelay = hasHighDelay
+		var redirector Redirector
+		redirector.SetFleet(fleet)
+		if count := countRedirects(&redirector, listUsers(fleet, 1, 100), false); (count > 0) != hasHighDelay {
+			t.Errorf("%d redirects with HasHighDelay = %t", count, hasHighDelay)
+		}
+	}
+}
+
+func TestRefusedUserMovesOnlyForALimitOfTheGateway(t *testing.T) {
+	for name, c := range map[string]struct {
+		fleet      Fleet
+		limitShare float64
+		isExpected bool
+	}{
+		"short of relays":        {newFleet(Cell{State: StateFull, Weight: 1}, openCell), 0.5, false},
+		"at the flow limit":      {newFleet(openCell, openCell), 1, true},
+		"short of CPU or memory": {newFleet(slowCell, openCell), 0, true},
+		"as slow as the others":  {newFleet(slowCell, slowCell), 0, false},
+		"beside full cells":      {newFleet(openCell, fullCell), 1, false},
+		"alone":                  {newFleet(openCell), 1, false},
+	} {
+		var redirector Redirector
+		redirector.SetFleet(c.fleet)
+		if actual := redirector.CheckRefusedUser(startTime, &User{ID: 1}, c.limitShare); actual != c.isExpected {
+			t.Errorf("%s: CheckRefusedUser = %t, expected %t", name, actual, c.isExpected)
 		}
 	}
 }
 
 func TestUserOfARequiredRegionIsNotSentToAnother(t *testing.T) {
-	fleet := newFleet(overloadedCell, Cell{Region: 1, Headroom: 1})
+	fleet := newFleet(fullCell, Cell{Region: GetRegionID("other"), Weight: 1})
 	users := listUsers(fleet, 2, 100)
+	fleet.Manifest.Gateways[1].Region = "other"
 	for index := range users {
 		users[index].Preference = RequireRegion(fleet.Own.Region)
 	}
 	var redirector Redirector
 	redirector.SetFleet(fleet)
-	if count := countRedirects(&redirector, users, ActivityRefused); count != 0 {
+	if count := countRedirects(&redirector, users, true); count != 0 {
 		t.Errorf("%d redirects, expected none", count)
 	}
 }
 
 func TestIsolatedGatewayRedirectsOnlyAfterLosingRelays(t *testing.T) {
 	for relayCount, isExpected := range map[int]bool{900: false, 600: true} {
-		fleet := newFleet(overloadedCell, openCell)
+		fleet := newFleet(fullCell, openCell)
 		var redirector Redirector
 		redirector.SetFleet(fleet)
 		fleet.IsIsolated, fleet.RelayCount = true, relayCount
 		redirector.SetFleet(fleet)
-		if count := countRedirects(&redirector, listUsers(fleet, 1, testUserCount), ActivityRefused); (count > 0) != isExpected {
+		if count := countRedirects(&redirector, listUsers(fleet, 1, testUserCount), true); (count > 0) != isExpected {
 			t.Errorf("%d redirects with %d relays", count, relayCount)
 		}
 	}
@@ -112,7 +155,7 @@ func BenchmarkCheckUser(b *testing.B) {
 				var redirector Redirector
 				redirector.SetFleet(fleet)
 				for user := listUsers(fleet, home, 1)[0]; b.Loop(); {
-					redirector.CheckUser(startTime, &user, ActivityIdle, random)
+					redirector.CheckUser(startTime, &user, true, random)
 				}
 			})
 		}

@@ -29,11 +29,11 @@ func GetRegionID(name string) RegionID {
 	return RegionID(crc32.ChecksumIEEE([]byte(strings.ToLower(name))))
 }
 
-// ListCells returns the gateways of manifest, in its order and in StateOpen.
+// ListCells returns the gateways of manifest, in its order, in StateOpen and with the weight 1.
 func ListCells(manifest *identity.Manifest) []Cell {
 	cells := make([]Cell, len(manifest.Gateways))
 	for index := range cells {
-		cells[index] = Cell{Gateway: manifest.Gateways[index].ID, Region: GetRegionID(manifest.Gateways[index].Region)}
+		cells[index] = Cell{Gateway: manifest.Gateways[index].ID, Region: GetRegionID(manifest.Gateways[index].Region), Weight: 1}
 	}
 	return cells
 }

@@ -1,5 +1,5 @@
 // Package placement decides in which cell a user or a relay belongs. Directories
-// call SelectCells for users, and gateways call it for relays (docs/placement.md).
+// call SelectUserCells, and gateways call SelectCell for relays (docs/placement.md).
 package placement
 
 import (
@@ -15,12 +15,12 @@ type State uint8
 
 // The states.
 const (
-	// StateOpen has positive headroom.
+	// StateOpen takes users by its weight.
 	StateOpen State = iota
-	// StateFull has a headroom of zero. It still precedes the cells of a more distant region.
+	// StateShort waits for relays. It still precedes the cells of a more distant region.
+	StateShort
+	// StateFull has a weight of zero, or a backlog while it waits for relays.
 	StateFull
-	// StateOverloaded has negative headroom.
-	StateOverloaded
 	// StateEmpty has no relay.
 	StateEmpty
 	// StateSilent has no recent summary.
@@ -29,15 +29,20 @@ const (
 	StateDraining
 )
 
+// maxSpillWeight is the weight below which a cell loses its region's precedence, for a share of the users that grows to all at zero.
+const maxSpillWeight = SlowWeight / 2
+
 // Cell is what placement knows of a gateway.
 type Cell struct {
-	Gateway  wire.GatewayID
-	Region   RegionID
-	State    State
-	Headroom float64
-	// Weight is the cell's relative share of the keys. Zero selects 1.
+	Gateway wire.GatewayID
+	Region  RegionID
+	State   State
+	// Weight is the cell's relative share of the keys. With zero it follows the other cells of its state and region.
 	Weight float64
 }
+
+// IsHealthy reports whether the cell has relays and is not slow, so that it suits as a standby.
+func (c Cell) IsHealthy() bool { return c.Weight >= SlowWeight && c.State <= StateFull }
 
 // sortKey orders cells by class, and within a class by weighted rendezvous hashing.
 type sortKey struct {
@@ -49,9 +54,31 @@ func (k sortKey) precedes(other sortKey) bool {
 	return k.class < other.class || k.class == other.class && k.score < other.score
 }
 
-// SelectCells returns the best count cells for key. Cells that can serve come first, then
-// those of nearer regions, then those with headroom, and the rest is the rendezvous order of key.
-func SelectCells(cells []Cell, key uint64, preference Preference, count int) []Cell {
+// SelectUserCells returns the best count cells for user. Cells that can serve come first, then those
+// of nearer regions, then those with enough relays, and the rest is the weighted rendezvous order.
+// Each user has its own weight below which a cell counts as full, so users leave a slow region gradually.
+func SelectUserCells(cells []Cell, user wire.UserID, preference Preference, count int) []Cell {
+	return selectCells(cells, uint64(user), preference, count, maxSpillWeight*hashToUniform(uint64(user), 0))
+}
+
+// SelectUserCell returns the first result of SelectUserCells, or the zero Cell.
+func SelectUserCell(cells []Cell, user wire.UserID, preference Preference) Cell {
+	return append(SelectUserCells(cells, user, preference, 1), Cell{})[0]
+}
+
+// SelectCell is SelectUserCell for any key, and for weights on any scale.
+func SelectCell(cells []Cell, key uint64, preference Preference) Cell {
+	return append(selectCells(cells, key, preference, 1, 0), Cell{})[0]
+}
+
+// hashToUniform returns a value between 0 and 1, both excluded.
+func hashToUniform(key uint64, gateway wire.GatewayID) float64 {
+	return (float64(rand.NewPCG(key, uint64(gateway)).Uint64()>>12) + 0.5) / (1 << 52)
+}
+
+func selectCells(cells []Cell, key uint64, preference Preference, count int, minWeight float64) []Cell {
+	// zeroWeight keeps the scores finite, so that cells without weight still divide the keys.
+	const zeroWeight = 1e-30
 	selected, keys := make([]Cell, 0, count+1), make([]sortKey, 0, 4)
 	for index := range cells {
 		cell := &cells[index]
@@ -59,13 +86,12 @@ func SelectCells(cells []Cell, key uint64, preference Preference, count int) []C
 		if rank == unrankedRegion && preference.IsStrict {
 			continue
 		}
-		weight := cell.Weight
-		if weight == 0 {
-			weight = 1
+		state, weight, uniform := cell.State, max(cell.Weight, zeroWeight), hashToUniform(key, cell.Gateway)
+		if weight < minWeight {
+			state = max(state, StateFull)
 		}
-		uniform := (float64(rand.NewPCG(key, uint64(cell.Gateway)).Uint64()>>12) + 0.5) / (1 << 52)
 		// 1-uniform is a lower bound of -log(uniform), which rejects most cells without the logarithm.
-		candidate := sortKey{int(max(cell.State, StateFull))<<16 | int(rank)<<8 | int(cell.State), (1 - uniform) / weight}
+		candidate := sortKey{int(max(state, StateShort))<<16 | int(rank)<<8 | int(state), (1 - uniform) / weight}
 		if len(keys) == count && !candidate.precedes(keys[count-1]) {
 			continue
 		}
@@ -78,9 +104,4 @@ func SelectCells(cells []Cell, key uint64, preference Preference, count int) []C
 		selected, keys = slices.Insert(selected, position, *cell)[:length], slices.Insert(keys, position, candidate)[:length]
 	}
 	return selected
-}
-
-// SelectCell returns the first result of SelectCells, or the zero Cell.
-func SelectCell(cells []Cell, key uint64, preference Preference) Cell {
-	return append(SelectCells(cells, key, preference, 1), Cell{})[0]
 }

@@ -26,6 +26,8 @@ const (
 	ReasonProtocolViolation
 	ReasonShutdown
 	ReasonResolverFailed
+	// ReasonGatewayFull refuses an open that another gateway has room for. Applications get ReasonOverloaded instead.
+	ReasonGatewayFull
 )
 
 func (r Reason) String() string {
@@ -33,5 +35,5 @@ func (r Reason) String() string {
 		"host unreachable", "network unreachable", "name not resolved", "connect timeout",
 		"denied by the egress policy", "overloaded", "user limit reached", "gateway draining", "stalled",
 		"gateway unreachable", "session lost", "credential rejected", "protocol version mismatch",
-		"protocol violation", "shutdown", "name server failure")
+		"protocol violation", "shutdown", "name server failure", "gateway full")
 }

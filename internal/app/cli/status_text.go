@@ -104,6 +104,7 @@ func addGateway(t cmdline.Table, status *daemon.GatewayStatus) {
 	addLoad(t, status.Cell)
 	t.AddRow("Saturated", status.Saturated)
 	t.AddRow("Impaired", status.Impaired)
+	t.AddField("Weight", "%.0f%%, at a delay of %.1f ms", 100*status.Cell.Weight, 1000*status.Cell.Delay.Seconds())
 	t.AddRow("Sessions", status.SessionCount)
 	t.AddField("Open flows", "%d of %d", status.FlowCount, status.MaxFlowCount)
 	t.AddRow("Buffered", config.FormatSize(status.BufferedBytes))

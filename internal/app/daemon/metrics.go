@@ -3,6 +3,7 @@ package daemon
 import (
 	"lirra.example/lirra/internal/app/admin"
 	"lirra.example/lirra/internal/transport"
+	"math"
 )
 
 const manifestSerialHelp = "Serial of the manifest in use."
@@ -71,7 +72,9 @@ func (s *GatewayStatus) CollectMetrics(samples admin.Samples) {
 	samples.AddGauge("capacity_bytes_per_second", int64(s.Cell.Capacity), "Estimated capacity of the cell's relays.")
 	samples.AddGauge("load_bytes_per_second", int64(s.Cell.Load), "Traffic through the cell's relays.")
 	samples.AddBoolean("saturated", s.Saturated, "1 while the cell refuses flows for lack of relay capacity.")
-	samples.AddBoolean("impaired", s.Impaired, "1 if the gateway's own machine or link has limited the cell in the last minute.")
+	samples.AddBoolean("impaired", s.Impaired, "1 while the gateway's own machine or link delays its traffic.")
+	samples.AddGauge("delay_microseconds", s.Cell.Delay.Microseconds(), "Mean delay that the gateway's own machine or link adds.")
+	samples.AddGauge("weight_percent", int64(math.Round(100*s.Cell.Weight)), "Share of the users, relative to that of a healthy gateway.")
 	samples.AddBoolean("draining", s.Draining, "1 during a drain.")
 	samples.AddCounter("handshakes", s.HandshakeCount, "Session handshakes.")
 	samples.AddCounter("blackholes", s.BlackholeCount, "Blackhole verdicts on relays.")

@@ -44,6 +44,8 @@ func describeCell(cell discovery.CellSummary, isDuplicated bool) string {
 		return "saturated"
 	case cell.Impaired:
 		return "impaired"
+	case cell.LacksRelays:
+		return "few relays"
 	default:
 		return readyState
 	}
@@ -59,13 +61,14 @@ func buildCellTable(manifest *identity.Manifest, status directory.Status) (_ Tab
 	for _, gateway := range manifest.Gateways {
 		cell, isReporting := cells[gateway.ID]
 		if !isReporting {
-			notReady = append(notReady, []string{gateway.Name, "not reporting", gateway.Region, "", "", "", "", "", ""})
+			notReady = append(notReady, []string{gateway.Name, "not reporting", gateway.Region, "", "", "", "", "", "", ""})
 			continue
 		}
 		state := describeCell(cell, slices.Contains(status.DuplicateGateways, gateway.ID))
 		row := []string{
 			gateway.Name, state, gateway.Region, strconv.Itoa(cell.RelayCount), strconv.Itoa(cell.ExcludedRelayCount),
 			strconv.Itoa(cell.UserCount), strconv.Itoa(cell.FlowCount), config.FormatRate(cell.Load), config.FormatRate(cell.Capacity),
+			fmt.Sprintf("%.0f%%", 100*cell.Weight),
 		}
 		if state == readyState {
 			ready = append(ready, row)
@@ -73,7 +76,7 @@ func buildCellTable(manifest *identity.Manifest, status directory.Status) (_ Tab
 			notReady = append(notReady, row)
 		}
 	}
-	return Table{"Cells", []string{"gateway", "state", "region", "relays", "excluded", "users", "flows", "load", "capacity"}, append(notReady, ready...)}, len(notReady)
+	return Table{"Cells", []string{"gateway", "state", "region", "relays", "excluded", "users", "flows", "load", "capacity", "weight"}, append(notReady, ready...)}, len(notReady)
 }
 
 // BuildUserTable has one row per element of users.

@@ -38,18 +38,18 @@ func startUsers(n *registrytest.Network, count int) func() int {
 		var liveCells []placement.Cell
 		for _, g := range n.Gateways {
 			if g.UserCount = 0; !g.Process.IsKilled() {
-				liveCells = append(liveCells, placement.Cell{Gateway: g.ID, State: g.Summary.GetState()})
+				liveCells = append(liveCells, placement.Cell{Gateway: g.ID, State: g.Summary.GetState(), Weight: g.Summary.Weight})
 			}
 		}
 		homeCount, step = 0, step+1
 		for index, g := range locations {
 			isRedirected := g == nil || g.Process.IsKilled()
 			if !isRedirected && index%stepCount == step%stepCount {
-				_, isRedirected = g.Redirector.CheckUser(now, &users[index], placement.ActivityIdle, random)
+				_, isRedirected = g.Redirector.CheckUser(now, &users[index], false, random)
 			}
 			if isRedirected {
 				users[index] = placement.User{ID: wire.UserID(index)}
-				g = n.Gateways[placement.SelectCell(liveCells, uint64(index), placement.Preference{}).Gateway-1]
+				g = n.Gateways[placement.SelectUserCell(liveCells, wire.UserID(index), placement.Preference{}).Gateway-1]
 			}
 			if locations[index] = g; g.ID == placement.SelectCell(cells, uint64(index), placement.Preference{}).Gateway {
 				homeCount++
@@ -160,21 +160,13 @@ func TestRestartedGatewayGetsItsShareOfFastRelays(t *testing.T) {
 }
 
 func TestChurnFollowsDemandWithoutMoves(t *testing.T) {
-	expectChurnToFavorFirstCell(t, []int{1800, 1000, 1000, 1000}, make([]wire.Rate, 4))
-}
-
-func TestChurnFollowsLoadWithoutMoves(t *testing.T) {
-	expectChurnToFavorFirstCell(t, []int{1000, 1000, 1000, 1000}, []wire.Rate{50 * wire.Mbit, 18 * wire.Mbit, 18 * wire.Mbit, 18 * wire.Mbit})
-}
-
-func expectChurnToFavorFirstCell(t *testing.T, userCounts []int, loads []wire.Rate) {
 	if testing.Short() {
 		t.Skip("the sampling error of a smaller fleet exceeds the effect")
 	}
 	n := registrytest.NewNetwork(t, 1, 4, false)
 	random, relays := rand.New(n.Entropy), startRelays(n, 150, link.Config{})
-	for index, userCount := range userCounts {
-		n.Gateways[index].UserCount, n.Gateways[index].Load = userCount, loads[index]
+	for index, userCount := range []int{1800, 1000, 1000, 1000} {
+		n.Gateways[index].UserCount = userCount
 	}
 	for range 2 * len(relays) {
 		index := random.IntN(len(relays))

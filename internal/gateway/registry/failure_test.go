@@ -65,22 +65,6 @@ func TestRelaysRegisterAfterHalfOfTheGatewaysFail(t *testing.T) {
 	}
 }
 
-func TestImpairedCellReceivesNoRegisteredRelays(t *testing.T) {
-	n := registrytest.NewNetwork(t, 1, 4, false)
-	impaired := n.Gateways[0]
-	impaired.Process.Kill()
-	n.RunFor(8 * time.Second)
-	startRelays(n, 400, link.Config{})
-	n.RunFor(10 * time.Second)
-	impaired.Restart()
-	for _, g := range n.Gateways {
-		g.UserCount, g.IsImpaired = 400, g == impaired
-	}
-	if n.RunFor(30 * time.Second); countMoves(n) > 0 {
-		t.Errorf("%d relays moved, expected 0; relay counts are %v", countMoves(n), n.GetRelayCounts())
-	}
-}
-
 func TestUnreachableGatewayCostsOtherCellsNoRelay(t *testing.T) {
 	const relayCount = 60
 	n := registrytest.NewNetwork(t, 1, 2, false)

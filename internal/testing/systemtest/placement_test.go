@@ -52,7 +52,7 @@ func getCellSummary(g *deployment.Gateway) discovery.CellSummary {
 
 func (u *userNode) listHomeGateways(count int) (gateways []*deployment.Gateway) {
 	operator := u.network.deployment
-	for _, cell := range placement.SelectCells(placement.ListCells(operator.Manifest), uint64(u.credential.Certificate.User), placement.Preference{}, count) {
+	for _, cell := range placement.SelectUserCells(placement.ListCells(operator.Manifest), u.credential.Certificate.User, placement.Preference{}, count) {
 		gateways = append(gateways, operator.Gateways[cell.Gateway-1])
 	}
 	return gateways

@@ -119,15 +119,19 @@ func TestFullRegionSpillsToTheNext(t *testing.T) {
 	runRegionalTest(t, gateway.Limits{MaxFlowCount: maxFlowCount}, func(n regionalNetwork) {
 		n.expectExits([...]int{0, 1, 2})
 		for index := 2; index < len(n.users); index += regionCount {
-			for range maxFlowCount {
+			// The ten users overfill their own two gateways. The opens that move leave room in the next region.
+			for range maxFlowCount / 4 {
 				n.users[index].openFlow(idlePlan)
 			}
 		}
 		n.world.RunFor(maxStall)
+		spilledCount := 0
 		for index := 2; index < len(n.users); index += regionCount {
 			f := n.users[index].waitForService(maxStall)
 			n.require(n.getRegionIndex(f.gateway) != 0, "%v skipped the next region", f.user)
+			spilledCount += 2 - n.getRegionIndex(f.gateway)
 		}
+		n.require(spilledCount > 0, "no user left the full region")
 	})
 }
 

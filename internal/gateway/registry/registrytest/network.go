@@ -101,9 +101,9 @@ func (n *Network) exchangeSummaries(now machine.Time) {
 		if g.Process.IsKilled() {
 			continue
 		}
-		if g.SetUsage(now, g.UserCount, placement.Usage{IsImpaired: g.IsImpaired}); !n.IsDirectoryDown {
+		if g.SetUsage(now, g.UserCount, placement.Usage{Delay: g.Delay}); !n.IsDirectoryDown {
 			g.Summary = g.BuildTable(now).Summary
-			g.Summary.UserCount, g.Summary.FlowCount, g.Summary.Load, g.Summary.Impaired = g.UserCount, g.FlowCount, g.Load, g.IsImpaired
+			g.Summary.UserCount, g.Summary.FlowCount, g.Summary.Load, g.Summary.Pressure = g.UserCount, g.FlowCount, g.Load, g.Pressure
 			published = append(published, g.Summary)
 			g.SetCells(now, n.view.Cells)
 		}
@@ -185,9 +185,10 @@ type Gateway struct {
 	Process *simulation.Process
 	// Data receives the forwarded datagrams of registered relays.
 	Data *Peer
-	// Summary is the last one published. UserCount, FlowCount, Load and IsImpaired go into it.
+	// Summary is the last one published. UserCount, FlowCount, Load, Pressure and Delay go into it.
 	Summary              discovery.CellSummary
-	IsImpaired           bool
+	Delay                time.Duration
+	Pressure             float64
 	UserCount, FlowCount int
 	Load                 wire.Rate
 
