@@ -9,14 +9,18 @@ import (
 	"lirra.example/lirra/volunteer"
 )
 
+// NoDataCap is the RelayConfig.DataCapBytes that removes the data cap of an earlier start.
+const NoDataCap = volunteer.NoDataCap
+
 // RelayConfig holds the parameters of a Relay. See volunteer.Config.
 type RelayConfig struct {
 	Network        string
 	StateDirectory string
-	// RateBytesPerSecond and DataCapBytes, which is monthly, are unlimited if zero.
+	// RateBytesPerSecond is unlimited if zero.
 	RateBytesPerSecond int64
-	DataCapBytes       int64
-	EnablePortMapping  bool
+	// DataCapBytes is monthly. Zero keeps the cap of the previous start, if that had one.
+	DataCapBytes      int64
+	EnablePortMapping bool
 	// RunsOnBattery and RunsOnMeteredNetwork add relay time. They are off because they cost
 	// the owner energy or money. Turn them on at the owner's request: journal/volunteer-packaging.md.
 	RunsOnBattery        bool

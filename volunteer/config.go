@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/netip"
 
 	"lirra.example/lirra/internal/identity"
@@ -17,6 +18,9 @@ import (
 // MinRateBytesPerSecond is the lowest rate limit, 32 kbit/s. Below it heartbeats
 // would take most of the rate.
 const MinRateBytesPerSecond = int64(32 * wire.Kbit)
+
+// NoDataCap is the Config.DataCapBytes that removes the data cap that an earlier Start has stored.
+const NoDataCap int64 = math.MaxInt64
 
 // Period is the calendar interval after which a data cap resets.
 type Period = usage.Period
@@ -43,7 +47,8 @@ type Config struct {
 	// RateBytesPerSecond limits all sent bytes, IP and UDP headers included. With
 	// zero the gateway measures the uplink and paces the relay.
 	RateBytesPerSecond int64
-	// DataCapBytes limits the sent plus received bytes per DataCapPeriod. Zero means no cap.
+	// DataCapBytes limits the sent plus received bytes per DataCapPeriod. Zero keeps the cap and
+	// period of the previous Start, and means no cap if that had none. NoDataCap removes a stored cap.
 	DataCapBytes  int64
 	DataCapPeriod Period
 	// MaxSenderCount limits the simultaneous users. Zero derives a limit from the rate.
@@ -57,6 +62,7 @@ type Config struct {
 	// operator announces. The default is this module's version in the running program.
 	Version string
 	// InheritedSettings selects the fields that keep the values of the previous Start, if there was one.
+	// A DataCapBytes of zero does so without it.
 	InheritedSettings Settings
 	// StartPaused delays the registration until Resume.
 	StartPaused bool
@@ -71,7 +77,7 @@ func (c *Config) validate() error {
 	case c.RateBytesPerSecond != 0 && c.RateBytesPerSecond < MinRateBytesPerSecond:
 		return fmt.Errorf("rate of %d bytes/s is below the minimum of %d bytes/s (32 kbit/s); 0 means no limit", c.RateBytesPerSecond, MinRateBytesPerSecond)
 	case c.DataCapBytes < 0:
-		return fmt.Errorf("data cap of %d bytes is negative", c.DataCapBytes)
+		return fmt.Errorf("data cap of %d bytes is negative; NoDataCap removes a stored cap", c.DataCapBytes)
 	case c.DataCapPeriod != PeriodMonthly && c.DataCapPeriod != PeriodDaily:
 		return fmt.Errorf("data cap period %d is neither PeriodMonthly nor PeriodDaily", c.DataCapPeriod)
 	case c.MaxSenderCount < 0 || c.MaxSenderCount > relay.MaxSenderLimit:

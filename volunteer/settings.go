@@ -60,7 +60,7 @@ func mergeSetting[T any](isInherited bool, configured, stored *T) {
 	*stored = *configured
 }
 
-// load replaces config's InheritedSettings by the stored ones, and reports whether the others differ from the file.
+// load replaces config's InheritedSettings and an omitted data cap by the stored values, and reports whether the others differ from the file.
 func (f *settingsFile) load(config *Config) (hasChanged bool, err error) {
 	inherited, s := config.InheritedSettings, &f.stored
 	content, err := os.ReadFile(f.path)
@@ -74,6 +74,12 @@ func (f *settingsFile) load(config *Config) (hasChanged bool, err error) {
 		return false, fmt.Errorf("settings file %s has format version %d, expected %d", f.path, s.Version, settingsFormatVersion)
 	}
 	previous := *s
+	if config.DataCapBytes == NoDataCap {
+		config.DataCapBytes = 0
+	} else if config.DataCapBytes == 0 && s.DataCapBytes != 0 && inherited&SettingDataCap == 0 {
+		// An omitted field must not remove the limit on what the owner pays.
+		inherited |= SettingDataCap | SettingDataCapPeriod
+	}
 	s.Version, s.Network = settingsFormatVersion, cmp.Or(config.Network, s.Network)
 	mergeSetting(inherited&SettingRate != 0, &config.RateBytesPerSecond, &s.RateBytesPerSecond)
 	mergeSetting(inherited&SettingDataCap != 0, &config.DataCapBytes, &s.DataCapBytes)

@@ -92,7 +92,7 @@ func TestDataCapSurvivesCrash(t *testing.T) {
 
 func TestRestartWithoutTheDataCapLogsAWarning(t *testing.T) {
 	config := startNetwork(t).config
-	for index, dataCapBytes := range []int64{0, 1e9, 1e9, 0} {
+	for index, dataCapBytes := range []int64{0, 1e9, 0, NoDataCap} {
 		var log strings.Builder
 		config.DataCapBytes, config.Logger = dataCapBytes, slog.New(slog.NewTextHandler(&log, nil))
 		r := startRelay(t, config)
@@ -162,7 +162,9 @@ func TestSettingsPersistUntilTheyAreGivenAgain(t *testing.T) {
 		{SettingRate, 50_000, 1e9, 50_000, 1e9},
 		{SettingRate | SettingDataCap, 0, 0, 50_000, 1e9},
 		{SettingDataCap, 0, 0, 0, 1e9},
-		{SettingRate, 70_000, 0, 0, 0},
+		{SettingRate, 70_000, 0, 0, 1e9},
+		{SettingRate, 70_000, NoDataCap, 0, 0},
+		{0, 0, 0, 0, 0},
 	} {
 		config := base
 		config.InheritedSettings, config.RateBytesPerSecond, config.DataCapBytes = step.inherited, step.rate, step.dataCap
@@ -178,6 +180,19 @@ func TestSettingsPersistUntilTheyAreGivenAgain(t *testing.T) {
 		if _, err := Start(requireValue(base, os.WriteFile(path, []byte(content), 0o600))); err == nil || !strings.Contains(err.Error(), path) {
 			t.Errorf("the settings %s give the error %v, expected one that names the file", content, err)
 		}
+	}
+}
+
+func TestOmittedDataCapKeepsTheStoredCapAndPeriod(t *testing.T) {
+	config := startNetwork(t).config
+	cappedConfig := config
+	cappedConfig.DataCapBytes, cappedConfig.DataCapPeriod = 1e6, PeriodDaily
+	r := startRelay(t, cappedConfig)
+	r.addTraffic(1e6)
+	closeRelay(t, r)
+	r = startRelay(t, config)
+	if status := r.GetStatus(); status.DataCapBytes != 1e6 || status.State != StateDataCapReached || r.config.DataCapPeriod != PeriodDaily {
+		t.Errorf("status = %+v with period %v, expected the exhausted daily cap of 1 MB", status, r.config.DataCapPeriod)
 	}
 }
 

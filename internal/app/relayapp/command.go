@@ -53,6 +53,9 @@ func NewCommand(p *cmdline.Program) *cobra.Command {
 				settings.InheritedSettings |= setting
 			}
 		}
+		if flags.Changed("data-cap") && settings.DataCapBytes == 0 {
+			settings.DataCapBytes = volunteer.NoDataCap
+		}
 		return run(command, arguments)
 	}
 	command.AddCommand(
