@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/sender/client/clienttest"
-	"lirra.example/lirra/internal/testing/knownbug"
 )
 
 func TestConnectInputReportsAResetThatAWriteConsumed(t *testing.T) {
@@ -77,8 +76,11 @@ func TestConnectInputReportsTheConsumedResetOfAUnixSocket(t *testing.T) {
 }
 
 func TestConnectInputReportsAUnixResetDuringAPartialWrite(t *testing.T) {
-	knownbug.AllowFailure(t, "closing-6", "returned EOF", func(t *testing.T) {
+	// The kernel raises a send buffer of 1 byte to its minimum.
+	for _, sendBufferSize := range []int{1, 20_000, 106_496} {
 		input, peer := openUnixInput(t)
+		clienttest.RequireValue(0, syscall.SetsockoptInt(int(input.file.Fd()), syscall.SOL_SOCKET, syscall.SO_SNDBUF, sendBufferSize))
+		input.output = newConnectOutput(input.file, input.file, os.Stderr)
 		go func() {
 			_, _ = peer.Read(make([]byte, 1))
 			time.Sleep(100 * time.Millisecond)
@@ -86,5 +88,5 @@ func TestConnectInputReportsAUnixResetDuringAPartialWrite(t *testing.T) {
 		}()
 		_, _ = input.output.Write(make([]byte, 4<<20))
 		checkInputReset(t, input)
-	})
+	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"math"
 	"os"
 	"runtime"
 	"sync"
@@ -18,6 +19,8 @@ import (
 type connectOutput struct {
 	*os.File
 	input, errorOutput *os.File
+	// maxWriteSize is the largest write whose error the kernel does not discard.
+	maxWriteSize int
 	// writeMutex is held from a write until writeError has its first error.
 	writeMutex sync.Mutex
 	writeError error
@@ -25,8 +28,12 @@ type connectOutput struct {
 
 // newConnectOutput makes every end of a TCP socket other than Close a reset.
 func newConnectOutput(input, output, errorOutput *os.File) *connectOutput {
-	o := &connectOutput{File: output, input: input, errorOutput: errorOutput}
-	controlDescriptor(o.File, func(fd uintptr) { netio.SetResetOnClose(fd, true) })
+	o := &connectOutput{File: output, input: input, errorOutput: errorOutput, maxWriteSize: math.MaxInt}
+	controlDescriptor(o.File, func(fd uintptr) {
+		if netio.SetResetOnClose(fd, true); isSameFile(input, output) {
+			o.maxWriteSize = getAtomicWriteSize(fd)
+		}
+	})
 	return o
 }
 
@@ -41,10 +48,14 @@ func (o *connectOutput) isConnected() (isConnected bool) {
 	return isConnected
 }
 
-func (o *connectOutput) Write(data []byte) (int, error) {
+func (o *connectOutput) Write(data []byte) (count int, err error) {
 	o.writeMutex.Lock()
 	defer o.writeMutex.Unlock()
-	count, err := o.File.Write(data)
+	for count < len(data) && err == nil {
+		var partSize int
+		partSize, err = o.File.Write(data[count:][:min(len(data)-count, o.maxWriteSize)])
+		count += partSize
+	}
 	o.writeError = cmp.Or(o.writeError, err)
 	return count, err
 }
