@@ -22,10 +22,14 @@ start)
 	[ -z "$TERMINAL_SIGNAL" ] || kill "-$TERMINAL_SIGNAL" $PPID $$ ;;
 is-active)
 	grep -q '^State:.[^Z]' "/proc/$(cat "$HOME/$2.pid")/status" && echo active ;;
-stop)
-	kill "$(cat "$HOME/$2.pid")"
+stop | restart)
+	[ $1 = stop ] && key=KillSignal || key=RestartKillSignal
+	signal=$(sed -n "s/^$key=SIG//p" "$unit")
+	kill "-${signal:-TERM}" "$(cat "$HOME/$2.pid")"
 	[ -z "$TERMINAL_SIGNAL" ] || kill "-$TERMINAL_SIGNAL" $PPID $$
-	while lirra status "$(echo "$2" | sed 's/lirra-//; s/.service//')" >/dev/null 2>&1; do sleep 0.1; done ;;
+	while lirra status "$(echo "$2" | sed 's/lirra-//; s/.service//')" >/dev/null 2>&1; do sleep 0.1; done
+	sh -c "$AFTER_STOP"
+	[ $1 = stop ] || systemctl start "$2" ;;
 esac
 `
 

@@ -118,15 +118,13 @@ func TestTUNRedirectsASocketThatSentAQueryWithoutTheRules(t *testing.T) {
 }
 
 func TestTUNBlocksABoundQueryWhileItsRulesAreMissing(t *testing.T) {
-	knownbug.ExpectFailure(t, "adapter-6", "the local server answered", func(t *testing.T) {
-		d := newTUNDeployment(t, "eu")
-		d.user.writeFile("query.py", boundQueryScript)
-		d.startTunnel("").sendSignal(syscall.SIGSTOP)
-		d.user.runScript("nft flush ruleset")
-		if output, _ := d.user.tryScript(fmt.Sprint("python3 query.py ", d.user.ip.Prev())); output != "" {
-			t.Errorf("the local server answered %s", output)
-		}
-	})
+	d := newTUNDeployment(t, "eu")
+	d.user.writeFile("query.py", boundQueryScript)
+	d.startTunnel("").sendSignal(syscall.SIGSTOP)
+	d.user.runScript("nft flush ruleset")
+	if output, _ := d.user.tryScript(fmt.Sprint("python3 query.py ", d.user.ip.Prev())); output != "" {
+		t.Errorf("the local server answered %s", output)
+	}
 }
 
 // checkNAT64BehindALocalCache lists the cache's server in the directory of dnsmasq, under fileName.

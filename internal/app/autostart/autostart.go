@@ -4,6 +4,7 @@ package autostart
 import (
 	"context"
 	"os"
+	"os/signal"
 	"path/filepath"
 	"runtime"
 
@@ -49,10 +50,22 @@ func (s Service) openManager(program service.Interface) (service.Service, error)
 	})
 }
 
-// Run calls runNode, and ends its context when the service manager requests a stop.
-func (s Service) Run(ctx context.Context, runNode func(context.Context) error) error {
-	ctx, stop := context.WithCancel(ctx)
+// Run calls runNode, and ends its context when the service manager requests a stop. The cause is
+// lifecycle.ErrMayRestart unless the request was SIGINT, because managers send SIGTERM for a restart too.
+func (s Service) Run(parent context.Context, runNode func(context.Context) error) error {
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(parent))
+	stop := func() {
+		// Stop waits for the delivery of a signal that another channel has already received.
+		if signal.Stop(interrupts); len(interrupts) > 0 {
+			cancel(nil)
+		} else {
+			cancel(lifecycle.ErrMayRestart)
+		}
+	}
 	defer stop()
+	defer context.AfterFunc(parent, stop)()
 	node, managerResult := &runningNode{stop: stop, stopped: make(chan struct{})}, make(chan error, 1)
 	manager, err := s.openManager(node)
 	if err != nil {

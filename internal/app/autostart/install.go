@@ -12,7 +12,9 @@ import (
 
 	"github.com/kardianos/service"
 
+	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/app/lifecycle"
+	"lirra.example/lirra/internal/sender/tun/system"
 )
 
 const (
@@ -69,6 +71,19 @@ func readExecutable() ([]byte, error) {
 
 func (s Service) isInstalled() bool { return fileExists(s.ConfigPath) || fileExists(s.ExecutablePath) }
 
+func (s Service) isInstalledWithTUN() bool {
+	settings, _ := os.ReadFile(s.ConfigPath) // The file may be missing.
+	return config.IsEnabledInSettings(settings, string(s.Role), "tun")
+}
+
+// restoreNetwork removes the block that a stopped service has left. Another sender's tunnel stays.
+func restoreNetwork() error {
+	if err := system.RestoreNetwork(); !errors.Is(err, system.ErrDeviceInUse) {
+		return err
+	}
+	return nil
+}
+
 func (s Service) isRunning(manager service.Service) bool {
 	status, _ := manager.Status()
 	if usesSystemd() {
@@ -82,8 +97,19 @@ func (s Service) replaceService(manager service.Service, files *fileTransaction)
 	signal.Ignore(os.Interrupt, syscall.SIGHUP)
 	wasInstalled := s.isInstalled()
 	wasRunning := wasInstalled && s.isRunning(manager)
+	hadTUN := s.isInstalledWithTUN()
+	if hadTUN && s.UsesTUN {
+		release, err := system.HoldBlock()
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
 	if wasInstalled {
 		err = stopService(manager)
+	}
+	if err == nil && hadTUN && !s.UsesTUN {
+		err = restoreNetwork()
 	}
 	if err == nil {
 		err = files.commitFiles()
@@ -175,5 +201,8 @@ func (s Service) Uninstall() error {
 	if err := stopService(manager); err != nil {
 		return err
 	}
-	return errors.Join(ignoreNotExist(manager.Uninstall()), removeWithTemporaryFiles(s.ExecutablePath), removeWithTemporaryFiles(s.ConfigPath))
+	if s.isInstalledWithTUN() {
+		err = restoreNetwork()
+	}
+	return errors.Join(err, ignoreNotExist(manager.Uninstall()), removeWithTemporaryFiles(s.ExecutablePath), removeWithTemporaryFiles(s.ConfigPath))
 }

@@ -16,7 +16,7 @@ Description=Lirra %s
 StartLimitIntervalSec=0
 
 [Service]
-ExecStart=%s %[1]s --config %[3]s --state-dir %s
+ExecStart=%s %s --config %s --state-dir %s
 Restart=on-failure
 RestartSec=2
 %s
@@ -33,7 +33,10 @@ StateDirectoryMode=0700
 LoadCredential=lirra.toml:%s
 `
 	// tunSandboxFormat keeps user 0, from which alone systemd-resolved accepts settings.
-	tunSandboxFormat = `CapabilityBoundingSet=CAP_NET_ADMIN CAP_NET_BIND_SERVICE
+	// In Service.Run only SIGINT unblocks the traffic, so a stop does, and a restart does not.
+	tunSandboxFormat = `KillSignal=SIGINT
+RestartKillSignal=SIGTERM
+CapabilityBoundingSet=CAP_NET_ADMIN CAP_NET_BIND_SERVICE
 NoNewPrivileges=yes
 ProtectSystem=strict
 ProtectHome=yes
@@ -48,16 +51,16 @@ func quoteArgument(text string) string { return `"` + argumentEscaper.Replace(te
 
 // buildSystemdUnit replaces the library's unit, which has no sandbox and restarts only after two minutes.
 func (s Service) buildSystemdUnit() string {
-	configPath, sandbox, target := quoteArgument(s.ConfigPath), "", "multi-user.target"
+	command, configPath, sandbox, target := string(s.Role), quoteArgument(s.ConfigPath), "", "multi-user.target"
 	switch {
 	case !s.IsSystemWide:
 		target = "default.target"
 	case s.UsesTUN:
-		sandbox = fmt.Sprintf(tunSandboxFormat, s.GetName())
+		command, sandbox = "service run "+command, fmt.Sprintf(tunSandboxFormat, s.GetName())
 	default:
 		configPath, sandbox = "${CREDENTIALS_DIRECTORY}/lirra.toml", fmt.Sprintf(sandboxFormat, s.GetName(), s.ConfigPath)
 	}
-	return fmt.Sprintf(unitFormat, s.Role, quoteArgument(s.ExecutablePath), configPath, quoteArgument(s.StateDirectory), sandbox, target)
+	return fmt.Sprintf(unitFormat, s.Role, quoteArgument(s.ExecutablePath), command, configPath, quoteArgument(s.StateDirectory), sandbox, target)
 }
 
 func usesSystemd() bool { return service.Platform() == "linux-systemd" }

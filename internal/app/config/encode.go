@@ -1,6 +1,7 @@
 package config
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 
@@ -24,5 +25,14 @@ func IsEnabled(flags *pflag.FlagSet, name string) (isEnabled bool) {
 	if flag := flags.Lookup(name); flag != nil {
 		isEnabled, _ = ParseBoolean(strings.TrimSpace(flag.Value.String()))
 	}
+	return isEnabled
+}
+
+// IsEnabledInSettings is IsEnabled for a table of a file from EncodeSettings, which may have been edited.
+func IsEnabledInSettings(settings []byte, table, name string) bool {
+	var document map[string]any
+	_ = toml.Unmarshal(settings, &document) // A node does not start with an invalid file.
+	values, _ := document[table].(map[string]any)
+	isEnabled, _ := ParseBoolean(strings.TrimSpace(fmt.Sprint(values[name])))
 	return isEnabled
 }

@@ -113,7 +113,7 @@ func (s *senderService) bindPorts(node lifecycle.NodeConfig, config SenderConfig
 	return nil
 }
 
-// close treats the end of ctx as the user's request to stop.
+// close treats the end of ctx as the user's request to stop, unless a restart may follow.
 func (s *senderService) close(ctx context.Context) (err error) {
 	if s.server != nil {
 		s.server.Close()
@@ -122,7 +122,7 @@ func (s *senderService) close(ctx context.Context) (err error) {
 		err = s.client.Close()
 	}
 	if s.tunnel != nil {
-		err = errors.Join(err, s.tunnel.Close(ctx.Err() != nil))
+		err = errors.Join(err, s.tunnel.Close(ctx.Err() != nil && !errors.Is(context.Cause(ctx), lifecycle.ErrMayRestart)))
 	}
 	return err
 }

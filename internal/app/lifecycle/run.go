@@ -19,6 +19,9 @@ import (
 // DataPathGCPercent keeps the heap close to its live size. Packets allocate nothing, so collections stay rare.
 const DataPathGCPercent = 15
 
+// ErrMayRestart is the cause of a context's end if a service manager may start the node again at once.
+var ErrMayRestart = errors.New("stopped by the service manager")
+
 // Role is a node's function and the name of its command.
 type Role string
 

@@ -44,7 +44,7 @@ func createDevice() (rewrite.Device, error) {
 	if err != nil {
 		_ = unix.Close(fd)
 		if errors.Is(err, unix.EBUSY) {
-			return rewrite.Device{}, fmt.Errorf("a running sender has the device %s: stop it first", deviceName)
+			return rewrite.Device{}, fmt.Errorf("%w %s: stop it first", ErrDeviceInUse, deviceName)
 		}
 		return rewrite.Device{}, fmt.Errorf("create the device %s (%s): %w", deviceName, privilegeHint, err)
 	}

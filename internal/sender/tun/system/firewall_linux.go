@@ -88,10 +88,16 @@ type firewall struct {
 	installed firewallConfig
 	// generation is that of the kernel's ruleset after the installation. Every transaction of any program increments it.
 	generation uint32
+	guard      guard
 }
 
 // installRules replaces the table's rules atomically, unless neither they nor config can have changed.
 func (f *firewall) installRules(config firewallConfig) error {
+	if !reflect.DeepEqual(config, f.installed) {
+		if err := f.guard.installRules(guardTableName, config); err != nil {
+			return err
+		}
+	}
 	batch := new(nftables.Conn)
 	generation, err := batch.GetGen()
 	if err != nil {
@@ -104,7 +110,7 @@ func (f *firewall) installRules(config firewallConfig) error {
 	resolverRules, _ := batch.GetRules(firewallTable, &nftables.Chain{Name: resolverChainName}) // The chain may be missing.
 	hasNewRedirection := config.redirectPorts != f.installed.redirectPorts || config.redirectPorts != (tun.ResolverPorts{}) && len(resolverRules) == 0
 	batch.FlushTable(batch.AddTable(firewallTable))
-	addFilterChains(batch, config)
+	addFilterChains(batch, firewallTable, config)
 	addReversePathChains(batch, config, checkSocketExpression())
 	if config.redirectPorts != (tun.ResolverPorts{}) {
 		addResolverChain(batch, config.boundServers, config.redirectPorts)
@@ -126,19 +132,19 @@ func (f *firewall) installRules(config firewallConfig) error {
 }
 
 // addChain returns the function that appends a rule to the new chain.
-func addChain(batch *nftables.Conn, name string, chainType nftables.ChainType, hook *nftables.ChainHook, priority *nftables.ChainPriority) func(...expressions) {
-	chain := batch.AddChain(&nftables.Chain{Table: firewallTable, Name: name, Type: chainType, Hooknum: hook, Priority: priority})
+func addChain(batch *nftables.Conn, table *nftables.Table, name string, chainType nftables.ChainType, hook *nftables.ChainHook, priority *nftables.ChainPriority) func(...expressions) {
+	chain := batch.AddChain(&nftables.Chain{Table: table, Name: name, Type: chainType, Hooknum: hook, Priority: priority})
 	return func(parts ...expressions) {
-		batch.AddRule(&nftables.Rule{Table: firewallTable, Chain: chain, Exprs: slices.Concat(parts...)})
+		batch.AddRule(&nftables.Rule{Table: table, Chain: chain, Exprs: slices.Concat(parts...)})
 	}
 }
 
 // addFilterChains rejects what the machine itself, or a container or host behind it, would send outside the tunnel.
-func addFilterChains(batch *nftables.Conn, config firewallConfig) {
-	addOutputRule := addChain(batch, "output", nftables.ChainTypeFilter, nftables.ChainHookOutput, nftables.ChainPriorityFilter)
+func addFilterChains(batch *nftables.Conn, table *nftables.Table, config firewallConfig) {
+	addOutputRule := addChain(batch, table, "output", nftables.ChainTypeFilter, nftables.ChainHookOutput, nftables.ChainPriorityFilter)
 	addOutputRule(matchMark(bypassMark), accept)
 	addOutputRule(matchInterface(expr.MetaKeyOIFNAME, "lo"), accept)
-	addForwardRule := addChain(batch, "forward", nftables.ChainTypeFilter, nftables.ChainHookForward, nftables.ChainPriorityFilter)
+	addForwardRule := addChain(batch, table, "forward", nftables.ChainTypeFilter, nftables.ChainHookForward, nftables.ChainPriorityFilter)
 	addForwardRule(matchInterface(expr.MetaKeyIIFNAME, deviceName), accept)
 	// With br_netfilter, the frames that a bridge switches pass this hook although the machine does not route them.
 	for _, name := range config.bridgeNames {
@@ -160,7 +166,7 @@ func addFilterChains(batch *nftables.Conn, config firewallConfig) {
 // addReversePathChains marks the inbound packets that a reverse path filter would expect on another interface: those for
 // protected sockets, and the answers in the name of a local DNS server. The marks of all others belong to other programs.
 func addReversePathChains(batch *nftables.Conn, config firewallConfig, hasSocketExpression bool) {
-	addRule := addChain(batch, "prerouting", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityRaw)
+	addRule := addChain(batch, firewallTable, "prerouting", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityRaw)
 	isFromDevice := matchInterface(expr.MetaKeyIIFNAME, deviceName)
 	for _, port := range resolverPorts {
 		sourcePort := &expr.Payload{DestRegister: register, Base: expr.PayloadBaseTransportHeader, Len: 2}
@@ -173,7 +179,7 @@ func addReversePathChains(batch *nftables.Conn, config firewallConfig, hasSocket
 		addRule(matchValue(binary.NativeEndian.AppendUint32(nil, unix.RTN_LOCAL), &expr.Fib{Register: register, FlagDADDR: true, ResultADDRTYPE: true}), setMark(bypassMark))
 	}
 	// The mark would route a container's answer back to the device.
-	addChain(batch, "prerouting_end", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityLast)(matchMark(tunnelMark), setMark(0))
+	addChain(batch, firewallTable, "prerouting_end", nftables.ChainTypeFilter, nftables.ChainHookPrerouting, nftables.ChainPriorityLast)(matchMark(tunnelMark), setMark(0))
 }
 
 // checkSocketExpression reports whether the kernel has CONFIG_NFT_SOCKET. Its transaction leaves the ruleset unchanged.
@@ -190,7 +196,7 @@ var checkSocketExpression = sync.OnceValue(func() bool {
 // because their sockets are bound to another interface. They go to ports at their own source address.
 func addResolverChain(batch *nftables.Conn, servers []netip.Prefix, ports tun.ResolverPorts) {
 	const portRegister = register + 1
-	addRule := addChain(batch, resolverChainName, nftables.ChainTypeNAT, nftables.ChainHookOutput, nftables.ChainPriorityNATDest)
+	addRule := addChain(batch, firewallTable, resolverChainName, nftables.ChainTypeNAT, nftables.ChainHookOutput, nftables.ChainPriorityNATDest)
 	addRule(matchMark(bypassMark), accept)
 	addRule(matchInterface(expr.MetaKeyOIFNAME, "lo"), accept)
 	addRule(matchInterface(expr.MetaKeyOIFNAME, deviceName), accept)

@@ -132,11 +132,12 @@ func (t *Tunnel) StartStack(opener *client.Opener, server *proxy.Server) error {
 }
 
 // Close removes the device. Close the sender first, so that its resets reach the applications. Traffic stays
-// blocked unless isRequested, which means that the user stopped the sender, or the first start has failed.
+// blocked unless isRequested, which means that the user stopped the sender and no restart follows, or the first start has failed.
 func (t *Tunnel) Close(isRequested bool) (err error) {
 	defer signal.Stop(t.stopSignals)
 	t.stop()
 	t.tasks.Wait()
+	t.firewall.guard.removeRules()
 	if isRequested || t.stack == nil && !t.wasBlocked {
 		err = errors.Join(removeRoutes(), removeFirewall())
 		deleteTrackedQueries()

@@ -36,5 +36,8 @@ func SelectDirectResolver(address string) string { return address }
 // RestoreNetwork fails.
 func RestoreNetwork() error { return errUnsupported }
 
+// HoldBlock fails.
+func HoldBlock() (release func(), err error) { return nil, errUnsupported }
+
 // RunSupervisor fails.
 func RunSupervisor() error { return errUnsupported }
