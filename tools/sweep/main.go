@@ -23,8 +23,9 @@ type options struct {
 	seedCount   int
 	caseCost    time.Duration
 	isVerbose   bool
-	// parent belongs to check, and outcomePath to record.
+	// parent belongs to check, and the other fields to record.
 	parent, outcomePath string
+	extendsRecords      bool
 }
 
 // getSeedCount returns the number of seeds that fit into caseCost, and at least minCount unless seedCount is lower.
@@ -69,6 +70,7 @@ func main() {
 	recordOptions := &options{firstSeed: 2e8, seedCount: 1000, caseCost: 10 * time.Minute}
 	record := buildCommand("record", "Record the failure rates of new cases, and of the selected cases that have improved", recordOptions, recordRates)
 	record.Flags().StringVar(&recordOptions.outcomePath, "outcomes", "", "append each seed's outcome to this file, and reuse those that it has; use one file per version of the code")
+	record.Flags().BoolVar(&recordOptions.extendsRecords, "extend", false, "add seeds to the existing records, which must be of this version of the code")
 	root := &cobra.Command{Use: "sweep", SilenceUsage: true, CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true}}
 	root.AddCommand(check, record)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

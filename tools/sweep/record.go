@@ -60,16 +60,17 @@ func computeMeanCost(outcomes []seeded.Outcome) (cost time.Duration) {
 	return cost / time.Duration(max(len(outcomes), 1))
 }
 
-// collectOutcomes runs the seeds that the log lacks. It takes small steps, so that all cases advance together.
-func (l *outcomeLog) collectOutcomes(ctx context.Context, o *options, p *testPackage, caseName string) ([]seeded.Outcome, error) {
+// collectOutcomes returns the outcomes of the seeds that follow those of base, and runs the ones that the log lacks.
+// It takes small steps, so that all cases advance together.
+func (l *outcomeLog) collectOutcomes(ctx context.Context, o *options, p *testPackage, caseName string, base seeded.Record) ([]seeded.Outcome, error) {
 	const stepCount = 10
-	packageName := filepath.Base(p.Directory)
-	outcomes := l.previous[[2]string{packageName, caseName}]
+	packageName, firstSeed := filepath.Base(p.Directory), o.firstSeed+uint64(base.SeedCount)
+	outcomes := slices.DeleteFunc(l.previous[[2]string{packageName, caseName}], func(outcome seeded.Outcome) bool { return outcome.Seed < firstSeed })
 	for {
-		count, nextSeed, seedCost := 1, o.firstSeed, computeMeanCost(outcomes)
-		if len(outcomes) > 0 {
+		count, nextSeed, seedCost := 1, firstSeed+uint64(len(outcomes)), cmp.Or(computeMeanCost(outcomes), base.SeedCost)
+		if doneCount := base.SeedCount + len(outcomes); doneCount > 0 {
 			targetCount := o.getSeedCount(seedCost, minRecordedSeedCount)
-			count, nextSeed = min(targetCount-len(outcomes), targetCount/stepCount+1), outcomes[len(outcomes)-1].Seed+1
+			count = min(targetCount-doneCount, targetCount/stepCount+1)
 		}
 		if count <= 0 {
 			return outcomes, nil
@@ -89,6 +90,7 @@ func (l *outcomeLog) collectOutcomes(ctx context.Context, o *options, p *testPac
 }
 
 // recordRates measures the cases without a record, and with options.testPattern also the selected ones that have failed before.
+// With options.extendsRecords it instead adds seeds to every selected record.
 func recordRates(ctx context.Context, o *options, packages []*testPackage) error {
 	log, err := openOutcomeLog(o.outcomePath)
 	if err != nil {
@@ -100,10 +102,13 @@ func recordRates(ctx context.Context, o *options, packages []*testPackage) error
 		mutex.Lock()
 		old, isRecorded := p.baseline[caseName]
 		mutex.Unlock()
-		if isRecorded && (o.testPattern == "" || old.KnownCount+old.OtherCount == 0) {
+		var base seeded.Record
+		if o.extendsRecords {
+			base = old
+		} else if isRecorded && (o.testPattern == "" || old.KnownCount+old.OtherCount == 0) {
 			return nil
 		}
-		outcomes, err := log.collectOutcomes(ctx, o, p, caseName)
+		outcomes, err := log.collectOutcomes(ctx, o, p, caseName, base)
 		if err != nil {
 			return err
 		}
@@ -116,6 +121,8 @@ func recordRates(ctx context.Context, o *options, packages []*testPackage) error
 		switch {
 		case !isRecorded:
 			fmt.Printf("new      %s: %v seeds failed\n", caseName, record.Counts)
+		case o.extendsRecords:
+			record = seeded.Record{Counts: old.Add(record.Counts), SeedCost: old.SeedCost}
 		case record.IsBelow(old.Counts):
 			fmt.Printf("improved %s: %v seeds failed, and %v before\n", caseName, record.Counts, old.Counts)
 			if old.KnownCount > 0 && record.KnownCount == 0 && record.SeedCount >= closingSeedCount {

@@ -38,6 +38,11 @@ func CountOutcomes(outcomes []Outcome) Counts {
 	return counts
 }
 
+// Add returns the counts of both sets of seeds together.
+func (c Counts) Add(other Counts) Counts {
+	return Counts{c.SeedCount + other.SeedCount, c.KnownCount + other.KnownCount, c.OtherCount + other.OtherCount}
+}
+
 func (c Counts) String() string {
 	if c.KnownCount == 0 {
 		return fmt.Sprintf("%d of %d", c.OtherCount, c.SeedCount)
