@@ -3,10 +3,12 @@
 
 Usage: tools/mutations/rates.py neutral [--wide] [DRAW_COUNT...]
        tools/mutations/rates.py planted [MUTATION...]
+       tools/mutations/rates.py reverted [FIX...]
 
 neutral: each session discards DRAW_COUNT random numbers (default: 1 to 10), which moves every trace and changes no rule.
          go test must pass, and with --wide also the CI stage "rates".
 planted: a mutation of check.py is active in 5% of the seeds. The CI stage "rates" must fail for the cases that test its promise.
+reverted: a fix is undone. The directed tests that replace its regression seeds must fail.
 """
 
 import argparse
@@ -17,15 +19,56 @@ import sys
 import tempfile
 from pathlib import Path
 
-import check
+sys.dont_write_bytecode = True
+import check  # noqa: E402
 
 SYSTEM_TESTS = "./internal/testing/systemtest"
+# The CPU time per case of the CI stage "rates" on 32 cores.
+CI_CASE_COST = "16s"
 
 # Maps a mutation of check.py to cases that it fails whenever it is active. None of them violates safety, which one seed would decide.
 PLANTED_MUTATIONS = {
     "no_resend": "^TestLossAtTheGatewayBreaksNoFlow$",
-    "no_fin": "^TestHalfClose",
-    "no_eviction": "^TestBlackhole",
+    "no_fin": "^TestHalfClosedFlowStaysOpen$",
+    "no_eviction": "^TestBlackholeIsFlaggedWithinThreeSeconds$",
+}
+
+# Maps a fix to its package below internal, to the source text that undoes it, and to the tests that must then fail, by package.
+REVERTED_FIXES = {
+    "pause_in_outage": ("transport", {"max(silenceStart, l.resumedAt)": "silenceStart"}, {"transport": "TestPauseDuringALinkOutageIsExcludedOnce"}),
+    "repair_tail": (
+        "transport/flows",
+        {"IsTail: f.send.isTail(block.End)": "IsTail: block.End == f.send.buffer.GetEnd()"},
+        {"transport": "TestRepairSymbolIsNoTailWhileTheSocketHasMore"},
+    ),
+    "late_handshake_response": (
+        "transport",
+        {"b.inherited.add(now, now, int32(size))": "b.inherited.add(now, 0, int32(size))"},
+        {"transport": "TestUnansweredHandshakeHoldsTheLeaseForTheReorderDelay", "testing/systemtest": "TestFirstDropOfALateHandshakeResponseStaysWithinTheEvictionBound"},
+    ),
+    "ended_session": (
+        "transport",
+        {"if gatewayMayBeSending {": "if false {"},
+        {"transport": "TestPathThatEndedInAnOutageHoldsTheNextLease", "testing/systemtest": "TestFirstDropOfAnEndedSessionsPacketStaysWithinTheEvictionBound"},
+    ),
+    "ended_session_charge": ("transport", {"|| gatewayMayBeSending &&": "|| false &&"}, {"transport": "TestPathThatEndsInAnOutageIsChargedForTheGatewaysPackets"}),
+    "excess_delay": ("transport", {"max(rtt-maxDelayVariation, 0)": "0"}, {"transport": "TestLargeProbeWaitsLongerAfterAPacketWithExcessiveDelay"}),
+    "late_large_probe": (
+        "transport",
+        {"(s.isLeaseEnding(now, path) ||": "(false ||"},
+        {"transport": "TestProbeIsSmallIfItsLeaseEndsWithinARoundTrip|TestProbeBesideAHealthyPathAllowsForAnUnmeasuredDelay"},
+    ),
+    "late_small_packets": (
+        "transport",
+        {"s.getArrivalAge(now, path) < evictionBound": "true"},
+        {"transport": "TestSmallPacketsThatMayArriveAfterTheBoundStayWithinTheAllowance"},
+    ),
+    "paused_blackhole": (
+        "testing/systemtest",
+        {"now = max(arrivalTime, pause.Start)": ""},
+        {"testing/systemtest": "TestPacketsOfAPausedBlackholeCountAtTheirArrival"},
+    ),
+    "throttled_cell": ("gateway/relaystate", {"&& b.isThrottled.Load()": "&& false"}, {"gateway/relaystate": "TestOnlyARelaysOwnDelayLowersItsRate"}),
 }
 
 # The draw precedes the network's start. Each child process of a sweep runs one seed at a time, so it may set global variables.
@@ -56,13 +99,19 @@ def run_with_overlay(sources: dict[Path, str], command: list[str], variables: di
             Path(replacements[str(path)]).write_text(text)
         overlay = Path(work_directory, "overlay.json")
         overlay.write_text(json.dumps({"Replace": replacements}))
-        environment = os.environ | variables | {"GOFLAGS": f"-overlay={overlay}"}
+        environment = os.environ | variables | {"GOFLAGS": f"-overlay={overlay}", "SWEEP_CPU": CI_CASE_COST}
         return subprocess.run(command, cwd=check.ROOT, env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
 
 
 def report_result(label: str, is_expected: bool, process: subprocess.CompletedProcess) -> bool:
     print(f"{'ok  ' if is_expected else 'FAIL'} {label}\n{process.stdout[-8000:]}", flush=True)
     return is_expected
+
+
+def select_names(names: list[str], table: dict) -> list[str]:
+    if unknown_names := set(names) - set(table):
+        sys.exit(f"unknown names {sorted(unknown_names)}, expected some of: {', '.join(table)}")
+    return names or list(table)
 
 
 def check_neutral_changes(draw_counts: list[str], is_wide: bool) -> list[bool]:
@@ -78,22 +127,45 @@ def check_neutral_changes(draw_counts: list[str], is_wide: bool) -> list[bool]:
 
 
 def check_planted_regressions(names: list[str]) -> list[bool]:
-    if unknown_names := set(names) - set(PLANTED_MUTATIONS):
-        sys.exit(f"unknown mutations {sorted(unknown_names)}, expected some of: {', '.join(PLANTED_MUTATIONS)}")
     check.PROLOGUES["testing/systemtest", "network", "placeNodes"] = PLANTING_PROLOGUE
     sources = check.insert_prologues() | {check.ROOT / SYSTEM_TESTS / "planting_test.go": PLANTING_SOURCE}
     results = []
-    for name in names or PLANTED_MUTATIONS:
+    for name in select_names(names, PLANTED_MUTATIONS):
         process = run_with_overlay(sources, [".ci/run", "rates"], {"MUTATION": name, "SWEEP_PATTERN": PLANTED_MUTATIONS[name]})
         results.append(report_result(f"{name} in 5% of the seeds", process.returncode != 0 and "the failure rate has risen" in process.stdout, process))
     return results
 
 
+def replace_texts(package: str, replacements: dict[str, str]) -> dict[Path, str]:
+    sources = {}
+    for old_text, new_text in replacements.items():
+        paths = [path for path in (check.ROOT / "internal" / package).glob("*.go") if old_text in path.read_text()]
+        if len(paths) != 1:
+            sys.exit(f"{len(paths)} files of internal/{package} contain {old_text!r}, expected 1; update REVERTED_FIXES")
+        sources[paths[0]] = sources.get(paths[0], paths[0].read_text()).replace(old_text, new_text)
+    return sources
+
+
+def check_reverted_fixes(names: list[str]) -> list[bool]:
+    results = []
+    for name in select_names(names, REVERTED_FIXES):
+        package, replacements, tests = REVERTED_FIXES[name]
+        for test_package, pattern in tests.items():
+            command = ["go", "test", "-vet=off", f"./internal/{test_package}", "-run", f"^({pattern})$"]
+            process = run_with_overlay(replace_texts(package, replacements), command, {})
+            results.append(all(f"--- FAIL: {test} " in process.stdout for test in pattern.split("|")))
+            print(f"ok   {name} fails {pattern}" if results[-1] else f"FAIL {name}: expected a failure of {pattern}\n{process.stdout}", flush=True)
+    return results
+
+
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("mode", choices=["neutral", "planted"])
+    parser.add_argument("mode", choices=["neutral", "planted", "reverted"])
     parser.add_argument("--wide", action="store_true")
     parser.add_argument("names", nargs="*")
     arguments = parser.parse_intermixed_args()
-    outcomes = check_neutral_changes(arguments.names, arguments.wide) if arguments.mode == "neutral" else check_planted_regressions(arguments.names)
+    if arguments.mode == "neutral":
+        outcomes = check_neutral_changes(arguments.names, arguments.wide)
+    else:
+        outcomes = {"planted": check_planted_regressions, "reverted": check_reverted_fixes}[arguments.mode](arguments.names)
     sys.exit(0 if all(outcomes) else 1)

@@ -1,0 +1,60 @@
+# Seeded tests are judged by failure rates
+
+**Problem.** Discarding one to five random numbers per session changes no rule, yet failed three of five runs of the system tests at `de06272`.
+Of 390 cases, 303 had at most four seeds, which miss a regression of 5% four times in five. The next changes all move every trace.
+[docs/testing.md](../docs/testing.md#failure-rates) has the resulting rules.
+
+## The test
+
+A recorded rate is itself a sample: a true rate of 1 in 2,000 shows 0 of 1,000 three times in five. "Zero stays zero" cannot be taken literally, or
+each such case would fail one CI run in twenty. The test is therefore Fisher's exact test of new seeds against the record.
+
+The model has 75 cases that can flip: 15 with rates from 10 to 95%, and 60 log-uniform from 0.03 to 10%. It draws their records, and runs `Trial.Judge` for both
+`go test` and the block of CI, 1,500 times. Detection is for a rise from a recorded 0 to 5%, with 100 first seeds.
+
+| p-value | Neutral change fails, records of 100; 400; 1,000 seeds | Detection, records of 100; 200; 300; 400 seeds |
+|---|---|---|
+| **0.0001** | 0.3%; 0.7%; 0.4% | 0; 34%; 93%; 99% |
+| 0.0003 | 1.2%; 2.2%; 2.0% | 1%; 63%; 97%; 99% |
+| 0.001 | 4.1%; 6.2%; 7.5% | 6%; 81%; 99%; 99% |
+| 0.003 | 11%; 18%; 16% | 21%; 92%; 99%; 99% |
+
+We guessed that 0.001 would do, because most cases never flip. It would refuse one neutral change in fifteen. A record needs 300 seeds at any of these values,
+so the sweep of `de06272` first brought as many cases as possible to 400, and only then the cheap ones to 1,000.
+
+| Option | Judgment |
+|---|---|
+| Compare CI's block with the recorded outcomes of the same seeds | The outcomes are independent once traces move, so that is the old noise |
+| Confirm against the parent commit in CI | Needs the history and twice the CPU time, and lets rates creep up from commit to commit. `sweep check --parent` has it |
+| A fixed confirmation of 1,000 seeds | One flipped seed would cost up to 5 CPU hours. Wald's rule ends after 256 seeds, and the record's size bounds expensive cases |
+| A `testing.TB` that swallows failures | Changes every test's signature, and a panic would end all cases. Child processes also serve the sweep and a parent's binary |
+| One rate per kind of failure | Kinds would be keyed by message text. Two rates remain: the marked bug's, and all others |
+
+## Where it is weaker than before
+
+- A case whose record has few seeds ignores all but a large rise. Four fixed seeds caught a rate of 25% two times in three; a record of 0 of 30 needs 34%.
+- A rise from 0 to under 1.2% passes. The 300 seeds of `TestRandomFaults` caught 0.5% three times in four, and also failed neutral changes at that rate.
+- A marked case that starts to pass is no error any more. Its line stays high until someone runs `sweep record --run`.
+
+## The baseline
+
+`failure-rates-de06272/` has the counts of every case, the kinds of its failures with their first seeds, and the script that adds seeds.
+
+## Pinned seeds
+
+The pinned seeds had already stopped working. We undid eight fixes at `de06272`, one at a time, and ran the 36 pinned seeds of the degraded gateway tests
+that had led to them: **only one of the eight made a seed fail**. Each fails a directed test (`tools/mutations/rates.py reverted`), so 39 seeds are gone.
+
+| Fix | Seeds | Directed test |
+|---|---|---|
+| A pause in an outage counts once | 1081, 2910, 2952, 2989, 5303 | Existing unit test |
+| A repair symbol is no tail | 10057, 102658, 105352, 109210 | Existing unit test |
+| Packets that precede a path hold its lease | 1542, 2087, 311480, 311942, and six from 5009453 to 5018227 | Existing unit tests, and the new `late_first_drop_test.go`: 49 and 43 of 50 seeds fail without the fixes, and 0 of 200 with them |
+| A large probe waits after an excess delay | 9016689 | Existing unit test |
+| Late probes are small, and ended paths are charged | Seven from 12000846 to 12019416, and 80003530 | Existing unit tests |
+| Late acknowledgments and echoes stop | 70002544, 80010913, 80016742 | Existing unit test |
+| A paused blackhole's packets count at their arrival | 80004122, 80004278, 80008236 | Existing system test |
+| A throttled cell keeps its relays' rates | 7, 8, 10, 12, 14 of `TestDownloadsDoNotFillSharedQueue` | Existing unit test |
+
+Some of those commits changed several rules, and only the named one was undone. The other 46 seeds remain in `regressionSeeds`, because we did not isolate their fixes.
+They count like any other seed. The pinned seeds of open bugs are gone, since the bugs now have rates.
