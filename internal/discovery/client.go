@@ -20,6 +20,11 @@ const (
 	downloadJitterPerGateway = 250 * time.Millisecond
 )
 
+// GetDownloadSpread returns the time over which senders spread their downloads of the manifest that follows known.
+func GetDownloadSpread(known *identity.Manifest) time.Duration {
+	return downloadJitterPerGateway * time.Duration(1+len(known.Gateways))
+}
+
 // Client implements Directory over HTTPS. It holds no connection or goroutine between requests.
 type Client struct {
 	ctx           context.Context
@@ -50,8 +55,7 @@ func (c *Client) post(path string, body []byte) ([]byte, error) {
 		if errors.Is(err, errUnexpectedKey) {
 			c.store.Announce(c.store.Get().GetRevision() + 1)
 		} else if revision := replica.revision.Load(); revision > c.store.Get().GetRevision() && getRetryDelay(err) == 0 {
-			jitter := rand.N(downloadJitterPerGateway * time.Duration(1+len(c.store.Get().Gateways)))
-			time.AfterFunc(jitter, func() { c.store.Announce(revision) })
+			time.AfterFunc(rand.N(GetDownloadSpread(c.store.Get())), func() { c.store.Announce(revision) })
 		}
 		return content, err
 	}, func(err error) bool {

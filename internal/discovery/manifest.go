@@ -45,11 +45,16 @@ func (r *Replica) downloadManifest(ctx context.Context, knownRevision uint64) ([
 	if err != nil || len(compressed) == 0 {
 		return nil, err
 	}
+	return DecompressManifest(compressed, r.getResponseLimit())
+}
+
+// DecompressManifest reverses CompressManifest, and returns at most maxSize bytes.
+func DecompressManifest(compressed []byte, maxSize int64) ([]byte, error) {
 	reader, err := gzip.NewReader(bytes.NewReader(compressed))
 	if err != nil {
 		return nil, fmt.Errorf("decompress manifest: %w", err)
 	}
-	return io.ReadAll(io.LimitReader(reader, r.getResponseLimit()))
+	return io.ReadAll(io.LimitReader(reader, maxSize))
 }
 
 // ManifestFetcher downloads the manifest.

@@ -18,6 +18,9 @@ import (
 	"lirra.example/lirra/internal/identity"
 )
 
+// maxRetryDelay bounds StatusError.RetryAfter.
+const maxRetryDelay = time.Minute
+
 // StatusError is a directory's refusal of a request.
 type StatusError struct {
 	Code       int
@@ -144,7 +147,7 @@ func (r *Replica) Call(ctx context.Context, method, path string, body []byte) ([
 	r.revision.Store(revision)
 	if response.StatusCode >= http.StatusMultipleChoices {
 		seconds, _ := strconv.Atoi(response.Header.Get("Retry-After"))
-		return nil, &StatusError{response.StatusCode, string(bytes.TrimSpace(content[:min(len(content), 200)])), time.Duration(min(max(seconds, 0), 60)) * time.Second}
+		return nil, newStatusError(response.StatusCode, content, seconds)
 	}
 	return content, nil
 }

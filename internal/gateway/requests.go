@@ -9,6 +9,7 @@ const (
 	openRequest requestKind = iota
 	lookupRequest
 	introductionRequest
+	forwardRequest
 	requestKindCount
 )
 
@@ -22,6 +23,7 @@ var requestLimits = [requestKindCount]struct {
 	openRequest:         {machine.RateLimit{PerSecond: 1000, Burst: 2000}, 2},
 	lookupRequest:       {machine.RateLimit{PerSecond: 0.05, Burst: 2}, maxUserSessionCount},
 	introductionRequest: {machine.RateLimit{PerSecond: 9, Burst: 64}, maxUserSessionCount},
+	forwardRequest:      {machine.RateLimit{PerSecond: 1, Burst: 20}, 1},
 }
 
 // admitRequest charges a request to the session and to its user.

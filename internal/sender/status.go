@@ -55,10 +55,14 @@ type Counters struct {
 	Window    window.Counters    `json:"window"`
 	// MovedOpens counts the unanswered opens that were repeated at another gateway.
 	MovedOpens uint64 `json:"moved_opens"`
+	// ForwardedRequests counts the lookups and introductions that went to a directory through a session.
+	ForwardedRequests uint64 `json:"forwarded_requests"`
 }
 
-// GetSessionLookupCount returns how often the sender has asked a gateway for candidates.
-func (s *Sender) GetSessionLookupCount() uint64 { return s.counters.Window.SessionLookups }
+// GetSessionLookupCount returns how often the sender has asked a gateway for candidates, or a directory through a gateway.
+func (s *Sender) GetSessionLookupCount() uint64 {
+	return s.counters.Window.SessionLookups + s.counters.ForwardedRequests
+}
 
 // GetOfferBytes returns the size of all offers of relays that gateways have sent.
 func (s *Sender) GetOfferBytes() uint64 { return s.counters.Window.OfferBytes }

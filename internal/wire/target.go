@@ -21,6 +21,8 @@ const (
 	NetworkUDP
 	// NetworkDNS is the response of the gateway's resolver to a query for the name Host and the record type Port.
 	NetworkDNS
+	// NetworkDirectory is one request to a directory and its response. Port is the discovery.RequestKind.
+	NetworkDirectory
 )
 
 // Family is an IP address family.

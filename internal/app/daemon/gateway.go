@@ -146,7 +146,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 
 	config := gateway.Config{
 		ID: s.entry.ID, Key: s.key, Manifest: s.store.Get(), Limits: s.config.Limits, Logger: s.logger,
-		ProbeHost: probeEndpoint, ReadWallClock: time.Now,
+		ProbeHost: probeEndpoint, ReadWallClock: time.Now, Forwarder: discovery.NewForwarder(s.store, nil),
 		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
 		HandleUnknownMessage: s.config.HandleUnknownMessage,
 	}

@@ -29,7 +29,7 @@ import (
 // Config holds the parameters of a Client.
 type Config struct {
 	Invitation string
-	// StateDirectory, unless empty, stores the manifest between runs.
+	// StateDirectory, unless empty, stores the manifest and the entry relays between runs.
 	StateDirectory string
 	// ListenAddress is the local UDP address, by default [::]:0.
 	ListenAddress netip.AddrPort
@@ -118,6 +118,9 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		Logger:    logqueue.WrapLogger(config.Logger),
 		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, fetcher.Dial),
 	}
+	entryFile := newEntryRelayFile(config.StateDirectory, senderConfig.Logger)
+	senderConfig.EntryRelays = entryFile.loadRelays()
+	senderConfig.HandleManifest = func(compressed []byte) { go applyManifest(store, compressed, senderConfig.Logger) }
 	senderConfig.Ports = nat.NewPortSet(endpoint, endpoint)
 	wrapper := fallback.NewSenderWrapper(senderConfig.Ports, loop, senderConfig.Logger)
 	client := &Client{Opener: &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: senderConfig.Logger}, stop: stop, done: make(chan struct{})}
@@ -134,6 +137,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		client.loopError = loop.Run(lifetime)
 		close(client.done)
 	})
+	client.running.Go(func() { client.storeEntryRelays(entryFile) })
 	client.running.Go(func() {
 		// Flows that are refused for lack of a gateway may mean that the manifest is outdated.
 		var unservedCount uint64

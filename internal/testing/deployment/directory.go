@@ -101,16 +101,13 @@ func (c *DirectoryClient) countBytes(itemBytes int) {
 
 // Lookup implements discovery.Directory.
 func (c *DirectoryClient) Lookup(request discovery.LookupRequest, done func(machine.Time, discovery.LookupResponse, error)) {
-	c.callReplica(c.Process.GetWorld(), 0, func(_ machine.Time, replica *Directory) {
-		content, err := replica.answerLookup(c, request)
-		replica.supervisor.GetWorld().Call(c.Process, c.Latency, func(machine.Time) {
-			var response discovery.LookupResponse
-			if err == nil {
-				c.countBytes(len(content))
-				response, err = discovery.ParseLookupResponse(content)
-			}
-			c.Host.Post(func(now machine.Time) { done(now, response, err) })
-		})
+	c.sendLookup(request, func(content []byte, err error) {
+		var response discovery.LookupResponse
+		if err == nil {
+			c.countBytes(len(content))
+			response, err = discovery.ParseLookupResponse(content)
+		}
+		c.Host.Post(func(now machine.Time) { done(now, response, err) })
 	})
 }
 

@@ -85,6 +85,8 @@ type userNode struct {
 	sender                          *sender.Sender
 	directory                       *deployment.DirectoryClient
 	log                             strings.Builder
+	// configureSender, unless nil, changes the configuration of each further process.
+	configureSender func(*sender.Config)
 	// unavailableUntil ends a pause of the sender or an outage of its link.
 	unavailableUntil machine.Time
 	// inboundDownUntil and outboundDownUntil end a partition of the link in one direction.
@@ -112,10 +114,14 @@ func (u *userNode) restartSender() {
 	n := u.network
 	u.directory = &deployment.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, User: u.credential.Certificate.User, Latency: 3 * u.link.Delay}
 	ports := nat.NewPortSet(u.host, u.host)
-	u.sender = sender.New(hostile.LabelUser(ports, u.label), sender.Config{
+	config := sender.Config{
 		Ports: ports, Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Region: u.region, FastOpen: u.getFastOpen(), Seed: deployment.DrawSeed(n.entropy),
 		Directory: u.directory, Logger: slog.New(slog.NewTextHandler(&u.log, nil)),
-	})
+	}
+	if u.configureSender != nil {
+		u.configureSender(&config)
+	}
+	u.sender = sender.New(hostile.LabelUser(ports, u.label), config)
 	ports.SetMachine(u.sender)
 	u.host.Start(ports)
 }
