@@ -104,6 +104,7 @@ func (i *invocation) expectResult(t *testing.T, outputDirectory string) {
 	if !(summary.GoodputMbitS > summary.OfferedMbitS/4) || (summary.OperatorRSSBytes == 0) != isVirtual || summary.Counters["fleet.crashed_node_count"] > 0 {
 		t.Errorf("unexpected summary %+v", summary)
 	}
+	i.expectTimeTable(t, content)
 }
 
 func TestRunKeepsPromisesUnderEveryFault(t *testing.T) {
@@ -168,7 +169,7 @@ func TestOriginProxyKeepsPromisesUnderEveryFault(t *testing.T) {
 func TestSeveralMachinesHaveRegionsAndOriginResets(t *testing.T) {
 	t.Parallel()
 	_, mergedDirectory := runMachines(t, "testdata/field.toml", "@21 gateway\n@22\n", "--origin-proxy", "--workers", "1", "--base-port", fmt.Sprint(9000+os.Getpid()%256*2))
-	if content, _ := os.ReadFile(filepath.Join(mergedDirectory, "result.json")); !bytes.Contains(content, []byte(".22 to 127.249.")) {
+	if content, _ := os.ReadFile(filepath.Join(mergedDirectory, "result.json")); !bytes.Contains(content, []byte(".22) to machine 0 (127.249.")) {
 		t.Errorf("the result lacks the worker's network path:\n%s", content)
 	}
 }

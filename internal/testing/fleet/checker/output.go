@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"math"
 	"net/netip"
 	"slices"
 	"strings"
@@ -37,7 +38,10 @@ type Output struct {
 	Diagnostics    map[string]float64 `json:"diagnostics,omitempty"`
 	// NetworkRTTs maps the real path from a worker machine to a gateway machine to its round-trip times. Those of lost probes are infinite.
 	NetworkRTTs map[string]Histogram `json:"network_rtts,omitempty"`
-	// HostCPU maps a host to its mean CPU use, from 0 to 1.
+	// Usage holds what the runner has sampled on its machine.
+	Usage PhaseTotals `json:"usage,omitempty"`
+	// HostCPU maps a host to its mean CPU use, from 0 to 1. WorkerHostCPU holds the hosts with workers.
+	WorkerHostCPU  map[string]float64 `json:"worker_host_cpu,omitempty"`
 	HostCPU        map[string]float64 `json:"host_cpu,omitempty"`
 	InvalidReasons []string           `json:"invalid_reasons,omitempty"`
 	// Incidents describes a bounded sample of violations and broken flows, for debugging.
@@ -80,7 +84,9 @@ func (o *Output) Merge(other *Output) {
 	})
 	mergeMaps(&o.FailureReasons, other.FailureReasons, addNumbers)
 	mergeMaps(&o.Diagnostics, other.Diagnostics, addNumbers)
-	mergeMaps(&o.HostCPU, other.HostCPU, func(left, right float64) float64 { return max(left, right) })
+	mergePhaseTotals(&o.Usage, other.Usage)
+	mergeMaps(&o.HostCPU, other.HostCPU, math.Max)
+	mergeMaps(&o.WorkerHostCPU, other.WorkerHostCPU, math.Max)
 	o.InvalidReasons = appendMessages(o.InvalidReasons, other.InvalidReasons...)
 	o.Incidents = appendIncidents(o.Incidents, other.Incidents...)
 }
@@ -119,6 +125,13 @@ func appendIncidents(list []string, incidents ...string) (kept []string) {
 		}
 	}
 	return kept
+}
+
+// NameMachine adds the machine that has observed them to the incidents.
+func (o *Output) NameMachine(name string) {
+	for index, incident := range o.Incidents {
+		o.Incidents[index] = strings.Replace(incident, ": ", " on "+name+": ", 1)
+	}
 }
 
 func appendMessages(list []string, messages ...string) []string {

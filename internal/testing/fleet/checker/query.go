@@ -65,6 +65,8 @@ const (
 	// BoundSeconds is the lower bound on a request's completion time, and BoundRatio that time divided by it.
 	BoundSeconds
 	BoundRatio
+	// NetworkRTTSeconds is the round trip of a probe between two machines.
+	NetworkRTTSeconds
 	quantityCount
 )
 

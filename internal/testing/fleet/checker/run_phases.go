@@ -92,7 +92,9 @@ func (p RunPhase) NewClassQuery(s *scenario.Scenario, quantity Quantity, classIn
 
 func listRunPhaseQueries(s *scenario.Scenario) (queries []Query) {
 	for _, phase := range ListRunPhases(s) {
-		for _, quantity := range []Quantity{Requests, FailedRequests, AcceptedFlows, BrokenFlows, OfferedBytes, GoodputBytes, DirectoryRequests} {
+		for _, quantity := range []Quantity{
+			Requests, FailedRequests, AcceptedFlows, BrokenFlows, OfferedBytes, GoodputBytes, RelayCapacityBytes, DirectoryRequests, NetworkRTTSeconds,
+		} {
 			queries = append(queries, phase.NewQuery(quantity, scenario.All))
 		}
 		for classIndex := range s.TrafficClasses {

@@ -16,6 +16,10 @@ func buildCharts(s *scenario.Scenario, output *checker.Output, evaluated *result
 	if evaluated.Summary.AllProbes.Count > 0 {
 		charts = append(charts, buildLatencyChart(s, output), buildBreakdownChart(&evaluated.Summary))
 	}
+	charts = append(charts, buildRelayChart(s, output))
+	for index := range charts {
+		charts[index].Title = evaluated.AddWindow(charts[index].Title)
+	}
 	timeline := timelineReader{s, output}
 	return append(charts,
 		timeline.buildChart("Goodput", "Mbit/s",
@@ -26,7 +30,6 @@ func buildCharts(s *scenario.Scenario, output *checker.Output, evaluated *result
 		timeline.buildChart("Hostile share", "% of bytes sent to relays",
 			timeline.getShares("dropped by hostile relays", checker.SwallowedBytes),
 			timeline.getShares("sent to hostile relays", checker.HostileInputBytes)),
-		buildRelayChart(s, output),
 	)
 }
 
@@ -50,7 +53,7 @@ func buildLatencyChart(s *scenario.Scenario, output *checker.Output) chart.Chart
 			{Position: 0, Label: "0"}, {Position: math.Log10(2), Label: "50"}, {Position: 1, Label: "90"},
 			{Position: 2, Label: "99"}, {Position: 3, Label: "99.9"}, {Position: 4, Label: "99.99"},
 		},
-		Series: []chart.Series{getCurve("measured", checker.CompletionSeconds), getCurve("ideal", checker.IdealSeconds)},
+		Series: []chart.Series{getCurve("measured", checker.CompletionSeconds), getCurve("ideal", checker.IdealSeconds), getCurve("lower bound", checker.BoundSeconds)},
 	}
 }
 

@@ -65,7 +65,8 @@ func summarizeRequests(bins map[int][]int64, lowQuantile, highQuantile float64) 
 }
 
 func (r *Result) buildBreakdownTable(title string, names []string, getParts func(*RequestGroup) map[string]Number) Table {
-	table := Table{Title: title, Columns: append([]string{"seconds", "class", "requests", "failed (%)", "time", "bound"}, names...)}
+	table := Table{Title: title, Columns: appendKeyColumns([]string{"seconds", "class", "requests", "failed (%)", "time", "bound"}, names)}
+	table.Note = "Typical requests are those from p40 to p60. The means are those of the requests that completed, and the parts sum to the time."
 	for _, phase := range r.Phases {
 		for _, class := range phase.TrafficClasses {
 			for index, group := range []*RequestGroup{class.Typical, class.Slowest} {

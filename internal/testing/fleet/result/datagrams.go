@@ -26,6 +26,7 @@ func summarizeDatagrams(s *scenario.Scenario, output *checker.Output, phaseIndex
 
 func (r *Result) buildDatagramTable() Table {
 	table := Table{Title: "Datagrams per user and second, by purpose", Columns: []string{"purpose", "bytes in " + FormatWindow(r.Phases[0].Window)}}
+	table.Note = "A datagram that a relay forwards counts once. On real sockets, a gateway's packets count when they reach the sender, and its resends count as data."
 	if len(r.Phases[0].Datagrams) == 0 {
 		return table
 	}

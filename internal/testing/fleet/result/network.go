@@ -31,7 +31,7 @@ func listNetworkPaths(output *checker.Output) (paths []NetworkPath) {
 }
 
 func (r *Result) buildNetworkTable() Table {
-	table := Table{Title: "The real network between the machines", Columns: []string{"worker to gateway", "RTT p50 (ms)", "p99 (ms)", "max (ms)", "loss (%)"}}
+	table := Table{Title: "The real network between the machines, in the whole run", Columns: []string{"worker to gateway", "RTT p50 (ms)", "p99 (ms)", "max (ms)", "loss (%)"}}
 	for _, path := range r.Summary.NetworkPaths {
 		table.addRow(path.Name, path.RTTP50S*1000, path.RTTP99S*1000, path.RTTMaxS*1000, path.LossFraction*100)
 	}

@@ -89,8 +89,10 @@ type Result struct {
 	Criteria       []Criterion `json:"criteria"`
 	Summary        Summary     `json:"summary"`
 	// Phases is the time table. Its first element is the measurement window.
-	Phases    []PhaseSummary `json:"phases"`
-	Incidents []string       `json:"incidents,omitempty"`
+	Phases []PhaseSummary `json:"phases"`
+	// Machines is empty in virtual time.
+	Machines  []Machine `json:"machines,omitempty"`
+	Incidents []string  `json:"incidents,omitempty"`
 }
 
 // Evaluate computes the criteria and the summary from the merged output of all recorders.
@@ -119,9 +121,9 @@ func listInvalidReasons(summary *Summary, output *checker.Output) []string {
 	}
 	checkLag("load generator", summary.GeneratorLagP99S)
 	checkLag("link emulator", summary.LinkLagP99S)
-	for _, host := range slices.Sorted(maps.Keys(output.HostCPU)) {
-		if fraction := output.HostCPU[host]; fraction > maxHostCPUFraction {
-			reasons = append(reasons, fmt.Sprintf("the mean CPU use of host %s is %.1f%%, above %v%%", host, fraction*100, maxHostCPUFraction*100))
+	for _, host := range slices.Sorted(maps.Keys(output.WorkerHostCPU)) {
+		if fraction := output.WorkerHostCPU[host]; fraction > maxHostCPUFraction {
+			reasons = append(reasons, fmt.Sprintf("the mean CPU use of %s, which runs workers, is %.1f%%, above %v%%", host, fraction*100, maxHostCPUFraction*100))
 		}
 	}
 	return reasons

@@ -156,7 +156,7 @@ func TestExitStatus(t *testing.T) {
 		record    func(*checker.Recorder)
 		expected  int
 	}{
-		"criterion holds": {eviction, func(r *checker.Recorder) { r.RecordHostCPU("a", 0.85) }, ExitPassed},
+		"criterion holds": {eviction, func(r *checker.Recorder) { r.RecordHostCPU("a", 0.85, true) }, ExitPassed},
 		"late eviction": {eviction, func(r *checker.Recorder) {
 			r.RecordHostileDrop(getTime(16), checker.Pair{Relay: 2}, checker.Drop{WireBytes: 5000})
 		}, ExitFailed},
@@ -164,7 +164,8 @@ func TestExitStatus(t *testing.T) {
 		"lower limit":        {`metric = "goodput_to_offered_ratio", operator = ">=", limit = 0.9, basis = "derived"`, nil, ExitFailed},
 		"link lag":           {eviction, func(r *checker.Recorder) { r.RecordLinkLag(getTime(1), 60*time.Millisecond) }, ExitInvalid},
 		"generator lag":      {eviction, func(r *checker.Recorder) { r.RecordGeneratorLag(getTime(1), time.Second) }, ExitInvalid},
-		"busy host":          {eviction, func(r *checker.Recorder) { r.RecordHostCPU("a", 0.86) }, ExitInvalid},
+		"busy host":          {eviction, func(r *checker.Recorder) { r.RecordHostCPU("a", 0.86, true) }, ExitInvalid},
+		"busy gateway host":  {eviction, func(r *checker.Recorder) { r.RecordHostCPU("a", 1, false) }, ExitPassed},
 		"harness failure":    {eviction, func(r *checker.Recorder) { r.RecordInvalid("worker exited") }, ExitInvalid},
 	} {
 		evaluated := evaluateRecord(t, testCase.criterion, testCase.record)

@@ -16,6 +16,10 @@ type Table struct {
 	Title   string
 	Columns []string
 	Rows    [][]string
+	// Note explains the table in the report.
+	Note string
+	// EndsWithText marks a last column of sentences.
+	EndsWithText bool
 }
 
 func (t *Table) addRow(cells ...any) {
@@ -75,6 +79,14 @@ func (r *Result) BuildDetailTables() []Table {
 	return removeEmptyTables(r.buildNetworkTable(), traffic, relays, r.buildProbeTable(), failures)
 }
 
+// appendKeyColumns appends keys of result.json to columns, as words.
+func appendKeyColumns(columns, keys []string) []string {
+	for _, key := range keys {
+		columns = append(columns, strings.ReplaceAll(key, "_", " "))
+	}
+	return columns
+}
+
 func removeEmptyTables(tables ...Table) []Table {
 	return slices.DeleteFunc(tables, func(table Table) bool { return len(table.Rows) == 0 })
 }
@@ -106,34 +118,36 @@ func (r *Result) buildProbeTable() Table {
 	return table
 }
 
-// ListHeadlines returns the main figures as lines of text.
+// ListHeadlines returns the main figures as lines of text, each with its window.
 func (r *Result) ListHeadlines() []string {
 	s := &r.Summary
 	var lines []string
-	if s.IdealProbeP99S > 0 {
-		lines = append(lines, fmt.Sprintf("Probes: p50 %v s, p99 %v s, %v x the ideal p99 of %v s; each over its own ideal: p50 %v x, p99 %v x",
-			s.ProbeP50S, s.ProbeP99S, s.ProbeP99S/s.IdealProbeP99S, s.IdealProbeP99S, s.ProbeRatioP50, s.ProbeRatioP99))
+	addMeasured := func(subject, format string, values ...any) {
+		lines = append(lines, r.AddWindow(subject)+": "+fmt.Sprintf(format, values...))
 	}
-	lines = append(lines,
-		fmt.Sprintf("Traffic: goodput %v of %v Mbit/s offered, %v open flows, %v of %v flows broken",
-			s.GoodputMbitS, s.OfferedMbitS, s.OpenFlowCount, s.BrokenFlowCount, s.AcceptedFlowCount),
-		fmt.Sprintf("Relays: %v wire bytes per goodput byte, %v%% swallowed, %v%% offers, eviction p99 %v s and max %v s",
-			s.RelayBytesPerGoodputByte, s.SwallowedByteFraction*100, s.OfferByteFraction*100, s.EvictionP99S, s.EvictionMaxS),
-	)
+	addTotal := func(subject, format string, values ...any) {
+		lines = append(lines, subject+", whole run: "+fmt.Sprintf(format, values...))
+	}
+	if probes := r.Phases[0].findProbes(); probes.RequestCount > 0 {
+		addMeasured("Probes", "p50 %v s and p99 %v s, beside lower bounds of %v s and %v s", s.ProbeP50S, s.ProbeP99S, probes.BoundP50S, probes.BoundP99S)
+		addMeasured("Probes beside the ideal", "%v x the ideal p99 of %v s; each over its own ideal: p50 %v x, p99 %v x",
+			s.ProbeP99S/s.IdealProbeP99S, s.IdealProbeP99S, s.ProbeRatioP50, s.ProbeRatioP99)
+	}
+	addMeasured("Traffic", "goodput %v of %v Mbit/s offered, %v open flows", s.GoodputMbitS, s.OfferedMbitS, s.OpenFlowCount)
+	addMeasured("Relays", "%v wire bytes per goodput byte, %v%% swallowed, %v%% offers", s.RelayBytesPerGoodputByte, s.SwallowedByteFraction*100, s.OfferByteFraction*100)
+	addTotal("Flows", "%v of %v broken, stall max %v s, eviction p99 %v s and max %v s", s.BrokenFlowCount, s.AcceptedFlowCount, s.StallMaxS, s.EvictionP99S, s.EvictionMaxS)
 	if s.ProxyStallMaxS > 0 {
-		lines = append(lines, fmt.Sprintf("Stalls: max %v s, and %v s without the hop between the origin proxy and the origin", s.StallMaxS, s.ProxyStallMaxS))
+		addTotal("Stalls", "max %v s without the hop between the origin proxy and the origin", s.ProxyStallMaxS)
 	}
 	if count := s.Counters[checker.CrashCounter]; count > 0 {
-		lines = append(lines, fmt.Sprintf("Crashes: %v gateways or directories exited without an event; the incidents have their logs", count))
+		addTotal("Crashes", "%v gateways or directories exited without an event; the incidents have their logs", count)
 	}
-	if s.OperatorRSSBytes == 0 { // Virtual time measures no process.
-		return lines
+	if s.OperatorRSSBytes > 0 { // Virtual time measures no process.
+		addMeasured("Operator", "%v Gbit/s per core, %v MiB resident", s.OperatorGbitSPerCore, s.OperatorRSSBytes/(1<<20))
+		addMeasured("Busiest machine", "%v%% CPU", s.HostCPUFractionMax*100)
+		addTotal("Harness", "p99 lag %v ms (load) and %v ms (links)", s.GeneratorLagP99S*1000, s.LinkLagP99S*1000)
 	}
-	return append(lines,
-		fmt.Sprintf("Operator: %v Gbit/s per core, %v MiB resident", s.OperatorGbitSPerCore, s.OperatorRSSBytes/(1<<20)),
-		fmt.Sprintf("Harness: p99 lag %v ms (load) and %v ms (links), busiest host at %v%% CPU",
-			s.GeneratorLagP99S*1000, s.LinkLagP99S*1000, s.HostCPUFractionMax*100),
-	)
+	return lines
 }
 
 // WriteTable writes the tables, the main figures and the verdict for a terminal.

@@ -71,12 +71,22 @@ func summarizePhase(s *scenario.Scenario, output *checker.Output, phaseIndex int
 	return summary
 }
 
+// findProbes returns the zero value if the phase has no probe.
+func (p *PhaseSummary) findProbes() ClassTimes {
+	for _, class := range p.TrafficClasses {
+		if class.Name == scenario.ProbeClassName {
+			return class
+		}
+	}
+	return ClassTimes{}
+}
+
 // FormatWindow returns a window as the tables label it, without the unit.
 func FormatWindow(window scenario.Window) string { return fmt.Sprintf("%v-%v", window[0], window[1]) }
 
 // BuildTimeTables returns the tables that say, for each phase, how long requests took and why.
 func (r *Result) BuildTimeTables() []Table {
-	return removeEmptyTables(r.buildPhaseTable(), r.buildBoundTable(),
+	return removeEmptyTables(r.buildPhaseTable(), r.buildMachineTable(), r.buildLastMachineTable(), r.buildCPUTable(), r.buildBoundTable(),
 		r.buildBreakdownTable("Where the time went, by stage (mean ms)", checker.StageNames[:], func(group *RequestGroup) map[string]Number { return group.StagesS }),
 		r.buildBreakdownTable("Where the time went, by cause (mean ms)", checker.CauseNames[:], func(group *RequestGroup) map[string]Number { return group.CausesS }),
 		r.buildDatagramTable())
@@ -84,10 +94,19 @@ func (r *Result) BuildTimeTables() []Table {
 
 func (r *Result) buildPhaseTable() Table {
 	table := Table{Title: "Phases", Columns: []string{
-		"seconds", "phase", "failed requests (%)", "broken flows (%)", "offered (Mbit/s)", "goodput (Mbit/s)", "lookups/s",
+		"seconds", "phase", "probe p50 (ms)", "bound", "p99 (ms)", "bound", "failed requests (%)", "broken flows (%)", "offered (Mbit/s)", "goodput (Mbit/s)", "lookups/s",
 	}}
+	table.Note = "A request belongs to the phase in which it was scheduled. A failed request takes infinitely long."
 	for _, phase := range r.Phases {
-		table.addRow(FormatWindow(phase.Window), phase.Name, (100 * phase.FailedRequestFraction).formatShort(), (100 * phase.BrokenFlowFraction).formatShort(),
+		probes := phase.findProbes()
+		formatTime := func(seconds Number) string {
+			if probes.RequestCount == 0 {
+				return "-"
+			}
+			return seconds.formatMilliseconds()
+		}
+		table.addRow(FormatWindow(phase.Window), phase.Name, formatTime(probes.P50S), formatTime(probes.BoundP50S), formatTime(probes.P99S), formatTime(probes.BoundP99S),
+			(100 * phase.FailedRequestFraction).formatShort(), (100 * phase.BrokenFlowFraction).formatShort(),
 			phase.OfferedMbitS.formatShort(), phase.GoodputMbitS.formatShort(), phase.DirectoryRequestsPerS.formatShort())
 	}
 	return table
@@ -97,6 +116,7 @@ func (r *Result) buildBoundTable() Table {
 	table := Table{Title: "Request times beside their lower bound", Columns: []string{
 		"seconds", "class", "requests", "failed (%)", "p50 (ms)", "bound", "ratio", "p99 (ms)", "bound", "ratio", "each / own bound: p50", "p99",
 	}}
+	table.Note = "The bound is one round trip through the nearest relays, two with TLS, plus the origin's connect and delay, plus the bytes at the rate of the user's link."
 	for _, phase := range r.Phases {
 		for _, class := range phase.TrafficClasses {
 			table.addRow(FormatWindow(phase.Window), class.Name, class.RequestCount, (100 * class.FailedFraction).formatShort(),

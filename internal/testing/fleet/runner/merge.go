@@ -9,6 +9,7 @@ import (
 	"reflect"
 
 	"lirra.example/lirra/internal/testing/fleet/checker"
+	"lirra.example/lirra/internal/testing/fleet/result"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
 
@@ -30,10 +31,10 @@ type runIdentity struct {
 
 // machineFile is one machine's output.
 type machineFile struct {
-	Version      int
-	Run          runIdentity
-	MachineIndex int
-	Output       *checker.Output
+	Version int
+	Run     runIdentity
+	Machine result.Machine
+	Output  *checker.Output
 }
 
 func (f *machineFile) writeFile(outputDirectory string) (path string, err error) {
@@ -41,7 +42,7 @@ func (f *machineFile) writeFile(outputDirectory string) (path string, err error)
 	if err != nil {
 		return "", fmt.Errorf("encode the machine's output: %w", err)
 	}
-	path = filepath.Join(outputDirectory, fmt.Sprintf("machine-%d.json.gz", f.MachineIndex))
+	path = filepath.Join(outputDirectory, fmt.Sprintf("machine-%d.json.gz", f.Machine.Index))
 	return path, os.WriteFile(path, encoded, 0o644)
 }
 
@@ -93,6 +94,7 @@ func Merge(options Options, paths []string, allowMissing bool) (int, error) {
 	}
 	var run runIdentity
 	var merged checker.Output
+	var machines []result.Machine
 	pathsByIndex := map[int]string{}
 	for _, path := range paths {
 		file, err := readMachineFile(path)
@@ -104,10 +106,12 @@ func Merge(options Options, paths []string, allowMissing bool) (int, error) {
 			return ExitInvalid, err
 		case len(pathsByIndex) > 0 && !reflect.DeepEqual(file.Run, run):
 			return ExitInvalid, fmt.Errorf("%s and %s differ in scenario, seed, scale, policy, start time or machine count", paths[0], path)
-		case pathsByIndex[file.MachineIndex] != "":
-			return ExitInvalid, fmt.Errorf("%s and %s are both from machine %d", pathsByIndex[file.MachineIndex], path, file.MachineIndex)
+		case pathsByIndex[file.Machine.Index] != "":
+			return ExitInvalid, fmt.Errorf("%s and %s are both from machine %d", pathsByIndex[file.Machine.Index], path, file.Machine.Index)
 		}
-		run, pathsByIndex[file.MachineIndex] = file.Run, path
+		run, pathsByIndex[file.Machine.Index] = file.Run, path
+		machines = result.AddMachine(machines, run.Scenario, file.Machine, file.Output)
+		file.Output.NameMachine(file.Machine.Name)
 		merged.Merge(file.Output)
 	}
 	if len(pathsByIndex) == 0 {
@@ -138,5 +142,5 @@ func Merge(options Options, paths []string, allowMissing bool) (int, error) {
 		return ExitInvalid, err
 	}
 	options.Policy, options.Scale = run.Policy, run.Scale
-	return options.publishResult(run.Scenario, &merged)
+	return options.publishResult(run.Scenario, &merged, machines)
 }

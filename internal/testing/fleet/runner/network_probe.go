@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"lirra.example/lirra/internal/machine"
 )
 
 // A network probe measures the real network between two machines, which no ideal time includes.
@@ -50,15 +52,16 @@ func (r *machineRun) startNetworkProbes() (stop func(), err error) {
 	var pathName string
 	if shareIndex := slices.Index(l.shareOwners, r.HostIndex); shareIndex >= 0 {
 		targetIndex := l.gateways[shareIndex*len(l.gateways)/len(l.shareOwners)].hostIndex
-		pathName = l.hosts[r.HostIndex].Name + " to " + l.hosts[targetIndex].Name
+		pathName = l.formatHost(r.HostIndex) + " to " + l.formatHost(targetIndex)
 		p.running.Go(func() { p.sendProbes(l.getProbeAddress(targetIndex), r.StartTime, done) })
 	}
 	return func() {
 		close(done)
 		_ = p.socket.Close() // It only ends receiveProbes.
 		p.running.Wait()
-		for _, seconds := range p.listRoundTrips(time.Now()) {
-			r.recorder.RecordNetworkRTT(pathName, seconds)
+		// Only probes of the last probeTimeout are omitted, so all earlier ones keep their index.
+		for index, seconds := range p.listRoundTrips(time.Now()) {
+			r.recorder.RecordNetworkRTT(machine.Time(p.sendTimes[index].Sub(r.StartTime)), pathName, seconds)
 		}
 	}, nil
 }

@@ -77,8 +77,9 @@ func prepareOutputDirectory(path string) error {
 }
 
 // publishResult evaluates output, writes the files and the table, and returns the exit status.
-func (o *Options) publishResult(s *scenario.Scenario, output *checker.Output) (int, error) {
+func (o *Options) publishResult(s *scenario.Scenario, output *checker.Output, machines []result.Machine) (int, error) {
 	evaluated := result.Evaluate(s, output, result.RunInfo{Policy: o.Policy, Scale: o.Scale})
+	evaluated.Machines = machines
 	if err := report.WriteFiles(o.OutputDirectory, s, output, evaluated); err != nil {
 		return ExitInvalid, err
 	}

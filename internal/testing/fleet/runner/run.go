@@ -17,6 +17,7 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/fleet/checker"
 	"lirra.example/lirra/internal/testing/fleet/population"
+	"lirra.example/lirra/internal/testing/fleet/result"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 	"lirra.example/lirra/internal/testing/fleet/worker"
 )
@@ -114,7 +115,8 @@ func Run(ctx context.Context, options RunOptions) (int, error) {
 	case err != nil:
 		return ExitInvalid, err
 	}
-	return r.publishResult(s, r.mergeOutputs())
+	output := r.mergeOutputs()
+	return r.publishResult(s, output, result.AddMachine(nil, s, r.layout.describeHost(r.HostIndex), output))
 }
 
 func (r *machineRun) mergeOutputs() *checker.Output {
@@ -128,10 +130,10 @@ func (r *machineRun) mergeOutputs() *checker.Output {
 // publishMachineFile also stores runError, so that the merged result names the cause of a machine's failure.
 func (r *machineRun) publishMachineFile(runError error) (int, error) {
 	if runError != nil {
-		r.recorder.RecordInvalid(fmt.Sprintf("machine %d failed: %v", r.HostIndex, runError))
+		r.recorder.RecordInvalid(fmt.Sprintf("%s failed: %v", r.layout.formatHost(r.HostIndex), runError))
 	}
 	run := runIdentity{r.scenario, r.Policy, r.Scale, r.StartTime.UnixNano(), len(r.layout.hosts)}
-	file := machineFile{checker.OutputVersion, run, r.HostIndex, r.mergeOutputs()}
+	file := machineFile{checker.OutputVersion, run, r.layout.describeHost(r.HostIndex), r.mergeOutputs()}
 	path, err := file.writeFile(r.OutputDirectory)
 	if err := errors.Join(runError, err); err != nil {
 		return ExitInvalid, err
@@ -220,6 +222,7 @@ func (r *machineRun) runProcesses(ctx context.Context) error {
 	if err := r.startWorkers(ctx); err != nil {
 		return err
 	}
+	defer r.startUsageSampling(ctx)()
 	printer := newProgressPrinter(r.Stderr, r.scenario.Run.DrainEndS)
 	defer printer.clearLine()
 	r.scheduleSampling(printer)
@@ -292,16 +295,6 @@ func (r *machineRun) scheduleSampling(printer *progressPrinter) {
 			return nil
 		})
 	}
-	var cpuTimeAtStart hostCPUTime
-	r.scheduleAt(run.MeasureStartS, func(context.Context) (err error) {
-		cpuTimeAtStart, err = readHostCPUTime()
-		return err
-	})
-	r.scheduleAt(run.MeasureEndS, func(context.Context) error {
-		cpuTime, err := readHostCPUTime()
-		r.recorder.RecordHostCPU(r.layout.hosts[r.HostIndex].Name, cpuTime.getBusyFraction(cpuTimeAtStart))
-		return err
-	})
 }
 
 func (r *machineRun) executeTimeline(ctx context.Context) error {

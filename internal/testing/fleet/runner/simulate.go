@@ -33,5 +33,5 @@ func Simulate(ctx context.Context, options SimulateOptions) (int, error) {
 	if output == nil {
 		return ExitInvalid, err
 	}
-	return options.publishResult(s, output)
+	return options.publishResult(s, output, nil)
 }

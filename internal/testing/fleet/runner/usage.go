@@ -1,11 +1,9 @@
 package runner
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/fleet/checker"
@@ -22,11 +20,7 @@ type usageSampler struct {
 func (u *usageSampler) sampleProcesses(endTime machine.Time, operatorPIDs, workerPIDs []int) {
 	for isOperator, pids := range map[bool][]int{true: operatorPIDs, false: workerPIDs} {
 		for _, pid := range pids {
-			process, err := procfs.NewProc(pid)
-			if err != nil {
-				continue
-			}
-			stat, err := process.Stat()
+			stat, err := readProcessStat(pid)
 			if err != nil {
 				continue
 			}
@@ -39,35 +33,10 @@ func (u *usageSampler) sampleProcesses(endTime machine.Time, operatorPIDs, worke
 	u.previousTime = endTime
 }
 
-// hostCPUTime is cumulative, in seconds, over the cores that this process may use.
-type hostCPUTime struct {
-	busy, idle float64
-}
-
-func readHostCPUTime() (hostCPUTime, error) {
-	var total hostCPUTime
-	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return total, fmt.Errorf("read the CPU affinity: %w", err)
-	}
-	filesystem, err := procfs.NewDefaultFS()
+func readProcessStat(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return total, err
+		return procfs.ProcStat{}, err
 	}
-	stat, err := filesystem.Stat()
-	for index, core := range stat.CPU {
-		if allowed.IsSet(int(index)) {
-			total.busy += core.User + core.Nice + core.System + core.IRQ + core.SoftIRQ + core.Steal
-			total.idle += core.Idle + core.Iowait
-		}
-	}
-	return total, err
-}
-
-func (t hostCPUTime) getBusyFraction(earlier hostCPUTime) float64 {
-	busy := t.busy - earlier.busy
-	if busy <= 0 {
-		return 0
-	}
-	return busy / (busy + t.idle - earlier.idle)
+	return process.Stat()
 }
