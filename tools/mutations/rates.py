@@ -26,11 +26,15 @@ SYSTEM_TESTS = "./internal/testing/systemtest"
 # The CPU time per case of the CI stage "rates" on 32 cores.
 CI_CASE_COST = "16s"
 
-# Maps a mutation of check.py to cases that it fails whenever it is active. None of them violates safety, which one seed would decide.
+RISE = "the failure rate has risen"
+
+# Maps a mutation of check.py to a case that it fails whenever it is active, and to the expected verdict.
 PLANTED_MUTATIONS = {
-    "no_resend": "^TestLossAtTheGatewayBreaksNoFlow$",
-    "no_fin": "^TestHalfClosedFlowStaysOpen$",
-    "no_eviction": "^TestBlackholeIsFlaggedWithinThreeSeconds$",
+    "no_resend": ("^TestLossAtTheGatewayBreaksNoFlow$", RISE),
+    "no_fin": ("^TestHalfClosedFlowStaysOpen$", RISE),
+    "no_eviction": ("^TestBlackholeIsFlaggedWithinThreeSeconds$/^both$", RISE),
+    # A known bug fails every seed of this case.
+    "corrupt": ("^TestSenderDeathResetsTheWriterOfASlowlyReadDownload$", "no seed may show"),
 }
 
 # Maps a fix to its package below internal, to the source text that undoes it, and to the tests that must then fail, by package.
@@ -71,19 +75,22 @@ REVERTED_FIXES = {
     "throttled_cell": ("gateway/relaystate", {"&& b.isThrottled.Load()": "&& false"}, {"gateway/relaystate": "TestOnlyARelaysOwnDelayLowersItsRate"}),
 }
 
-# The draw precedes the network's start. Each child process of a sweep runs one seed at a time, so it may set global variables.
-PLANTING_PROLOGUE = "if kind == roleGateway { plantMutation(n.random.IntN(20) == 0) }"
+# The name of the subtest, with its seed, decides before the network's start. Each child process of a sweep runs one seed at a time, so it may set global variables.
+PLANTING_PROLOGUE = "if kind == roleGateway { plantMutation(n.t.Name()) }"
 PLANTING_SOURCE = """package systemtest
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"os"
 
 	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/transport/flows"
 )
 
-func plantMutation(isActive bool) {
-	if flows.Mutation = ""; isActive {
+func plantMutation(testName string) {
+	digest := sha256.Sum256([]byte(testName))
+	if flows.Mutation = ""; binary.BigEndian.Uint64(digest[:])%20 == 0 {
 		flows.Mutation = os.Getenv("MUTATION")
 	}
 	transport.Mutation = flows.Mutation
@@ -131,8 +138,9 @@ def check_planted_regressions(names: list[str]) -> list[bool]:
     sources = check.insert_prologues() | {check.ROOT / SYSTEM_TESTS / "planting_test.go": PLANTING_SOURCE}
     results = []
     for name in select_names(names, PLANTED_MUTATIONS):
-        process = run_with_overlay(sources, [".ci/run", "rates"], {"MUTATION": name, "SWEEP_PATTERN": PLANTED_MUTATIONS[name]})
-        results.append(report_result(f"{name} in 5% of the seeds", process.returncode != 0 and "the failure rate has risen" in process.stdout, process))
+        pattern, expected_verdict = PLANTED_MUTATIONS[name]
+        process = run_with_overlay(sources, [".ci/run", "rates"], {"MUTATION": name, "SWEEP_PATTERN": pattern})
+        results.append(report_result(f"{name} in 5% of the seeds", process.returncode != 0 and expected_verdict in process.stdout, process))
     return results
 
 
