@@ -8,11 +8,12 @@ import (
 )
 
 const (
-	// The budget of a waiting session rises from minBusyBudget to maxBusyBudget with the share of
-	// the recent time for which it has waited. While capacity is scarce, wide windows would only add attachments.
-	minBusyBudget = 24
-	maxBusyBudget = 60
-	scarceBudget  = 16
+	// The budget of a waiting session rises from minBusyBudget to maxBusyBudget as its recent
+	// wait reaches fullBudgetWait. While capacity is scarce, wide windows would only add attachments.
+	fullBudgetWait = waitTimeConstant * 2 / 3
+	minBusyBudget  = 24
+	maxBusyBudget  = 60
+	scarceBudget   = 16
 
 	// The users of a cell share attachmentsPerMbit attachments per Mbit/s of its capacity, which is half of a relay's limit.
 	attachmentsPerMbit = 48
@@ -27,7 +28,7 @@ func computeBusyBudget(recentWait time.Duration, isScarce bool) int {
 	if isScarce {
 		return scarceBudget
 	}
-	return minBusyBudget + int((maxBusyBudget-minBusyBudget)*min(recentWait.Seconds()/waitTimeConstant.Seconds(), 1))
+	return minBusyBudget + int((maxBusyBudget-minBusyBudget)*min(recentWait.Seconds()/fullBudgetWait.Seconds(), 1))
 }
 
 // IdleBudget is the number of relays that a sender without a backlog may hold. It is safe for one writer and many readers.

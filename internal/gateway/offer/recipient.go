@@ -103,7 +103,7 @@ func (r *Recipient) TakeOffer(now machine.Time, pool *Pool, session Session, nee
 	}}
 	if need == NeedCapacity {
 		offer.Budget = computeBusyBudget(r.recentWait, isScarce)
-		sought.count = min(max((offer.Budget-session.CountPaths())/3, minCandidateCount), maxCandidateCount)
+		sought.count = min(max((offer.Budget-session.CountPaths())/2, minCandidateCount), maxCandidateCount)
 	}
 	selected := pool.draw(now, sought, random)
 	if len(selected) == 0 {

@@ -16,10 +16,12 @@ const (
 	MaxResponseDelay = 2 * time.Second
 
 	// repairLimit is the size up to which a message gets repair symbols.
-	repairLimit    = 256 << 10
-	maxRepairBlock = stream.MaxBlockSymbols * stream.SymbolSize
+	repairLimit = 1 << 20
+	// maxInitialResponseSize is the size up to which a response belongs to the initial exchanges.
+	maxInitialResponseSize = 256 << 10
+	maxRepairBlock         = stream.MaxBlockSymbols * stream.SymbolSize
 	// maxRepairOffset is the limit of wire.Repair.
-	maxRepairOffset = 1 << 24
+	maxRepairOffset = 1 << 31
 	// The first response under TLS is among a flow's first initialExchangeCount exchanges, and follows at most maxHandshakeBytes.
 	initialExchangeCount = 4
 	maxHandshakeBytes    = 8 << 10
@@ -51,7 +53,7 @@ func (f *Flow) startMessage(start wire.Offset) {
 func (f *Flow) IsInitialExchange() bool {
 	limit := wire.Offset(maxHandshakeBytes)
 	if f.table.traits.SendsResponses {
-		limit = repairLimit
+		limit = maxInitialResponseSize
 	}
 	return f.send.repair.exchangeCount > 0 && f.send.repair.exchangeCount <= initialExchangeCount && f.send.buffer.GetEnd() <= limit
 }
@@ -77,6 +79,13 @@ func (f *Flow) HasPassedInitialExchanges() bool {
 func (f *Flow) IsShortResponse(now machine.Time) bool {
 	return f.table.traits.SendsResponses && f.datagrams == nil && f.GetMessageSize() <= ShortMessageSize &&
 		f.send.buffer.GetEnd() < maxRepairOffset && now.Sub(f.receive.lastDataAt) < MaxResponseDelay
+}
+
+// IsInTailOfLongResponse reports whether at most one repair block remains of a response that is neither short nor initial.
+func (f *Flow) IsInTailOfLongResponse() bool {
+	size := f.GetMessageSize()
+	return size > ShortMessageSize && size <= repairLimit && f.CountUnsentBytes() <= maxRepairBlock-wire.MaxSegmentSize &&
+		f.table.traits.SendsResponses && f.datagrams == nil && f.send.buffer.GetEnd() < maxRepairOffset && !f.IsInitialExchange()
 }
 
 // HasShortMessage reports whether the message is short, and no byte is known to follow it.
