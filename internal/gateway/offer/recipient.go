@@ -12,13 +12,12 @@ import (
 
 const (
 	// A session gets an offer once it has waited for its relays for minWait since the last one.
-	minWait = 50 * time.Millisecond
+	minWait = 120 * time.Millisecond
 	// waitTimeConstant is that of the decay of a session's recent wait.
 	waitTimeConstant = 4 * time.Second
 	// retryInterval follows a draw that found no relay.
 	retryInterval = 100 * time.Millisecond
-	// An offer has minCandidateCount relays, or up to maxCandidateCount if the budget has room for them.
-	minCandidateCount = 3
+	// An offer fills half of the room that the budget leaves, with up to maxCandidateCount relays. A full window gets one, which replaces its worst.
 	maxCandidateCount = 9
 	// fastCandidateCount is above one so that the exit of a relay does not always cost another offer.
 	fastCandidateCount = 2
@@ -103,7 +102,7 @@ func (r *Recipient) TakeOffer(now machine.Time, pool *Pool, session Session, nee
 	}}
 	if need == NeedCapacity {
 		offer.Budget = computeBusyBudget(r.recentWait, isScarce)
-		sought.count = min(max((offer.Budget-session.CountPaths())/2, minCandidateCount), maxCandidateCount)
+		sought.count = min(max((offer.Budget-session.CountPaths())/2, 1), maxCandidateCount)
 	}
 	selected := pool.draw(now, sought, random)
 	if len(selected) == 0 {
