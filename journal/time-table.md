@@ -11,8 +11,8 @@ Its limit came from a separate study, because the harness's "ideal" is no limit:
 
 | Option | Hooks in the product | Real sockets | Verdict |
 |---|---|---|---|
-| The latency prototype: a global trace, a pointer in each flow, wait reasons from the scheduler | In 10 files | No, and one thread only | Rejected: the flows and the scheduler were being rewritten |
-| The overload prototype: a purpose set before each send | In 10 files | Not for the gateway, which is another process | Rejected: most of those send sites were being deleted |
+| The latency prototype: a global trace, a pointer in each flow, wait reasons from the scheduler | In 9 files | No, and one thread only | Rejected: the flows and the scheduler were being rewritten |
+| The overload prototype: a purpose set before each send | In 11 files | Not for the gateway, which is another process | Rejected: most of those send sites were being deleted |
 | Links only | None | Yes | Packets are encrypted, so neither flows nor purposes are visible |
 | **One observer of plaintext packets** | Two nil checks in `packet.go` | Both directions, at the sender | Chosen |
 
@@ -46,7 +46,7 @@ On a shared 32-core machine with a load average above 100, alternating with a bu
 | Measurement | With the calls | Without |
 |---|---|---|
 | Observer nil: CPU time per data packet of two sessions in one process, quartiles of 150 runs of 100,000 packets | 1,059, 1,346, 1,399 ns | 1,077, 1,357, 1,401 ns |
-| Observer on: `simulate` at scale 0.15 on one thread, three runs | 29.5, 25.2, 25.0 s; 244 to 250 MiB | 27.3, 22.1, 22.2 s; 225 to 230 MiB |
+| Observer on: `simulate` at scale 0.15 on one thread, three runs | 29.5, 25.2, 25.0 s; 243 to 250 MiB | 27.3, 22.1, 22.2 s; 225 to 230 MiB |
 
 When off, each call is two loads and a branch, and no session, path or flow has grown. When on, tracing costs `simulate` 8 to 14%, of which a profile attributes 6 points to the tracer itself.
 It changes no simulated result, so there is no switch. Workers on real sockets also pay for the census; that was not measured.
@@ -56,7 +56,7 @@ It changes no simulated result, so there is no switch. Workers on real sockets a
 - The two ends were first paired by their keys. A key is a pointer behind an interface, so no session paired, and all transit time appeared as "other". They are now paired by the session's ID, and the tests require "other" to be under 5 ms.
 - The first version raised a machine's output in the size test to 77 kB, against a limit of 60 KiB that lets a thousand machines' files be collected at once. Bins 10% wide, breakdowns of only the probes outside the measurement window, and coarser histograms for the other classes gave 57 kB.
   That test has three phases. A worker machine of a run with four phases and 140 users wrote 24 kB; the launch scenario's size was not measured.
-- In the first run on nine loopback hosts, the last machine of the steady phase had "no measurement stands out". Its cell was offered 122% of its relays' capacity, against a median of 65%. That ratio and the gateway's saturation are now indicators.
+- In the first run on nine loopback hosts, the last machine of the steady phase had "no measurement stands out". In the next run its cell was offered 122% of its relays' capacity, against a median of 65%. That ratio and the gateway's saturation are now indicators.
   The two planted causes, a killed gateway and busy loops on one worker's core, were named in both runs.
 
 ## TLS flows

@@ -70,15 +70,16 @@ func (r *Result) buildBreakdownTable(title string, names []string, getParts func
 	for _, phase := range r.Phases {
 		for _, class := range phase.TrafficClasses {
 			for index, group := range []*RequestGroup{class.Typical, class.Slowest} {
-				if group == nil || group.MeanS == 0 || getParts(group) == nil {
+				if group == nil || getParts(group) == nil {
 					continue
 				}
-				row := []any{
-					FormatWindow(phase.Window), class.Name, []string{"typical", "slowest 1%"}[index],
-					(100 * group.FailedShare).formatShort(), group.MeanS.formatMilliseconds(), group.BoundS.formatMilliseconds(),
-				}
+				row := []any{FormatWindow(phase.Window), class.Name, []string{"typical", "slowest 1%"}[index], (100 * group.FailedShare).formatShort()}
+				means := []Number{group.MeanS, group.BoundS}
 				for _, name := range names {
-					row = append(row, getParts(group)[name].formatMilliseconds())
+					means = append(means, getParts(group)[name])
+				}
+				for _, meanS := range means {
+					row = append(row, formatOptionalTime(meanS, group.FailedShare < 1))
 				}
 				table.addRow(row...)
 			}

@@ -81,6 +81,13 @@ func (p *PhaseSummary) findProbes() ClassTimes {
 	return ClassTimes{}
 }
 
+func formatOptionalTime(seconds Number, hasSamples bool) string {
+	if !hasSamples {
+		return "-"
+	}
+	return seconds.formatMilliseconds()
+}
+
 // FormatWindow returns a window as the tables label it, without the unit.
 func FormatWindow(window scenario.Window) string { return fmt.Sprintf("%v-%v", window[0], window[1]) }
 
@@ -99,12 +106,7 @@ func (r *Result) buildPhaseTable() Table {
 	table.Note = "A request belongs to the phase in which it was scheduled. A failed request takes infinitely long."
 	for _, phase := range r.Phases {
 		probes := phase.findProbes()
-		formatTime := func(seconds Number) string {
-			if probes.RequestCount == 0 {
-				return "-"
-			}
-			return seconds.formatMilliseconds()
-		}
+		formatTime := func(seconds Number) string { return formatOptionalTime(seconds, probes.RequestCount > 0) }
 		table.addRow(FormatWindow(phase.Window), phase.Name, formatTime(probes.P50S), formatTime(probes.BoundP50S), formatTime(probes.P99S), formatTime(probes.BoundP99S),
 			(100 * phase.FailedRequestFraction).formatShort(), (100 * phase.BrokenFlowFraction).formatShort(),
 			phase.OfferedMbitS.formatShort(), phase.GoodputMbitS.formatShort(), phase.DirectoryRequestsPerS.formatShort())
