@@ -172,7 +172,7 @@ run = { drain_end_s = 200 }
 criterion = [{ metric = "refusal_s", basis = "advisory" }]
 traffic_class = [{ name = "page", response_bytes = { kind = "exponential", mean = 7 } }, { name = "new", arrival = "poisson" }]`)
 	page := s.TrafficClasses[1]
-	if s.Run.DrainEndS != 200 || s.Run.MeasureEndS != 150 || len(s.LoadPhases) != 0 || len(s.Criteria) != 13 ||
+	if s.Run.DrainEndS != 200 || s.Run.MeasureEndS != 150 || len(s.LoadPhases) != 0 || len(s.Criteria) != 14 ||
 		len(s.TrafficClasses) != 10 || page.ResponseBytes.GetMean() != 7 || page.CancelShare != 0.03 {
 		t.Errorf("merged scenario = %+v", s)
 	}
