@@ -94,8 +94,17 @@ func (w *SenderWrapper) HandleDatagram(now machine.Time, source netip.AddrPort, 
 	}
 	if isCarried(datagram) && w.size.acceptsAnswer(now, source, datagram) && !w.prefersTCP() {
 		w.handleUDPAnswer(source, datagram)
+	} else if current := w.byPeer[source]; current != nil && !w.prefersTCP() && current.isOvertakenBy(datagram) {
+		w.removeConnections(func(other *connection) bool { return other == current })
 	}
 	w.inner.HandleDatagram(now, source, datagram)
+}
+
+// isOvertakenBy reports whether answer, which arrived over UDP, challenges the first request of c. The attach then gets one round trip
+// over UDP alone, before its next request dials again. Two that run side by side move the attachment to the connection that is being closed.
+func (c *connection) isOvertakenBy(answer []byte) bool {
+	challenge, err := wire.ParseSignal(answer)
+	return err == nil && challenge.Type == wire.TypeChallenge && c.inputTime == 0 && hasToken(c.request, challenge.Token)
 }
 
 func (w *SenderWrapper) handleUDPAnswer(relay netip.AddrPort, answer []byte) {
