@@ -3,6 +3,7 @@ module lirra.example/lirra
 go 1.26.0
 
 require (
+	filippo.io/edwards25519 v1.2.0
 	github.com/VictoriaMetrics/metrics v1.45.1
 	github.com/flynn/noise v1.1.0
 	github.com/gofrs/flock v0.13.2

@@ -26,6 +26,8 @@ func (s *Server) routeRequest(ctx context.Context, request *apiRequest, buffer [
 	switch method, path := request.Method, request.URL.Path; {
 	case method == http.MethodPost && path == discovery.LookupPath:
 		return s.lookUpCandidates(request, buffer)
+	case method == http.MethodPost && path == discovery.ContactPath:
+		return s.serveContact(request)
 	case method == http.MethodPost && path == discovery.IntroductionsPath:
 		return s.queueIntroductions(request)
 	case method == http.MethodGet && path == discovery.IntroductionsPath:
@@ -49,8 +51,8 @@ func (s *Server) routeRequest(ctx context.Context, request *apiRequest, buffer [
 	}
 }
 
-func (s *Server) admitUser(request *apiRequest) (wire.UserID, error) {
-	user, isValid, isWithinLimit := s.users.admit(request.Header.Get("Authorization"), s.config.Store.Get())
+func (s *Server) admitUser(authorization string) (wire.UserID, error) {
+	user, isValid, isWithinLimit := s.users.admit(authorization, s.config.Store.Get())
 	switch {
 	case !isValid:
 		return 0, errUnauthorized
@@ -69,7 +71,7 @@ var errNoTable = &discovery.StatusError{Code: http.StatusNotFound, Message: "the
 
 func (s *Server) lookUpCandidates(request *apiRequest, buffer []byte) ([]byte, error) {
 	s.metrics.lookupCount.Add(1)
-	user, err := s.admitUser(request)
+	user, err := s.admitUser(request.Header.Get("Authorization"))
 	if err != nil {
 		return nil, err
 	}
@@ -85,7 +87,7 @@ func (s *Server) lookUpCandidates(request *apiRequest, buffer []byte) ([]byte, e
 }
 
 func (s *Server) queueIntroductions(request *apiRequest) ([]byte, error) {
-	if _, err := s.admitUser(request); err != nil {
+	if _, err := s.admitUser(request.Header.Get("Authorization")); err != nil {
 		return nil, err
 	}
 	body, err := request.readBody(discovery.MaxRequestSize)

@@ -65,6 +65,7 @@ type Server struct {
 	admission    handshakeAdmission
 	limiter      requestLimiter
 	manifests    *manifestService
+	contacts     *contactService
 	cells        *CellCache
 	instances    *instanceTable
 	queries      *queryBroker
@@ -92,6 +93,9 @@ func Listen(config Config) (*Server, error) {
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, server.publicKey, config.Key.Signing)
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
+	}
+	if server.contacts, err = newContactService(config.Key.Signing); err != nil {
+		return nil, fmt.Errorf("derive the key for contacts: %w", err)
 	}
 	if server.udpLoop, err = netio.NewLoop(netio.LoopConfig{}); err != nil {
 		return nil, err

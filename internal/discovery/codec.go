@@ -17,6 +17,7 @@ const (
 	TablePath         = "/v1/table"
 	VersionPath       = "/v1/version"
 	ManifestPath      = "/v1/manifest"
+	ContactPath       = "/v1/contact"
 	PortPath          = "/v1/port"
 )
 

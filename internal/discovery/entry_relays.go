@@ -49,6 +49,10 @@ func (e *EntryRelays) RecordRelays(now machine.Time, gateway wire.GatewayID, can
 			relays = append(relays, EntryRelay{candidate, now, now})
 		}
 	}
+	// A directory lists the few relays at HTTPSPort last, and they are the only ones that some firewalls pass.
+	slices.SortStableFunc(relays, func(a, b EntryRelay) int {
+		return cmp.Compare(selectFlag(b.HasHTTPSPort(), 1), selectFlag(a.HasHTTPSPort(), 1))
+	})
 	e.addRelays(gateway, relays)
 }
 

@@ -57,6 +57,18 @@ func DecompressManifest(compressed []byte, maxSize int64) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(reader, maxSize))
 }
 
+// StoreDownloadedManifest verifies the result of CompressManifest, and stores it unless store has a newer manifest.
+func StoreDownloadedManifest(store *identity.ManifestStore, compressed []byte) error {
+	signed, err := DecompressManifest(compressed, identity.MaxPublicManifestSize)
+	if err == nil {
+		err = store.Update(signed)
+	}
+	if errors.Is(err, identity.ErrOutdatedManifest) {
+		return nil
+	}
+	return err
+}
+
 // ManifestFetcher downloads the manifest.
 type ManifestFetcher struct {
 	Store     *identity.ManifestStore

@@ -137,11 +137,11 @@ func (r *Replica) Call(ctx context.Context, method, path string, body []byte) ([
 		return nil, ErrHandshakeRefused
 	}
 	if err != nil {
-		return nil, fmt.Errorf("contact directory: %w", stripLocalAddress(err))
+		return nil, fmt.Errorf("contact directory: %w", StripLocalAddress(err))
 	}
 	content, err := io.ReadAll(ProgressReader{io.LimitReader(response.Body, r.getResponseLimit()), func() { watchdog.Reset(StallTimeout) }})
 	if err = errors.Join(err, response.Body.Close()); err != nil {
-		return nil, fmt.Errorf("read directory response: %w", stripLocalAddress(err))
+		return nil, fmt.Errorf("read directory response: %w", StripLocalAddress(err))
 	}
 	revision, _ := strconv.ParseUint(response.Header.Get(RevisionHeader), 10, 64)
 	r.revision.Store(revision)
@@ -152,8 +152,8 @@ func (r *Replica) Call(ctx context.Context, method, path string, body []byte) ([
 	return content, nil
 }
 
-// stripLocalAddress keeps a user's address out of logs.
-func stripLocalAddress(err error) error {
+// StripLocalAddress keeps a user's address out of logs.
+func StripLocalAddress(err error) error {
 	if operation, found := errors.AsType[*net.OpError](err); found {
 		return &net.OpError{Op: operation.Op, Net: operation.Net, Addr: operation.Addr, Err: operation.Err}
 	}

@@ -27,7 +27,15 @@ type DirectoryEntry struct {
 	Region     string            `json:"region,omitempty"`
 	Addresses  []netip.AddrPort  `json:"addresses"`
 	SigningKey ed25519.PublicKey `json:"signing_key"`
+	// Carriers lead to the replica from networks that block its addresses (docs/blocked-networks.md).
+	Carriers []string `json:"carriers,omitempty"`
 }
+
+// The limits of DirectoryEntry.Carriers, which invitations hold.
+const (
+	MaxCarrierCount  = 8
+	MaxCarrierLength = math.MaxUint8
+)
 
 // Issuer is a key that may sign users' certificates, as the root key may.
 type Issuer struct {
@@ -91,6 +99,9 @@ func (m *Manifest) validate() error {
 	for _, directory := range m.Directories {
 		if !areValidAddresses(directory.Addresses) || len(directory.SigningKey) != ed25519.PublicKeySize {
 			return fmt.Errorf("directory %q needs an address and a signing key", directory.Name)
+		}
+		if len(directory.Carriers) > MaxCarrierCount || slices.ContainsFunc(directory.Carriers, func(carrier string) bool { return len(carrier) > MaxCarrierLength }) {
+			return fmt.Errorf("directory %q has too many or too long carriers", directory.Name)
 		}
 	}
 	return nil

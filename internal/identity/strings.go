@@ -25,7 +25,7 @@ type stringKind struct {
 
 var (
 	networkKind    = stringKind{"network string", "lirra-network-", 2}
-	invitationKind = stringKind{"invitation", "lirra-invitation-", 2}
+	invitationKind = stringKind{"invitation", "lirra-invitation-", 3}
 	nodeKind       = stringKind{"node key string", "lirra-node-", 1}
 )
 
@@ -168,11 +168,22 @@ type Invitation struct {
 // Encode returns the invitation string.
 func (i Invitation) Encode() string {
 	version, certificate := i.Network.selectVersion(), &i.Credential.Certificate
-	if version == 1 && certificate.Issuer == 0 {
+	hasCarriers := slices.ContainsFunc(i.Network.Directories, func(directory DirectoryEntry) bool { return len(directory.Carriers) > 0 })
+	if version == 1 && certificate.Issuer == 0 && !hasCarriers {
 		content := wire.AppendUint(append(i.Network.encode(1), i.Credential.Key.Private[:]...), certificate.Subject, 8)
 		return invitationKind.encodeString(1, append(content, certificate.Signature[:]...))
 	}
-	return invitationKind.encodeString(2, certificate.Append(append(i.Network.encode(2), i.Credential.Key.Private[:]...)))
+	content := certificate.Append(append(i.Network.encode(2), i.Credential.Key.Private[:]...))
+	if !hasCarriers {
+		return invitationKind.encodeString(2, content)
+	}
+	for _, directory := range i.Network.Directories {
+		content = append(content, byte(len(directory.Carriers)))
+		for _, carrier := range directory.Carriers {
+			content = wire.AppendShortBytes(content, carrier)
+		}
+	}
+	return invitationKind.encodeString(3, content)
 }
 
 // ParseInvitation parses an invitation string.
@@ -188,6 +199,12 @@ func ParseInvitation(text string) (Invitation, error) {
 		invitation.Credential.Certificate = readCertificateOf(0, &reader)
 	} else {
 		invitation.Credential.Certificate = ReadCertificate(&reader)
+	}
+	for index := 0; version >= 3 && index < len(invitation.Network.Directories); index++ {
+		directory := &invitation.Network.Directories[index]
+		for range reader.ReadUint(1) {
+			directory.Carriers = append(directory.Carriers, string(reader.ReadShortBytes()))
+		}
 	}
 	return invitation, reader.Err()
 }

@@ -41,6 +41,9 @@ type entrySearch struct {
 	hasAttached      bool
 	// connectedAt holds when the search last connected to each gateway.
 	connectedAt map[wire.GatewayID]machine.Time
+	// contactAt is zero until the first contact. contactedGateways are the cells that contacts have named, oldest first.
+	contactAt         machine.Time
+	contactedGateways []wire.GatewayID
 }
 
 // entryRelays keeps a sender's way back into the network (docs/blocked-networks.md).
@@ -80,7 +83,7 @@ func (s *Sender) advanceEntryRelays(now machine.Time, forwarder *gatewayConnecti
 		if now < startAt {
 			return startAt
 		}
-		e.search = s.newEntrySearch(now)
+		e.search = &entrySearch{startAt: now, probes: s.listEntryProbes(), connectedAt: map[wire.GatewayID]machine.Time{}}
 	}
 	if s.router.getSilenceStart() == machine.Never {
 		e.search, e.connection = nil, nil // A directory has answered, and has newer candidates.
@@ -91,7 +94,7 @@ func (s *Sender) advanceEntryRelays(now machine.Time, forwarder *gatewayConnecti
 		s.attachEntryRelays(now)
 		s.sendEntryProbes(now)
 	}
-	return e.search.getDeadline()
+	return min(e.search.getDeadline(), s.advanceContact(now))
 }
 
 func (s *Sender) needsSession() bool {
@@ -130,18 +133,17 @@ func (e *exit) adoptConnection(connection *gatewayConnection) {
 	}
 }
 
-// newEntrySearch alternates between the cells, because the gateway of one may be the cause of the search.
-func (s *Sender) newEntrySearch(now machine.Time) *entrySearch {
-	search := &entrySearch{startAt: now, connectedAt: map[wire.GatewayID]machine.Time{}}
+// listEntryProbes alternates between the cells, because the gateway of one may be the cause of the search.
+func (s *Sender) listEntryProbes() (probes []entryProbe) {
 	for rank, hasMore := 0, true; hasMore; rank++ {
 		hasMore = false
 		for _, cell := range s.entryRelays.cells {
 			if rank < len(cell.Relays) {
-				search.probes, hasMore = append(search.probes, entryProbe{candidate: cell.Relays[rank].Candidate, gateway: cell.Gateway}), true
+				probes, hasMore = append(probes, entryProbe{candidate: cell.Relays[rank].Candidate, gateway: cell.Gateway}), true
 			}
 		}
 	}
-	return search
+	return probes
 }
 
 func (e *entrySearch) getDeadline() machine.Time {
@@ -216,7 +218,7 @@ func (s *Sender) attachEntryRelays(now machine.Time) {
 			if quota == 0 || !probe.isAnswered || probe.gateway != connection.gateway.ID || connection.isSuspended || connection.isUnlisted {
 				continue
 			}
-			if probe.isAnswered = false; connection.window.AttachEntryRelay(now, probe.candidate) {
+			if probe.isAnswered, probe.dueAt = false, now.Add(s.getConnectTimeout(now)); connection.window.AttachEntryRelay(now, probe.candidate) {
 				quota, e.search.hasAttached = quota-1, true
 				s.host.Wake()
 			}

@@ -25,7 +25,10 @@ func (n *networkCommands) newNodeCommands() (commands []*cobra.Command) {
 		update.MarkFlagsOneRequired("address", "key", "region")
 		commands = append(commands, add, update, n.newRemoveCommand(string(kind.role), fmt.Sprintf("Remove a %s from the manifest", kind.role), kind.remove))
 	}
-	return commands
+	return append(commands, n.newEditCommand("set-carriers DIRECTORY [https://HOST/PATH | dns:ZONE]...", "Replace the ways to a directory for users whose network blocks it", cobra.MinimumNArgs(1),
+		func(_ *cobra.Command, network *operator.Network, arguments []string) error {
+			return network.SetCarriers(arguments[0], arguments[1:])
+		}))
 }
 
 func (n *networkCommands) newNodeCommand(role lifecycle.Role, usageFormat, summaryFormat string, edit func(*operator.Network, operator.Node) error) *cobra.Command {

@@ -77,5 +77,6 @@ func newDirectoryCommand(p *cmdline.Program) *cobra.Command {
 	settings := &daemon.DirectoryConfig{}
 	bindOperatorNode(p, command, settings, &settings.ManifestSource)
 	command.Flags().Var(config.NewCount(&settings.MaxLookupRate, 0, 0, math.MaxInt32), "max-lookup-rate", "limit on lookups per second (default: in proportion to the cores)")
+	command.Flags().Var(config.NewValue(&settings.DNSAddress, "IP:PORT", "", config.ParseRemoteAddress), "dns-listen", "local address of the name server for this directory's DNS carriers, usually at port 53")
 	return command
 }

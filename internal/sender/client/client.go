@@ -82,7 +82,7 @@ type Client struct {
 }
 
 // Start starts a sender. Without a stored manifest it first downloads one, which ctx limits.
-func Start(ctx context.Context, config Config) (*Client, error) {
+func Start(ctx context.Context, config Config) (_ *Client, err error) {
 	invitation, err := identity.ParseInvitation(config.Invitation)
 	if err != nil {
 		return nil, err
@@ -95,10 +95,21 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	nat64 := &netio.NAT64{Dialer: config.newDialer()}
-	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: nat64.DialContext}
+	logger := logqueue.WrapLogger(config.Logger)
+	contacts := newContactRunner(config, store, invitation, logger)
+	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: contacts.observeDials(nat64.DialContext)}
+	lifetime, stop := context.WithCancel(context.Background())
+	client := &Client{stop: stop, done: make(chan struct{})}
+	defer func() {
+		if err != nil {
+			stop()
+			client.running.Wait()
+		}
+	}()
+	client.running.Go(func() { contacts.runContacts(lifetime) })
 	var manifestError error
 	if store.Get() == nil {
-		manifestError = fetcher.Fetch(ctx)
+		manifestError = contacts.fetchFirstManifest(ctx, fetcher)
 	}
 	if manifestError != nil && !config.RetriesManifest {
 		return nil, manifestError
@@ -112,18 +123,24 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		loop.Close()
 		return nil, err
 	}
-	lifetime, stop := context.WithCancel(context.Background())
 	senderConfig := sender.Config{
 		Credential: invitation.Credential, Manifest: cmp.Or(store.Get(), &identity.Manifest{}), Routes: config.Routes, Region: config.Region, FastOpen: config.FastOpen,
-		Logger:    logqueue.WrapLogger(config.Logger),
+		Logger:    logger,
 		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, fetcher.Dial),
 	}
 	entryFile := newEntryRelayFile(config.StateDirectory, senderConfig.Logger)
 	senderConfig.EntryRelays = entryFile.loadRelays()
-	senderConfig.HandleManifest = func(compressed []byte) { go applyManifest(store, compressed, senderConfig.Logger) }
+	senderConfig.HandleManifest = func(compressed []byte) {
+		go func() {
+			if err := discovery.StoreDownloadedManifest(store, compressed); err != nil {
+				logger.Warn("cannot apply the gateway's manifest", "error", err)
+			}
+		}()
+	}
+	senderConfig.RequestContact = contacts.requestContact
 	senderConfig.Ports = nat.NewPortSet(endpoint, endpoint)
 	wrapper := fallback.NewSenderWrapper(senderConfig.Ports, loop, senderConfig.Logger)
-	client := &Client{Opener: &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: senderConfig.Logger}, stop: stop, done: make(chan struct{})}
+	client.Opener = &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: logger}
 	client.store, client.expiryTime = store, invitation.Credential.Certificate.ExpiryTime.Time()
 	client.manifestError, client.fetcher = manifestError, fetcher
 	client.startRevision = senderConfig.Manifest.GetRevision()
@@ -137,6 +154,7 @@ func Start(ctx context.Context, config Config) (*Client, error) {
 		client.loopError = loop.Run(lifetime)
 		close(client.done)
 	})
+	client.running.Go(func() { contacts.deliverContacts(lifetime, endpoint, client.sender) })
 	client.running.Go(func() { client.storeEntryRelays(entryFile) })
 	client.running.Go(func() {
 		// Flows that are refused for lack of a gateway may mean that the manifest is outdated.

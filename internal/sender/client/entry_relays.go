@@ -90,14 +90,3 @@ func (c *Client) storeEntryRelays(file *entryRelayFile) {
 	case <-ctx.Done():
 	}
 }
-
-// applyManifest verifies and stores a manifest that has arrived through a session.
-func applyManifest(store *identity.ManifestStore, compressed []byte, logger *slog.Logger) {
-	signed, err := discovery.DecompressManifest(compressed, identity.MaxPublicManifestSize)
-	if err == nil {
-		err = store.Update(signed)
-	}
-	if err != nil && !errors.Is(err, identity.ErrOutdatedManifest) {
-		logger.Warn("cannot apply the gateway's manifest", "error", err)
-	}
-}
