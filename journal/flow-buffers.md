@@ -106,6 +106,35 @@ Wrong guesses and open points:
 - Segments of 1,400 bytes should have halved the origin's buffer, which Linux rounds per segment to a power of two. On this kernel 1,460 bytes already fit 2 KiB. A kernel with a larger `MAX_TCP_HEADER` may differ.
 - On `peak.toml` at `ae97e2e`, origin reads take 5.9% of the gateway's time, against 3.6% at `327d0ea`. Larger first reads need the larger buffer, which fails the download's limit.
 
+## Drops while the buffer is locked
+
+A read's window update wakes a nearby writer, which can refill the buffer before the unlock. Each acknowledgment rounds the window up to its scale, so the last segments may not fit.
+A locked buffer drops them and advertises a zero window, and then rejects their resends until the next read. After a minute of that, the writer's timeout is 40 s, and no window update shortens it.
+
+The socket's drop count is now read before and after each locked read. After a drop, the buffer gets room for one more window, charged to the budget, and returns to its size at the first read after 3 s.
+
+| 420 downloads that are slow for 88 s, origin at 0.3 ms, Linux 7.3 | Stalls over 10 s | Longest (s) | `TCPRcvQDrop` |
+|---|---|---|---|
+| Before, two seeds | 18; 87 | 40.2; 42.7 | 18; 90 |
+| With the room, three seeds (the first with an earlier, narrower condition) | 0; 0; 0 | 3.5; 4.4; 2.6 | 29; 98; 51 |
+
+The drops remain, and each now costs about 0.6 s. One of the 1,260 origin sockets still had over four timeouts in a row, without a stall.
+The longest blocked write of 16 downloads is 32.6 s against 34.4 s (one run), and an upload ends 2.0 to 3.1 s after its last write, against 2.3 to 2.6 s (four runs).
+
+The cost is two calls of 0.47 µs per limited read: four for a 50 kB response, and 21 for a fast download of 100 MB. In 11 and 12 alternating runs on two cores at a load average of 100, a download gave a median of 2.75 Gbit/s (2.20 to 4.06)
+against 3.09 (2.44 to 4.09), an upload 1.23 (1.07 to 1.39) against 1.19 (1.04 to 1.51), and a 50 kB request cost the gateway 771 µs against 799. No difference exceeds the range of identical runs.
+
+Rejected by reading the source of Linux 6.12:
+
+| Option | Why not |
+|---|---|
+| No lock, or the kernel's tuning after a drop | The writer's send buffer grows, as in the table above |
+| A larger buffer during the lock | The window is computed from the same size, so it overflows at that size instead |
+| Locking only a `MSG_PEEK` that consumes the kernel's measurement | On the same host, a round trip is shorter than the read, so the kernel measures again |
+| Comparing the drop count only after the read | It also counts window probes |
+
+The first test passed without the fix, because the drop that it waited for was such a probe.
+
 ## Why the clamp was reverted once
 
 With `81d8040`, the mutation check's unmutated `endings` run had a goodput of 0.9491 of the offered bytes, against 0.9528 before and a limit of 0.95. The traversal order, which was reverted with it, had no part.

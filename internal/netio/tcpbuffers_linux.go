@@ -4,6 +4,7 @@ package netio
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -20,6 +21,8 @@ const (
 	fastWriteDelay = 100 * time.Millisecond
 	// growthCheckEventCount is the number of unread arrivals between two checks of the receive buffer's size.
 	growthCheckEventCount = 8
+	// resendDuration covers a writer's first two timeouts: the first resend only draws the window that the second uses.
+	resendDuration = 3 * time.Second
 )
 
 // kernelBuffers holds the limits of a TCP socket's kernel buffers.
@@ -31,7 +34,9 @@ type kernelBuffers struct {
 	unsentLimit       int32
 	// writeBlockedAt is the time of the last write if that was short, else zero.
 	writeBlockedAt machine.Time
-	// growthBytes is what windowBudget has been charged for the kernel's own enlargement of the buffer.
+	// resendDeadline, unless zero, is the time until which the buffer has room for the segments that it dropped.
+	resendDeadline machine.Time
+	// growthBytes is what windowBudget has been charged for a buffer beyond receiveBufferSize.
 	growthBytes int32
 	// unreadEventCount counts the arrivals that found earlier bytes unread.
 	unreadEventCount uint8
@@ -93,13 +98,46 @@ func (s *tcpSocket) advertiseWindow() {
 // the buffer is unlocked, so that it grows instead of dropping a segment that needs more memory than expected.
 func (s *tcpSocket) receive(buffers [][]byte) (int, error) {
 	if s.buffers.isLimited() {
-		s.updateReadWindow()
-		s.lockReceiveBuffer()
-		if s.buffers.isLocked = s.buffers.isLocked && s.buffers.isLimited(); !s.buffers.isLocked {
-			defer func() { _ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(0)) }()
-		}
+		defer s.finishRead(s.prepareRead())
 	}
 	return s.transfer(unix.SYS_RECVMSG, "recvmsg", buffers, machine.Readable)
+}
+
+// prepareRead locks the buffer, and returns the number of segments that the socket has dropped so far.
+func (s *tcpSocket) prepareRead() (dropCount uint32) {
+	buffers := &s.buffers
+	if buffers.resendDeadline != 0 && s.loop.now >= buffers.resendDeadline {
+		s.loop.poller.windowBudget.freeBytes += int64(buffers.growthBytes)
+		buffers.resendDeadline, buffers.growthBytes = 0, 0
+		setReceiveBuffer(s.fd, buffers.receiveBufferSize)
+	}
+	s.updateReadWindow()
+	buffers.isLocked = buffers.isLocked && buffers.isLimited()
+	dropCount = getMemoryInfo(s.fd)[unix.SK_MEMINFO_DROPS]
+	s.lockReceiveBuffer()
+	return dropCount
+}
+
+// finishRead unlocks the buffer. A nearby writer can have filled it since the read's window update, and a locked buffer
+// drops what exceeds it and withdraws the window. The writer would then back off until the next read and for as long
+// again, so the buffer gets room for its resends at once. They cannot exceed the window of an empty buffer.
+func (s *tcpSocket) finishRead(previousDropCount uint32) {
+	if s.buffers.isLocked {
+		return
+	}
+	_ = setOption(s.fd, unix.SOL_SOCKET, unix.SO_BUF_LOCK, int32(0))
+	if info := getMemoryInfo(s.fd); info[unix.SK_MEMINFO_DROPS] != previousDropCount {
+		s.buffers.resendDeadline = s.loop.now.Add(resendDuration)
+		setReceiveBuffer(s.fd, int(info[unix.SK_MEMINFO_RMEM_ALLOC])+s.buffers.receiveBufferSize)
+		s.chargeGrowth()
+	}
+}
+
+// getMemoryInfo returns zeros on an error.
+func getMemoryInfo(fd int) (info [unix.SK_MEMINFO_VARS]uint32) {
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.SOL_SOCKET, unix.SO_MEMINFO, uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info
 }
 
 func (s *tcpSocket) lockReceiveBuffer() {
@@ -110,14 +148,18 @@ func (s *tcpSocket) lockReceiveBuffer() {
 // scale, so smaller segments never close it, and the buffer grows for each. That growth may use the first half
 // of the budget. Beyond it the buffer is locked, and the kernel drops further segments, which their writer resends.
 func (s *tcpSocket) recordArrival() {
-	buffers, budget := &s.buffers, &s.loop.poller.windowBudget
+	buffers := &s.buffers
 	if buffers.window.readableSince == 0 || !buffers.isLimited() || buffers.isLocked {
 		buffers.window.markReadable(s.loop.now)
 		return
 	}
-	if buffers.unreadEventCount++; buffers.unreadEventCount%growthCheckEventCount != 0 {
-		return
+	if buffers.unreadEventCount++; buffers.unreadEventCount%growthCheckEventCount == 0 {
+		s.chargeGrowth()
 	}
+}
+
+func (s *tcpSocket) chargeGrowth() {
+	buffers, budget := &s.buffers, &s.loop.poller.windowBudget
 	size, _ := unix.GetsockoptInt(s.fd, unix.SOL_SOCKET, unix.SO_RCVBUF)
 	if growth := size - buffers.receiveBufferSize - int(buffers.growthBytes); growth > 0 {
 		buffers.growthBytes += int32(growth)
