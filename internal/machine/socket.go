@@ -32,10 +32,25 @@ const (
 	Failed
 )
 
+// PeerState describes the socket at the other end of a connection. The zero value means that it is unknown.
+type PeerState struct {
+	IsKnown bool
+	// IsClosing means that the peer has queued a FIN behind its bytes.
+	IsClosing bool
+	// UnreadBytes have reached the peer's socket, but not its application.
+	UnreadBytes int32
+}
+
 // PeerInspector is a Socket that may know more of its peer than has arrived.
 type PeerInspector interface {
-	// IsPeerClosing reports whether the peer has certainly queued a FIN behind its bytes.
-	IsPeerClosing() bool
+	// InspectPeer is valid until CloseWrite.
+	InspectPeer() PeerState
+}
+
+// SendQueueInspector is a Socket that knows whether its peer's window has taken the written bytes.
+type SendQueueInspector interface {
+	// HasUnsentBytes reports whether written bytes wait in the socket. If so, a Writable event follows once none does.
+	HasUnsentBytes() bool
 }
 
 // SocketHandler receives a Socket's events on the event loop, never from

@@ -7,6 +7,8 @@ import (
 	"net/netip"
 
 	"golang.org/x/sys/unix"
+
+	"lirra.example/lirra/internal/machine"
 )
 
 // socketQuery is a netlink header and the inet_diag_req_v2 of sock_diag(7).
@@ -22,8 +24,17 @@ type socketQuery struct {
 	Cookie         uint64
 }
 
-// IsPeerClosing implements machine.PeerInspector for a peer in the same network namespace.
-func (s *tcpSocket) IsPeerClosing() bool {
+// socketAnswer is a netlink header and the start of an inet_diag_msg.
+type socketAnswer struct {
+	unix.NlMsghdr
+	_, State uint8
+	// These bytes hold the timer and the socket's addresses.
+	_           [54]byte
+	UnreadBytes int32
+}
+
+// InspectPeer implements machine.PeerInspector for a peer in the same network namespace.
+func (s *tcpSocket) InspectPeer() machine.PeerState {
 	var addresses [2]netip.AddrPort
 	for index, getAddress := range []func(int) (unix.Sockaddr, error){unix.Getpeername, unix.Getsockname} {
 		switch address, _ := getAddress(s.fd); address := address.(type) {
@@ -32,21 +43,46 @@ func (s *tcpSocket) IsPeerClosing() bool {
 		case *unix.SockaddrInet6:
 			addresses[index] = netip.AddrPortFrom(netip.AddrFrom16(address.Addr), uint16(address.Port))
 		default:
-			return false
+			return machine.PeerState{}
 		}
 	}
-	state, err := querySocketState(addresses[0], addresses[1])
-	return err == nil && state == unix.BPF_TCP_FIN_WAIT1
+	return inspectSocket(addresses[0], addresses[1])
+}
+
+// translatedSocket has a peer whose own addresses are peerSource and peerDestination.
+type translatedSocket struct {
+	*tcpSocket
+	peerSource, peerDestination netip.AddrPort
+}
+
+// WrapTranslatedSocket lets an adopted socket inspect a peer that has connected from source to destination through a NAT.
+func WrapTranslatedSocket(socket machine.Socket, source, destination netip.AddrPort) machine.Socket {
+	return translatedSocket{socket.(*tcpSocket), source, destination}
+}
+
+// InspectPeer implements machine.PeerInspector.
+func (s translatedSocket) InspectPeer() machine.PeerState {
+	return inspectSocket(s.peerSource, s.peerDestination)
+}
+
+// inspectSocket accepts only the states of a socket that has received no FIN. Without a match, the kernel returns a listener at local.
+func inspectSocket(local, remote netip.AddrPort) machine.PeerState {
+	answer, err := querySocket(local, remote)
+	isClosing := answer.State == unix.BPF_TCP_FIN_WAIT1 || answer.State == unix.BPF_TCP_FIN_WAIT2
+	if err != nil || !isClosing && answer.State != unix.BPF_TCP_ESTABLISHED {
+		return machine.PeerState{}
+	}
+	return machine.PeerState{IsKnown: true, IsClosing: isClosing, UnreadBytes: answer.UnreadBytes}
 }
 
 // IsFINUnacknowledged reports whether the kernel still sends the FIN of the socket from local to remote, which may be closed.
 func IsFINUnacknowledged(local, remote netip.AddrPort) bool {
-	state, err := querySocketState(local, remote)
-	return err == nil && (state == unix.BPF_TCP_FIN_WAIT1 || state == unix.BPF_TCP_CLOSING || state == unix.BPF_TCP_LAST_ACK)
+	answer, err := querySocket(local, remote)
+	return err == nil && (answer.State == unix.BPF_TCP_FIN_WAIT1 || answer.State == unix.BPF_TCP_CLOSING || answer.State == unix.BPF_TCP_LAST_ACK)
 }
 
-// querySocketState looks one socket up by its hash. netlink.SocketGet would scan the kernel's whole table on the event loop.
-func querySocketState(local, remote netip.AddrPort) (uint8, error) {
+// querySocket looks one socket up by its hash. netlink.SocketGet would scan the kernel's whole table on the event loop.
+func querySocket(local, remote netip.AddrPort) (answer socketAnswer, err error) {
 	const anyCookie = 1<<64 - 1
 	query := socketQuery{Family: unix.AF_INET6, Protocol: unix.IPPROTO_TCP, Cookie: anyCookie}
 	query.NlMsghdr = unix.NlMsghdr{Len: uint32(binary.Size(query)), Type: unix.SOCK_DIAG_BY_FAMILY, Flags: unix.NLM_F_REQUEST}
@@ -59,20 +95,19 @@ func querySocketState(local, remote netip.AddrPort) (uint8, error) {
 	}
 	fd, err := unix.Socket(unix.AF_NETLINK, unix.SOCK_RAW|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, unix.NETLINK_SOCK_DIAG)
 	if err != nil {
-		return 0, err
+		return answer, err
 	}
 	defer unix.Close(fd)
 	request, _ := binary.Append(nil, binary.NativeEndian, query) // The type has a fixed size.
 	if _, err := unix.Write(fd, request); err != nil {
-		return 0, err
+		return answer, err
 	}
-	// The answer's body starts with the family and the state.
-	var answer [unix.NLMSG_HDRLEN + 2]byte
-	if _, err := unix.Read(fd, answer[:]); err != nil {
-		return 0, err
+	response := make([]byte, binary.Size(answer))
+	if _, err := unix.Read(fd, response); err != nil {
+		return answer, err
 	}
-	if binary.NativeEndian.Uint16(answer[4:]) != unix.SOCK_DIAG_BY_FAMILY {
-		return 0, unix.ENOENT
+	if _, _ = binary.Decode(response, binary.NativeEndian, &answer); answer.Type != unix.SOCK_DIAG_BY_FAMILY {
+		return socketAnswer{}, unix.ENOENT
 	}
-	return answer[len(answer)-1], nil
+	return answer, nil
 }

@@ -19,10 +19,12 @@ func TestSocketSeesAFINBehindAFullBuffer(t *testing.T) {
 	}))
 	callOnLoop(t, pair.loop, func() {
 		inspector := pair.socket.(machine.PeerInspector)
-		wasClosing := inspector.IsPeerClosing()
+		requireValue(pair.socket.Write([][]byte{make([]byte, 5)}))
+		requireValue(pair.peer.Read(make([]byte, 2)))
+		before := inspector.InspectPeer()
 		requireValue(0, pair.peer.CloseWrite())
-		if isClosing := inspector.IsPeerClosing(); wasClosing || !isClosing {
-			t.Errorf("IsPeerClosing is %t before the peer's CloseWrite and %t after it", wasClosing, isClosing)
+		if after := inspector.InspectPeer(); before != (machine.PeerState{IsKnown: true, UnreadBytes: 3}) || !after.IsClosing || !after.IsKnown {
+			t.Errorf("InspectPeer returns %+v before the peer's CloseWrite and %+v after it", before, after)
 		}
 	})
 }

@@ -248,6 +248,16 @@ func (s *tcpSocket) GetUnacknowledgedBytes() (int, error) {
 	return count, s.err
 }
 
+// HasUnsentBytes implements machine.SendQueueInspector.
+func (s *tcpSocket) HasUnsentBytes() bool {
+	if count, _ := unix.IoctlGetUint32(s.fd, unix.SIOCOUTQNSD); count == 0 || s.err != nil {
+		return false
+	}
+	// Rearming makes the kernel signal the new limit, at once if it has been reached meanwhile.
+	s.limitUnsentBytes(1)
+	return s.loop.poller.controlEpoll(unix.EPOLL_CTL_MOD, s.descriptor, tcpEventMask) == nil
+}
+
 // Close implements machine.Socket.
 func (s *tcpSocket) Close() {
 	if s.err == nil {

@@ -3,10 +3,13 @@
 package netio
 
 import (
+	"io"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lirra.example/lirra/internal/machine"
 )
 
 func TestSegmentsThatALockedBufferDroppedArriveWithoutAnotherRead(t *testing.T) {
@@ -46,4 +49,25 @@ func TestSegmentsThatALockedBufferDroppedArriveWithoutAnotherRead(t *testing.T) 
 			t.Errorf("after resendDeadline, SO_RCVBUF is %d and freeBytes %d, expected %d and %d", size, budget.freeBytes, initialReadWindow, freeBytes)
 		}
 	})
+}
+
+func TestWritableEventFollowsTheLastUnsentByte(t *testing.T) {
+	pair := openSocketPair(t, "accepted")
+	socket, writtenBytes, isSent := pair.socket.(*tcpSocket), int64(0), false
+	// Small writes stop below the usual limit on unsent bytes, so no short write has requested the event.
+	waitUntil(t, pair.loop, func() bool {
+		if unsentBytes := requireValue(unix.IoctlGetUint32(socket.fd, unix.SIOCOUTQNSD)); unsentBytes > 0 {
+			return requireValue(unix.IoctlGetUint32(socket.fd, unix.SIOCOUTQ)) == unsentBytes
+		}
+		writtenBytes += int64(requireValue(socket.Write([][]byte{make([]byte, 4000)})))
+		return false
+	})
+	callOnLoop(t, pair.loop, func() {
+		socket.SetHandler(handlerFunc(func(events machine.SocketEvents) {
+			isSent = isSent || events&machine.Writable != 0 && !socket.HasUnsentBytes()
+		}))
+		isSent = !socket.HasUnsentBytes()
+	})
+	requireValue(io.CopyN(io.Discard, pair.peer, writtenBytes))
+	waitUntil(t, pair.loop, func() bool { return isSent })
 }

@@ -16,7 +16,10 @@ type inspectedSocket struct {
 	unacknowledgedSize int
 }
 
-func (s *inspectedSocket) IsPeerClosing() bool                  { return s.isClosing }
+func (s *inspectedSocket) InspectPeer() machine.PeerState {
+	return machine.PeerState{IsKnown: true, IsClosing: s.isClosing}
+}
+
 func (s *inspectedSocket) GetUnacknowledgedBytes() (int, error) { return s.unacknowledgedSize, nil }
 
 // openInspectedFlow returns an accepted flow whose origin has sent 10 bytes and its FIN.

@@ -2,8 +2,10 @@ package client
 
 import (
 	"net"
+	"net/netip"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
@@ -37,9 +39,11 @@ func (r *Reservation) HandleFlowClosed(_ machine.Time, result flows.Result) {
 	r.handleClosed(convertResult(result))
 }
 
-// Attach makes conn the flow's local end, and takes ownership of it.
-func (r *Reservation) Attach(conn *net.TCPConn) {
-	r.opener.adoptConn(conn, func(now machine.Time, socket machine.Socket) { r.flow.Attach(now, socket) }, r.Abort)
+// Attach makes conn the flow's local end, and takes ownership of it. The application has connected from source to destination.
+func (r *Reservation) Attach(conn *net.TCPConn, source, destination netip.AddrPort) {
+	r.opener.adoptConn(conn, func(now machine.Time, socket machine.Socket) {
+		r.flow.Attach(now, netio.WrapTranslatedSocket(socket, source, destination))
+	}, r.Abort)
 }
 
 // Abort resets the flow.

@@ -73,3 +73,26 @@ func TestClosedApplicationDoesNotWaitForAnEndedFlow(t *testing.T) {
 		}
 	})
 }
+
+// blockedFlow has the origin's EOF, and breaks before it has accepted any input.
+type blockedFlow struct{ endedFlow }
+
+func (blockedFlow) WaitForEnd(context.Context) error { return net.ErrClosed }
+
+func (blockedFlow) Write([]byte) (int, error) {
+	time.Sleep(time.Second)
+	return 0, net.ErrClosed
+}
+
+func TestClosedProducerGetsNoEOFBeforeItsInputIsDelivered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, output := io.Pipe()
+		flow, input := blockedFlow{endedFlow{response: bytes.NewReader(nil)}}, closedInput{bytes.NewReader([]byte{1})}
+		err := copyStreams(t.Context(), flow, input, output, func() {})
+		output.CloseWithError(err)
+		if _, err := reader.Read(make([]byte, 1)); !errors.Is(err, net.ErrClosed) {
+			t.Errorf("the output ended with %v, expected the flow's error", err)
+		}
+		time.Sleep(2 * time.Second)
+	})
+}

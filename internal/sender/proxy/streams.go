@@ -179,7 +179,7 @@ func copyStreams(ctx context.Context, conn streamFlow, input io.Reader, output i
 		err = ctx.Err()
 	}
 	// A reader that has finished writing would take EOF as proof of delivery.
-	withholdsEOF := isClosed(inputEnded)
+	withholdsEOF := isClosed(inputEnded) || hasProducerClosed(input)
 	if err == nil && !withholdsEOF {
 		err = output.Close()
 	}

@@ -116,7 +116,7 @@ func (t *tcpTable) openConnection(syn packet.Packet) {
 		}()
 	default:
 		reservation := t.config.Opener.ReserveFlow(target, handleOpened, handleClosed)
-		c.attach, c.abort = reservation.Attach, reservation.Abort
+		c.attach, c.abort = func(conn *net.TCPConn) { reservation.Attach(conn, syn.Source, syn.Destination) }, reservation.Abort
 	}
 }
 

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"lirra.example/lirra/internal/testing/seeded"
+	"lirra.example/lirra/internal/testing/simulation"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -118,7 +118,6 @@ func TestOriginThatNeverReadsCannotWriteToAClosedClientForEver(t *testing.T) {
 
 // The upload fills every buffer up to the client's own, where its FIN waits.
 func TestEOFIsWithheldFromARemoteClientWhoseFINIsBlocked(t *testing.T) {
-	seeded.MarkKnownBug(t, "known-3", "EOF before the blocked upload's delivery")
 	cluster{}.runTest(t, func(n *network, user *userNode) {
 		f := user.openFlow(flowPlan{client: script{writeBytes: 1 << 30}, origin: script{staysOpen: true, readDelay: time.Minute}})
 		n.world.RunFor(5 * time.Second)
@@ -131,9 +130,8 @@ func TestEOFIsWithheldFromARemoteClientWhoseFINIsBlocked(t *testing.T) {
 	})
 }
 
-// The origin's FIN is already in the sender's socket when the client writes.
+// The origin's whole stream has reached the sender when the client writes.
 func TestSlowReaderThatWritesToAClosedOriginGetsAllBytes(t *testing.T) {
-	seeded.MarkKnownBug(t, "record-5", "the download is incomplete")
 	cluster{}.runTest(t, func(n *network, user *userNode) {
 		user.allowFailures(0)
 		f := user.openFlow(flowPlan{client: script{staysOpen: true, readRate: 80 * wire.Kbit}, origin: script{writeBytes: 250_000, closesAfterFIN: true}})
@@ -142,5 +140,34 @@ func TestSlowReaderThatWritesToAClosedOriginGetsAllBytes(t *testing.T) {
 		f.expectLoss(time.Minute, true)
 		f.waitUntil(time.Minute, "the end", f.isEnded)
 		n.require(f.client.readBytes == f.origin.writtenBytes, "the download is incomplete: %v", f)
+	})
+}
+
+// The origin has read all that arrived, so its close is a FIN, and only the next byte draws a reset.
+func TestOriginsCloseDuringAnUploadIsAResetForARemoteClient(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		user.allowFailures(0)
+		f := user.openFlow(flowPlan{
+			client: script{writeBytes: 1 << 30}, origin: script{staysOpen: true},
+			originSocket: simulation.SocketConfig{Latency: 100 * time.Millisecond},
+		})
+		n.world.RunFor(3 * time.Second)
+		f.client.appendBytes(f.client.writtenBytes - f.client.writeBytes)
+		f.origin.staysOpen, f.origin.closesAfterFIN = false, true
+		f.origin.appendBytes(0)
+		f.client.expectReset(maxStall)
+		f.expectLoss(0, true)
+	})
+}
+
+func TestRemoteClientThatKeepsWritingGetsEOFWithinTheStallBound(t *testing.T) {
+	cluster{}.runTest(t, func(n *network, user *userNode) {
+		for _, readDelay := range []time.Duration{0, time.Minute} {
+			f := user.openFlow(flowPlan{client: script{writeBytes: 1 << 30}, origin: script{staysOpen: true, readDelay: readDelay}})
+			n.world.RunFor(3 * time.Second)
+			f.origin.staysOpen = false
+			f.origin.appendBytes(0)
+			f.client.expectEOF(maxStall)
+		}
 	})
 }

@@ -108,14 +108,6 @@ func (u *userNode) writeToClosedOrigin(originSendsAlert bool, writes ...[]byte) 
 	return f
 }
 
-// The record holds two bytes of data, the content type and the authentication tag.
-func TestLossOfTwoBytesAfterATLS13AlertIsReported(t *testing.T) {
-	seeded.MarkKnownBug(t, "ending-6", "expected a reported loss to be true")
-	cluster{}.runTest(t, func(_ *network, user *userNode) {
-		user.writeToClosedOrigin(true, buildRecord(23, 2+1+16)).expectLoss(time.Second, true)
-	})
-}
-
 func TestAlertToATLS13OriginThatSentNoneIsNoLoss(t *testing.T) {
 	seeded.MarkKnownBug(t, "record-2", "expected a reported loss to be false")
 	cluster{}.runTest(t, func(_ *network, user *userNode) {
@@ -129,6 +121,7 @@ func TestOnlyATLSAlertMayBeLostWithoutAReport(t *testing.T) {
 			writes                   [][]byte
 			isLoss, originSendsAlert bool
 		}{
+			// Two bytes of data make the same record as this alert.
 			{[][]byte{buildRecord(23, 19)}, false, true},
 			{[][]byte{buildRecord(23, 19)}, true, false},
 			{[][]byte{buildRecord(21, 26)}, false, false},

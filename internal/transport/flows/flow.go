@@ -26,7 +26,7 @@ type Flow struct {
 	socket   machine.Socket
 	// target is set at the sender until the gateway confirms the open.
 	target *openRequest
-	// deadline is when a sender refuses the flow unless the gateway has answered, or when pendingReset takes effect.
+	// deadline is when a sender refuses the flow unless the gateway has answered, when pendingReset takes effect, or when a held FIN is written.
 	deadline machine.Time
 
 	send    sendSide

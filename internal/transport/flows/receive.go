@@ -54,6 +54,8 @@ type receiveSide struct {
 	creditAt     machine.Time
 	pollAt       machine.Time
 	window       int32
+	// unreadBytes is the last machine.PeerState.UnreadBytes during a reset.
+	unreadBytes int32
 	// heldBytes is the part of MemoryAccount.receiveBytes that buffer has been charged.
 	heldBytes             int32
 	pollDelayMilliseconds uint16
@@ -62,6 +64,8 @@ type receiveSide struct {
 
 	isWritable, hasFinalOffset      bool
 	isFinWritten, isFinishDelivered bool
+	// hasFinDeadline means that Flow.deadline ends the wait of the peer's FIN for an upload that may hide the application's own.
+	hasFinDeadline bool
 	// lacksFinalAlert is set if the received bytes certainly do not end with a TLS 1.3 alert.
 	lacksFinalAlert bool
 }
@@ -190,40 +194,6 @@ func (f *Flow) writeSocket(now machine.Time) {
 	}
 	f.updateHeldBytes()
 	f.writeFin(now)
-}
-
-// writeFin passes the peer's EOF on. An application that has half-closed would
-// take EOF as proof of success, so it gets none until its own bytes are delivered.
-func (f *Flow) writeFin(now machine.Time) {
-	receive := &f.receive
-	if !receive.hasFinalOffset || receive.isFinWritten || receive.buffer.GetDrainedOffset() < receive.finalOffset || f.mustWithholdFin() {
-		return
-	}
-	if f.table.traits.withholdsFin && now.Sub(receive.attachedAt) < finishPollDelay {
-		// A half-close that preceded Attach has not been reported yet.
-		f.schedulePoll(now, finishPollDelay)
-		return
-	}
-	if f.socket.CloseWrite() != nil {
-		f.handleSocketError(now)
-		return
-	}
-	receive.isFinWritten, receive.tailOffset, receive.waitingSince = true, receive.finalOffset, 0
-	if !f.checkDelivery(now) {
-		f.schedulePoll(now, finishPollDelay)
-	}
-}
-
-func (f *Flow) mustWithholdFin() bool {
-	if !f.table.traits.withholdsFin {
-		return false
-	}
-	send := &f.send
-	hasUndeliveredBytes := send.deliveredOffset < send.buffer.GetKnownEnd()
-	if inspector, canInspect := f.socket.(machine.PeerInspector); canInspect && hasUndeliveredBytes && !send.isPeerClosed {
-		send.isPeerClosed = inspector.IsPeerClosing()
-	}
-	return send.isPeerClosed && (!send.isFinished || hasUndeliveredBytes)
 }
 
 // grantCredit passes the reader's progress on to the peer. A writer that sees none may time out,

@@ -92,10 +92,17 @@ func (f *Flow) flushToSocket(now machine.Time) bool {
 	f.drainReceiveBuffer(now)
 	receive, previousOffset := &f.receive, f.receive.deliveredOffset
 	err := f.measureDelivery(now)
-	if receive.deliveredOffset > previousOffset {
-		f.deadline = max(f.deadline, f.getDrainDeadline(now))
+	if err != nil || receive.deliveredOffset == receive.buffer.GetContiguousEnd() {
+		return true
 	}
-	return err != nil || receive.deliveredOffset == receive.buffer.GetContiguousEnd()
+	if deadline := f.getDrainDeadline(now); deadline > f.deadline {
+		// A slow reader's kernel opens its window only after most of its buffer has been read.
+		previousUnreadBytes := receive.unreadBytes
+		if receive.unreadBytes = f.inspectPeer().UnreadBytes; receive.deliveredOffset > previousOffset || receive.unreadBytes < previousUnreadBytes {
+			f.deadline = deadline
+		}
+	}
+	return false
 }
 
 // getDrainDeadline returns until when a stream that preceded its reset in full may wait for its reader, or zero.
