@@ -80,6 +80,7 @@ Each file records one design decision: the problem, every option with its measur
 - [Falling back to TCP where UDP is impaired but not silent](impaired-udp.md)
 - [Strategies against the defenses](hostile-strategies.md)
 - [Packaging for routers, laptops and phones](volunteer-packaging.md)
+- [An omitted data cap keeps the stored one](stored-data-cap.md)
 
 ## Operators and clients
 
