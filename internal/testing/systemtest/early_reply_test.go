@@ -60,6 +60,10 @@ func TestOnlyTLSFlowsGetAnEarlyReplyByDefault(t *testing.T) {
 func TestOpensAfterAnOverdueOneMoveToTheStandby(t *testing.T) {
 	cluster{gatewayCount: 2}.runTest(t, func(n *network, _ *userNode) {
 		user := n.addProxyUser()
+		// The gateway that dies must be the one in use, so the sender's move to its nearest region has to be over.
+		n.world.RunFor(20 * time.Second)
+		user.openTLSFlow(idlePlan)
+		n.world.RunFor(time.Second)
 		first, _ := user.openTLSFlow(planUpload(500))
 		dead := first.expectSuccess(maxStall).gateway
 		n.world.RunFor(time.Second)
