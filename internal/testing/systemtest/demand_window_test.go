@@ -44,3 +44,57 @@ func TestOffersStopWhileTheUsersLinkLimitsADownload(t *testing.T) {
 		n.require(goodput >= 3*wire.Mbit && offerCount == 0, "goodput = %d kbit/s with %d further offers, expected at least 3,000 and none", goodput/wire.Kbit, offerCount)
 	})
 }
+
+func TestIdleWindowsShrinkOnlyWhileTheCellIsCrowded(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		n, config := newNetwork(t, networkConfig{seed: 2 * seed}), link.Config{Delay: 10 * time.Millisecond}
+		n.addHonestRelays(16, config, 128*wire.Kbit)
+		n.world.RunFor(3 * time.Second)
+		for range 30 {
+			n.addUser(config)
+		}
+		n.world.RunFor(20 * time.Second)
+		for _, user := range n.users {
+			n.require(user.isConnected() && len(user.listWindowRelays()) == 3, "%v has %d relays, expected 3", user, len(user.listWindowRelays()))
+		}
+		// The new session gets no idle budget, because its cell is not crowded.
+		for _, user := range n.users[1:] {
+			user.pauseSender(time.Hour)
+		}
+		user := n.users[0]
+		user.allowFailures(0)
+		n.deployment.Gateways[0].Process.Kill()
+		n.deployment.Gateways[0].Start()
+		user.waitForService(time.Minute)
+		n.world.RunFor(15 * time.Second)
+		n.require(len(user.listWindowRelays()) >= 8, "the remaining user has %d relays, expected at least 8", len(user.listWindowRelays()))
+	})
+}
+
+// Each response alone would fit on the near relays before a distant one could deliver its first packet.
+func TestParallelResponsesUseDistantRelaysToo(t *testing.T) {
+	runSeeds(t, 2, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: 2 * seed})
+		n.addHonestRelays(4, link.Config{Delay: time.Millisecond}, 3*wire.Mbit)
+		n.addHonestRelays(6, link.Config{Delay: 60 * time.Millisecond}, 3*wire.Mbit)
+		n.world.RunFor(3 * time.Second)
+		user := n.addUser(link.Config{Delay: 5 * time.Millisecond})
+		user.openFlow(planDownload(5_000_000)).expectSuccess(time.Minute)
+		var started []*flow
+		for range 100 {
+			f := user.openIdleFlow()
+			f.origin.expectDelivery(10_000, time.Second) // An initial response could queue for longer.
+			f.client.expectDelivery(100, time.Second)
+			started = append(started, f)
+		}
+		start := n.world.Now()
+		for _, f := range started {
+			f.origin.appendBytes(20_000)
+		}
+		for _, f := range started {
+			f.origin.expectDelivery(0, 10*time.Second)
+		}
+		goodput := wire.ComputeRate(100*20_000, n.world.Now().Sub(start))
+		n.require(goodput >= 18*wire.Mbit, "goodput = %d kbit/s, expected at least 18,000", goodput/wire.Kbit)
+	})
+}
