@@ -60,7 +60,7 @@ func TestFlowDoesNotFinishWhileItsDeliveryIsUnknown(t *testing.T) {
 }
 
 func TestSuspendedUploadEndsDuringAnOutage(t *testing.T) {
-	const dropBothDirections, timeout = 3, linkDownTimeout + 2*maxKeepaliveInterval
+	const dropBothDirections, timeout = 3, linkDownTimeout + 2*maxPollInterval
 	for _, blockedDuration := range []time.Duration{0, 20 * time.Second} {
 		s := newScriptedSession(t, nil)
 		s.gateway.session.Resources.Memory = flows.NewMemory(256 << 10)

@@ -22,10 +22,14 @@ func (s flowSession) CountQueuedFlows() int                        { return s.sc
 func (s flowSession) ScheduleControl(deadline machine.Time)        { s.controlAt = min(s.controlAt, deadline) }
 
 func (s flowSession) ScheduleProgressRound(deadline machine.Time) {
-	s.scheduler.progress.dueAt = min(s.scheduler.progress.dueAt, deadline)
+	s.progress.dueAt = min(s.progress.dueAt, deadline)
 }
 
-func (s flowSession) RecordEvent(now machine.Time) machine.Time  { return s.role.recordEvent(now) }
+func (s flowSession) RecordEvent(now machine.Time) machine.Time {
+	s.ScheduleProgressRound(now.Add(flows.ProgressInterval))
+	return s.role.recordEvent(now)
+}
+
 func (s flowSession) GetWaitStart(now machine.Time) machine.Time { return s.role.getWaitStart(now) }
 
 func (s flowSession) GetMaxRTT() (maxRTT time.Duration) {

@@ -48,10 +48,12 @@ func TestSmallPacketsThatMayArriveAfterTheBoundStayWithinTheAllowance(t *testing
 		lateCount int
 	}{
 		"acknowledgment": {func(s *Session, now machine.Time, _ *Path) { s.transmitAck(now) }, 0},
-		"progress": {func(s *Session, now machine.Time, _ *Path) {
-			s.sendProgressFrame(now, []byte{byte(wire.FrameProgressReports)}, 0)
-		}, 0},
-		"echo": {func(s *Session, now machine.Time, path *Path) { s.sendEcho(now, path, smallPacketSize) }, 1},
+		"poll": {func(s *Session, now machine.Time, _ *Path) {
+			if path := s.selectPollPath(now, true); path != nil {
+				s.sendControl(now, controlPacket{path: path, request: wire.FrameProbe})
+			}
+		}, 1},
+		"reply": {func(s *Session, now machine.Time, path *Path) { s.sendReply(now, path, smallPacketSize) }, 1},
 	} {
 		for rtt, expectedCount := range map[time.Duration]int{maxDelayVariation: attemptCount, 4500 * time.Millisecond: entry.lateCount} {
 			pair := newIdlePair(t)

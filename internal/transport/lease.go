@@ -24,7 +24,7 @@ const (
 	// leaseDuration lets the last packet reach the relay within evictionBound.
 	leaseDuration = evictionBound - maxDelayVariation
 	// baseDataAge is the age of a lease up to which a fast path carries data. It exceeds listedAge by two keepalive intervals.
-	baseDataAge = listedAge + 2*maxKeepaliveInterval
+	baseDataAge = listedAge + 2*maxPollInterval
 	// maxReorderDelay is the longest time by which a packet is assumed to overtake another on its path.
 	maxReorderDelay = 5 * time.Second
 	// listedAge is the age from which a path report lists a path, so that it does not shorten the other paths' leases.

@@ -15,7 +15,7 @@ func (p *testPair) getSenderPath() (*SenderSession, *Path) {
 }
 
 func (e *testEnd) sendLargePacket(now machine.Time) {
-	e.session.sendProbe(now, e.session.paths[0], congestion.PacketSize, byte(wire.FrameProbe))
+	e.session.sendControl(now, controlPacket{path: e.session.paths[0], request: wire.FrameProbe, size: congestion.PacketSize})
 }
 
 func (e *testEnd) dropSentPackets() { e.sent, e.sentSizes = nil, nil }
@@ -52,7 +52,7 @@ func TestLargeLossIsRecheckedAfterTheReorderDelay(t *testing.T) {
 			pair.dropLargePacket()
 		}
 		pair.expectLargePackets(t, maxReorderDelay, 1)
-		pair.expectLargePackets(t, maxKeepaliveInterval+recheckInterval, 1)
+		pair.expectLargePackets(t, maxPollInterval+recheckInterval, 1)
 		pair.expectLargePackets(t, time.Minute, 0)
 	}
 }
@@ -62,7 +62,7 @@ func TestOvertakenLossIsRecheckedBeforeThePathIsRestricted(t *testing.T) {
 	pair.dropLargePacket()
 	pair.deliverLargePacket()
 	pair.expectLargePackets(t, maxReorderDelay-2*time.Millisecond, 0)
-	pair.expectLargePackets(t, maxKeepaliveInterval+recheckInterval, 1)
+	pair.expectLargePackets(t, maxPollInterval+recheckInterval, 1)
 }
 
 func TestLossIsNotRecheckedInAnUndetectedOutage(t *testing.T) {
@@ -71,7 +71,7 @@ func TestLossIsNotRecheckedInAnUndetectedOutage(t *testing.T) {
 	pair.deliverLargePacket()
 	pair.expectLargePackets(t, maxReorderDelay-2*recentConfirmation, 0)
 	sender := pair.sender.session
-	for sender.monitor.keepaliveAt = machine.Never; sender.monitor.outageSince == 0; sender.Advance(pair.now) {
+	for sender.loop.pollAt = machine.Never; sender.monitor.outageSince == 0; sender.Advance(pair.now) {
 		pair.now = pair.now.Add(time.Millisecond)
 	}
 	if sizes := pair.sender.sentSizes; slices.Max(sizes) > smallPacketSize {
@@ -201,7 +201,7 @@ func TestBunchedProbesGetOneEcho(t *testing.T) {
 		pair := newIdlePair(t)
 		sender, path := pair.getSenderPath()
 		for range 3 {
-			sender.sendProbe(pair.now, path, size, byte(wire.FrameRevalidation))
+			sender.sendControl(pair.now, controlPacket{path: path, request: wire.FrameRevalidation, size: size})
 		}
 		pair.now = pair.now.Add(leaseDuration)
 		if pair.deliver(&pair.sender, &pair.gateway, nil); len(pair.gateway.sentSizes) != 1 {
@@ -261,7 +261,8 @@ func TestUnansweredProbesLateInTheLeaseUseHalfOfTheAllowance(t *testing.T) {
 	pair.now = pair.now.Add(baseDataAge)
 	for end := pair.now.Add(leaseDuration - baseDataAge); pair.now < end; pair.now = pair.now.Add(10 * time.Millisecond) {
 		if pair.now >= path.probes.nextAt {
-			sender.probePath(pair.now, path)
+			sender.checkProbes(pair.now, path)
+			sender.transmitControl(pair.now)
 		}
 	}
 	sentBytes, limit := len(pair.sender.sent), smallPacketSize+(allowanceRate/2).GetByteCount(leaseDuration-baseDataAge)
@@ -270,13 +271,13 @@ func TestUnansweredProbesLateInTheLeaseUseHalfOfTheAllowance(t *testing.T) {
 	}
 }
 
-func TestKeepaliveInFlightDoesNotPostponeARecheck(t *testing.T) {
+func TestPollInFlightDoesNotPostponeARecheck(t *testing.T) {
 	pair := newIdlePair(t)
 	sender, path := pair.getSenderPath()
 	path.lease.loss.add(pair.now, pair.now, congestion.PacketSize)
 	pair.runSteps(int((maxReorderDelay - time.Second).Milliseconds()), nil)
 	pair.now = pair.now.Add(time.Second)
-	sender.sendKeepalive(pair.now)
+	sender.sendPoll(pair.now)
 	pair.sender.dropSentPackets()
 	for range 2 {
 		sender.recheckPaths(pair.now)

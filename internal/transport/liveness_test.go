@@ -89,7 +89,7 @@ func TestPeerTimeFollowsClockDriftAcrossTickOverflow(t *testing.T) {
 	const oneWayDelay, duration = 50 * time.Millisecond, 14 * 24 * time.Hour
 	for _, driftDivisor := range []time.Duration{-2000, 2000} {
 		var peer peerState
-		for elapsed := time.Hour; elapsed < duration; elapsed += maxKeepaliveInterval {
+		for elapsed := time.Hour; elapsed < duration; elapsed += maxPollInterval {
 			echoAt := machine.Time(elapsed)
 			peerTime, now := wire.ConvertToTicks(echoAt.Add(elapsed/driftDivisor)), echoAt.Add(oneWayDelay)
 			peer.addClockSample(now, peerTime-wire.ConvertToTicks(echoAt.Add(-oneWayDelay)))
@@ -156,7 +156,7 @@ func TestWatermarkStaysAtAnUnconfirmedMessageOrReset(t *testing.T) {
 		act(pair)
 		gateway := pair.gateway.session
 		gateway.Advance(pair.now)
-		if watermark := gateway.role.getWatermark(pair.now.Add(5 * time.Second)); watermark != pair.now {
+		if watermark := gateway.getWatermarkBesideOtherSessions(pair.now.Add(5 * time.Second)); watermark != pair.now {
 			t.Errorf("%s: the watermark is %v after the event, expected 0s", name, watermark.Sub(pair.now))
 		}
 	}
@@ -168,7 +168,7 @@ func TestMessageAfterAPauseDatesFromItsStart(t *testing.T) {
 	pair.gateway.pause, pair.now = pause, pause.End
 	pair.pushMessage()
 	pair.gateway.session.Advance(pair.now)
-	if watermark := pair.gateway.session.role.getWatermark(pair.now.Add(time.Second)); watermark != pause.Start {
+	if watermark := pair.gateway.session.getWatermarkBesideOtherSessions(pair.now.Add(time.Second)); watermark != pause.Start {
 		t.Errorf("the watermark is %v after the start of the pause, expected 0s", watermark.Sub(pause.Start))
 	}
 }
@@ -179,11 +179,11 @@ func TestAnnouncementMovesTheWaitToTheSender(t *testing.T) {
 	pair.pushMessage()
 	gateway, pushedAt := pair.gateway.session, pair.now
 	gateway.flows.ProcessEvents(pair.now)
-	// The scheduler gives the flow no turn.
+	// The scheduler gives the flow no turn, and no progress request is due yet.
 	gateway.scheduler = newScheduler()
-	pair.runSteps(4000, nil)
+	pair.runSteps(int(flows.MinProgressAge.Milliseconds())-1, nil)
 	waitingSince := pair.sender.session.flows.Find(0).GetStatus().WaitingSince
-	if age := pair.now.Sub(gateway.role.getWatermark(pair.now)); age > announceDelay || waitingSince > pushedAt || pushedAt.Sub(waitingSince) > wire.AgeUnit {
+	if age := pair.now.Sub(gateway.getWatermarkBesideOtherSessions(pair.now)); age > maxWatermarkLag || waitingSince > pushedAt || pushedAt.Sub(waitingSince) > wire.AgeUnit {
 		t.Errorf("the watermark is %v old and the sender waits from %v after the push, expected about 0s each", age, waitingSince.Sub(pushedAt))
 	}
 }
@@ -211,7 +211,7 @@ func TestOutageFollowsTheRoundTripAndLeavesTimeForTheLinkTest(t *testing.T) {
 		sender := pair.sender.session
 		sender.SetInitialRTT(rtt)
 		sender.Advance(pair.now)
-		if timeout, limit := sender.monitor.outageAt.Sub(pair.now), flows.WatermarkTimeout-maxKeepaliveInterval-linkSilenceTimeout; timeout <= rtt+outageTimeout || timeout >= limit {
+		if timeout, limit := sender.monitor.outageAt.Sub(pair.now), flows.WatermarkTimeout-maxPollInterval-linkSilenceTimeout; timeout <= rtt+outageTimeout || timeout >= limit {
 			t.Errorf("outage timeout = %v at a round trip of %v, expected %v to %v", timeout, rtt, rtt+outageTimeout, limit)
 		}
 	}

@@ -216,9 +216,9 @@ func (s *scriptedSession) buildForgedFrame() []byte {
 	case 2:
 		return wire.Repair{Flow: id, End: offset, Index: uint8(s.readChoice(4)), Symbol: make([]byte, wire.MaxSegmentSize)}.Append(nil)
 	case 3:
-		return wire.ProgressRequest{Segment: wire.Segment{Flow: id, Offset: offset, Data: data[:len(data)/4]}}.Append([]byte{byte(wire.FrameProgressRequests)})
+		return wire.ProgressRequest{Segment: wire.Segment{Flow: id, Offset: offset, Data: data[:len(data)/4]}}.Append(nil)
 	case 4:
-		return wire.ProgressReport{Flow: id, ReceivedOffset: offset / 32, Time: wire.Ticks(s.readSize(24))}.Append([]byte{byte(wire.FrameProgressReports)})
+		return wire.ProgressReport{Flow: id, ReceivedOffset: offset / 32, Time: wire.Ticks(s.readSize(24))}.Append(nil)
 	case 5:
 		return wire.Announcement{Flow: id, End: offset, Since: wire.Ticks(s.readSize(24))}.Append(nil)
 	default:

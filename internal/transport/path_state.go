@@ -119,8 +119,8 @@ func (s *Session) isLeaseFresh(now machine.Time, path *Path) bool {
 	}
 	rtt := s.GetCongestedRTT(now)
 	if monitor := &s.monitor; now.Sub(s.peer.unlistedSince) >= baseDataAge+rtt && monitor.outageAt == machine.Never && monitor.outageSince == 0 {
-		// The echo brings a new path report, and a new clock sample in case the peer's clock has stopped.
-		monitor.keepaliveAt = now
+		// The reply brings a new path report, and a new clock sample in case the peer's clock has stopped.
+		s.requestPoll(s.loop.polledAt.Add(probeInterval))
 	}
 	s.peer.needsPathScan = true
 	return s.hasLease(now, path) && age < min(baseDataAge+rtt, evictionBound-rtt*3/2)
@@ -128,7 +128,8 @@ func (s *Session) isLeaseFresh(now machine.Time, path *Path) bool {
 
 // canSendAsLastResort reports whether a path that carries no data may carry control frames, because the peer's packets arrive on it.
 func (s *Session) canSendAsLastResort(now machine.Time, path *Path) bool {
-	return s.monitor.outageSince == 0 && now.Sub(path.received.highestAt) <= time.Second && s.isLeaseFresh(now, path)
+	// The path may not have survived the last outage.
+	return s.monitor.outageSince == 0 && path.received.highestAt >= max(now.Add(-time.Second), s.monitor.outageEndedAt) && s.isLeaseFresh(now, path)
 }
 
 // applyAckResult updates path's state after an acknowledgment has resolved some of its packets.

@@ -44,7 +44,7 @@ func TestOnlyOneGrantedPacketLeavesWithoutALease(t *testing.T) {
 		path.state, path.grantedSize = state, smallPacketSize
 		firstNumber := path.nextNumber
 		for range 2 {
-			sender.sendProbe(pair.now.Add(leaseDuration), path, smallPacketSize, byte(wire.FrameProbe))
+			sender.sendControl(pair.now.Add(leaseDuration), controlPacket{path: path, request: wire.FrameProbe, size: smallPacketSize})
 		}
 		if count := len(pair.sender.sentSizes); count != 1 || path.nextNumber < firstNumber+2 {
 			t.Errorf("state %d: %d packets left and %d numbers were used, expected 1 and 2", state, count, path.nextNumber-firstNumber)
@@ -60,7 +60,7 @@ func TestPathFailsOnlyAfterALaterPacketIsConfirmed(t *testing.T) {
 		if path.probes.count, path.probes.lastAt = maxProbeCount, pair.now; isLaterConfirmed {
 			sender.monitor.confirmedSendTime = pair.now
 		}
-		if sender.probePath(pair.now.Add(time.Second), path); (path.state == pathFailed) != isLaterConfirmed {
+		if sender.checkProbes(pair.now.Add(time.Second), path); (path.state == pathFailed) != isLaterConfirmed {
 			t.Errorf("isLaterConfirmed = %t: state = %d", isLaterConfirmed, path.state)
 		}
 	}
@@ -116,14 +116,14 @@ func TestProbeRateIsBoundedWhileAllPathsFail(t *testing.T) {
 		session.lastReceiveAt = pair.now
 		session.Advance(pair.now)
 	}
-	if count, limit := session.Counters.SentPackets, uint64(pathCount+64+1.5*duration.Seconds()); count > limit || count < limit/2 {
+	if count, limit := session.Counters.SentPackets, uint64(pathCount+maxCredit+duration/creditInterval); count > limit || count < limit/2 {
 		t.Errorf("SentPackets = %d in %v, expected %d to %d", count, duration, limit/2, limit)
 	}
 }
 
 func TestCommonLossNeedsMoreLostProbes(t *testing.T) {
 	// Each value of lostBits is the history of the other path: no loss, 3%, 16% and 50%.
-	for lostBits, expectedCount := range map[uint32]int32{0: maxProbeCount, 0b10: 5, 0b1010101010: 10, 0xaaaaaaaa: 41} {
+	for lostBits, expectedCount := range map[uint32]int16{0: maxProbeCount, 0b10: 5, 0b1010101010: 10, 0xaaaaaaaa: 41} {
 		var session Session
 		path := &Path{probes: probeSchedule{count: expectedCount - 1}}
 		session.paths = []*Path{path, {history: lossHistory{lostBits: lostBits, count: lossHistorySize}}}

@@ -12,8 +12,8 @@ func TestSenderAvoidsRetiringPathUntilTimeout(t *testing.T) {
 	for elapsed, isExpected := range map[time.Duration]bool{0: false, retirementTimeout: true} {
 		now := pair.now.Add(elapsed)
 		options, _ := sender.planPaths(now, demand{packetCount: 1, maxQueueDelay: shortQueueDelay})
-		if hasData, hasKeepalive := len(options) > 0, sender.findLeastRecentlyProbedPath(now) != nil; hasData != isExpected || hasKeepalive != isExpected {
-			t.Errorf("after %v: data = %t, keepalive = %t, expected %t", elapsed, hasData, hasKeepalive, isExpected)
+		if hasData, hasPoll := len(options) > 0, sender.selectPollPath(now, false) != nil; hasData != isExpected || hasPoll != isExpected {
+			t.Errorf("after %v: data = %t, poll = %t, expected %t", elapsed, hasData, hasPoll, isExpected)
 		}
 	}
 }

@@ -23,7 +23,7 @@ func TestProgressReportEndsResendsOfReceivedBytes(t *testing.T) {
 		t.Fatal("the gateway has nothing to resend")
 	}
 	s.now = s.now.Add(flows.MinProgressAge)
-	gateway.continueProgressRound(s.now)
+	gateway.transmitPoll(s.now)
 	s.deliver(&s.gateway, &s.sender, nil)
 	s.deliver(&s.sender, &s.gateway, nil)
 	if flow.HasResend() || s.gateway.session.Resources.GetBufferedBytes() != 0 {

@@ -16,7 +16,7 @@ func readMessage(now machine.Time, session *Session, byteCount int) *flows.Flow 
 	flow.HandleSocketEvents(now, machine.Readable)
 	for flow.GetMessageSize() < byteCount {
 		for range countSegments(flow.CountUnsentBytes()) {
-			flow.TakeSegment()
+			flow.TakeSegment(wire.MaxSegmentSize)
 		}
 		flow.ReadSocket(now)
 	}

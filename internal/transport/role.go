@@ -15,7 +15,8 @@ type role interface {
 	advanceRole(now machine.Time) machine.Time
 
 	// getWatermark returns the time before which the sender knows of all bytes, FINs and resets that wait at the gateway.
-	getWatermark(now machine.Time) machine.Time
+	// controls, unless nil, are in the same packet.
+	getWatermark(now machine.Time, controls *controlList) machine.Time
 	// applyWatermark receives the peer's result of getWatermark.
 	applyWatermark(watermark machine.Time)
 	// getWaitStart returns the earliest time from which a gap that appears now may have stalled its flow.
@@ -27,14 +28,12 @@ type role interface {
 	acceptPath(now machine.Time, id wire.PathID, source netip.AddrPort, route wire.Route, number wire.PacketNumber, datagram []byte) (*Path, []byte)
 	// releasePath is called for each closed path.
 	releasePath(now machine.Time, path *Path)
-	// revalidatePath is called when the next probe of a restricted path is due.
-	revalidatePath(now machine.Time, path *Path)
+	// getRevalidationTime returns the earliest time of a small probe on a restricted path.
+	getRevalidationTime(now machine.Time, path *Path) machine.Time
 	// handleEcho receives the answer to a revalidation probe.
 	handleEcho(now machine.Time, path *Path, size int32, largeAge wire.Age)
-	// scheduleKeepalive returns the time of the keepalive that follows one that was sent now.
-	scheduleKeepalive(now machine.Time) machine.Time
-	// IsLinkSilent reports whether the end's own link may be down.
-	IsLinkSilent() bool
+	// schedulePoll returns the time of the poll that follows one that was sent now.
+	schedulePoll(now machine.Time) machine.Time
 }
 
 // roleTraits holds the differences between the two ends that need no state.
@@ -48,6 +47,8 @@ type roleTraits struct {
 	followsRateHints bool
 	// probesIdlePaths makes an outage suspect the paths without outstanding packets too.
 	probesIdlePaths bool
+	// alwaysReplies answers a poll even without credit.
+	alwaysReplies bool
 }
 
 var (
@@ -57,7 +58,7 @@ var (
 	}
 	gatewayTraits = roleTraits{
 		initialRate: congestion.InitialDownlinkRate, Traits: flows.GatewayTraits,
-		measuresLoop: true,
+		measuresLoop: true, alwaysReplies: true,
 	}
 )
 
@@ -71,21 +72,18 @@ type SenderSession struct {
 func NewSenderSession(now machine.Time, config Config) *SenderSession {
 	s := &SenderSession{liveness: liveness{watermark: now, resumedAt: now}}
 	s.initialize(now, config, s, &senderTraits)
-	s.monitor.keepaliveAt = now.Add(s.drawJitter(maxKeepaliveInterval))
+	s.loop.pollAt = now.Add(s.drawJitter(maxPollInterval))
 	return s
 }
 
-func (s *SenderSession) recordEvent(now machine.Time) machine.Time {
-	s.scheduleAnnouncements(now)
-	return now
-}
+func (*SenderSession) recordEvent(now machine.Time) machine.Time { return now }
 
 func (*SenderSession) acceptPath(machine.Time, wire.PathID, netip.AddrPort, wire.Route, wire.PacketNumber, []byte) (*Path, []byte) {
 	return nil, nil
 }
 
 // gatewaySession is a gateway's end of a session. It accepts paths and flows, and reports the watermark.
-// It leaves keepalives and revalidation to the sender.
+// It leaves periodic polls and revalidation to the sender.
 type gatewaySession struct {
 	Session
 	watermark watermarkCache
@@ -100,10 +98,9 @@ func NewGatewaySession(now machine.Time, config Config) *Session {
 	return &s.Session
 }
 
-func (*gatewaySession) applyWatermark(machine.Time)                     {}
-func (*gatewaySession) getWaitStart(now machine.Time) machine.Time      { return now }
-func (*gatewaySession) releasePath(machine.Time, *Path)                 {}
-func (*gatewaySession) revalidatePath(machine.Time, *Path)              {}
-func (*gatewaySession) handleEcho(machine.Time, *Path, int32, wire.Age) {}
-func (*gatewaySession) scheduleKeepalive(machine.Time) machine.Time     { return machine.Never }
-func (*gatewaySession) IsLinkSilent() bool                              { return false }
+func (*gatewaySession) applyWatermark(machine.Time)                          {}
+func (*gatewaySession) getWaitStart(now machine.Time) machine.Time           { return now }
+func (*gatewaySession) releasePath(machine.Time, *Path)                      {}
+func (*gatewaySession) getRevalidationTime(machine.Time, *Path) machine.Time { return machine.Never }
+func (*gatewaySession) handleEcho(machine.Time, *Path, int32, wire.Age)      {}
+func (*gatewaySession) schedulePoll(machine.Time) machine.Time               { return machine.Never }

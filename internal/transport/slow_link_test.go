@@ -6,7 +6,6 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport/congestion"
-	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -92,75 +91,16 @@ func TestFastPathThatJoinsCongestedRelaysKeepsItsBaseDelay(t *testing.T) {
 	}
 }
 
-func TestProgressRoundsUseSuspectPathsUntilTheirLeasesEnd(t *testing.T) {
-	pair := newIdlePair(t)
-	sender, path := pair.getSenderPath()
-	pair.dropLargePacket()
-	sender.startOutage(pair.now)
-	for _, test := range []struct {
-		age        time.Duration
-		minSize    int32
-		isExpected bool
-	}{{2 * time.Second, 0, true}, {2 * time.Second, congestion.PacketSize, false}, {leaseDuration, 0, false}} {
-		previousNumber := path.nextNumber
-		sender.sendProgressFrame(pair.now.Add(test.age), []byte{byte(wire.FrameProgressRequests)}, test.minSize)
-		if isSent := path.nextNumber != previousNumber; isSent != test.isExpected {
-			t.Errorf("%+v: sent = %t", test, isSent)
-		}
-	}
-}
-
-func TestProgressRoundsAvoidAnOvertakenPath(t *testing.T) {
-	s, now := newUnmeasuredSession(t)
-	for _, path := range s.paths {
-		path.state, path.leaseStart = pathActive, now
-	}
-	s.paths[0].trackedSince, s.monitor.confirmedSendTime = now.Add(-2*flows.ProgressInterval), now
-	if options := s.listProgressPaths(now, true); len(options) != 2 || options[0].path == s.paths[0] || options[1].path == s.paths[0] {
-		t.Errorf("options = %+v, expected the last two paths", options)
-	}
-}
-
-func TestProgressRoundsUsePathsWithRecordedLosses(t *testing.T) {
-	s, now := newUnmeasuredSession(t)
-	for _, path := range s.paths {
-		path.state, path.leaseStart, path.rtt.Smoothed, path.window.LossFraction = pathActive, now, 3*time.Second, 0.4
-	}
-	s.paths[0].window.LossFraction = 0 // No acknowledgment reports the losses of a dead relay.
-	if count := len(s.listProgressPaths(now, true)); count != len(s.paths) {
-		t.Errorf("the rounds use %d paths, expected %d", count, len(s.paths))
-	}
-}
-
-func TestProgressReportReturnsOnTheActivePathOfItsRequest(t *testing.T) {
-	s, now := newUnmeasuredSession(t)
-	for _, path := range s.paths {
-		path.state, path.leaseStart = pathActive, now
-	}
-	path := s.paths[0]
-	for _, state := range []pathState{pathActive, pathActive, pathActive, pathSuspect} {
-		reader, previousNumber := wire.NewReader(wire.ProgressRequest{Segment: wire.Segment{Flow: s.flows.Find(0).GetID()}}.Append(nil)), path.nextNumber
-		path.state = state
-		s.handleProgressRequests(now, path, &reader)
-		if isUsed := path.nextNumber != previousNumber; isUsed != (state == pathActive) {
-			t.Errorf("state %d: the report took the request's path = %t", state, isUsed)
-		}
-	}
-}
-
-func TestLargeLossAtALongRoundTripIsProbedWithoutBudget(t *testing.T) {
+func TestLargeLossAtALongRoundTripIsProbedOnTheActivePath(t *testing.T) {
 	pair := newIdlePair(t)
 	sender, path := pair.getSenderPath()
 	sender.rate.commonRTT.base = congestion.BaseDelay{}
 	sender.rate.commonRTT.base.Update(pair.now, 3*time.Second)
-	for sender.monitor.probeBudget.Take(pair.now, probeLimit, 1) {
-		continue
-	}
 	path.lease.loss.recordLost(&sentPacket{transmission: transmission{sendTime: pair.now.Add(-maxReorderDelay)}, size: congestion.PacketSize})
 	sender.monitor.recheckAt = 0
 	sender.checkPaths(pair.now)
-	if size := path.getUnconfirmedSize(); size != congestion.PacketSize {
-		t.Errorf("the largest packet in flight has %d bytes, expected a probe of %d", size, congestion.PacketSize)
+	if size := path.getUnconfirmedSize(); size != congestion.PacketSize || !path.IsHealthy() {
+		t.Errorf("IsHealthy = %t and the largest packet in flight has %d bytes, expected true and a probe of %d", path.IsHealthy(), size, congestion.PacketSize)
 	}
 }
 
@@ -169,7 +109,7 @@ func TestUrgentRoundsWithholdDataOnlyAtAShortRoundTrip(t *testing.T) {
 		s, now := newUnmeasuredSession(t)
 		s.rate.commonRTT.base.Update(now, rtt)
 		s.rate.access.Update(now, congestion.AccessSample{BaseRTT: rtt, OverflowLoss: 0.1})
-		s.scheduler.progress.urgentAt = now
+		s.progress.urgentAt = now
 		if room, _ := s.getAccessRoom(now, s.flows.Find(0), demand{maxQueueDelay: bulkQueueDelay}); room > 0 != isRoomExpected {
 			t.Errorf("round trip %v: the link admits %d packets", rtt, room)
 		}

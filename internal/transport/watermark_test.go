@@ -29,11 +29,11 @@ func TestEndAfterAPauseKeepsTheWatermarkAtItsStart(t *testing.T) {
 		s, flow := newAcceptedFlow(t)
 		gateway, pause := s.gateway.session, machine.Pause{Start: s.now, End: s.now.Add(6 * time.Second)}
 		s.gateway.pause, s.now = pause, pause.End
-		gateway.role.getWatermark(s.now)
+		gateway.getWatermarkBesideOtherSessions(s.now)
 		endFlow(s.now, flow)
 		flow.sockets[1].sendEvents(s.now)
 		gateway.Advance(s.now)
-		if watermark := gateway.role.getWatermark(s.now.Add(time.Second)); watermark > pause.Start {
+		if watermark := gateway.getWatermarkBesideOtherSessions(s.now.Add(time.Second)); watermark > pause.Start {
 			t.Errorf("%s: the watermark is %v after the start of the pause", name, watermark.Sub(pause.Start))
 		}
 	}
@@ -41,12 +41,13 @@ func TestEndAfterAPauseKeepsTheWatermarkAtItsStart(t *testing.T) {
 
 func TestMessageAfterATailInAProgressRequestIsAnnounced(t *testing.T) {
 	s, flow := newAcceptedFlow(t)
-	for range 2 {
+	for index := range 2 {
 		s.now = s.now.Add(time.Millisecond)
 		// The sender confirms an announcement of the previous message, whose bytes the scheduler has not sent.
-		s.gateway.session.flows.AnnounceWaits(s.now, 0, 0)
-		_, state, _ := s.gateway.session.flows.AppendState(nil, wire.MaxPayloadSize, false)
-		state.Confirm(machine.Never)
+		s.gateway.session.flows.AppendProgressRequests(s.now.Add(flows.ProgressInterval), nil, 0, 0, 0)
+		if _, state, _ := s.gateway.session.flows.AppendState(nil, wire.MaxPayloadSize, false); index > 0 {
+			state.Confirm(machine.Never)
+		}
 		flow.sockets[1].availableBytes += flows.MaxProgressBytes
 		flow.sockets[1].sendEvents(s.now)
 		if s.gateway.session.flows.ProcessEvents(s.now); flow.ends[1].GetUnannouncedSince(machine.Never) == machine.Never {
@@ -67,5 +68,19 @@ func TestUploadThatArrivesAfterAStallResetIsNotConfirmed(t *testing.T) {
 	pair.injectFrames(append(wire.AppendSegmentHeader(nil, wire.FrameStreamTail, 0, 0), "request"...))
 	if gateway.GetCloseReason() != wire.ReasonNone || !gateway.paths[0].received.isNew(number) {
 		t.Errorf("packet %d is confirmed, or the session has ended with %v", number, gateway.GetCloseReason())
+	}
+}
+
+// getWatermarkBesideOtherSessions returns the watermark of a gateway whose other sessions keep receiving packets.
+func (s *Session) getWatermarkBesideOtherSessions(now machine.Time) machine.Time {
+	s.Resources.lastReceiveAt = now
+	return s.role.getWatermark(now, nil)
+}
+
+func TestWatermarkStopsWhileTheGatewayReceivesNothing(t *testing.T) {
+	pair := newIdlePair(t)
+	gateway := pair.gateway.session
+	if watermark := gateway.role.getWatermark(pair.now.Add(5*time.Second), nil); watermark != gateway.lastReceiveAt {
+		t.Errorf("the watermark is %v after the last packet, expected 0s", watermark.Sub(gateway.lastReceiveAt))
 	}
 }

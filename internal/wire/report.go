@@ -23,14 +23,21 @@ func NewAge(duration time.Duration) Age {
 // GetDuration reverses NewAge.
 func (a Age) GetDuration() time.Duration { return time.Duration(a) * AgeUnit }
 
-// ackHasPathReport shares a byte with an acknowledgment's block count.
-const ackHasPathReport = 0x80
+// Two flags share a byte with an acknowledgment's block count.
+const (
+	ackHasPathReport = 0x80
+	ackHasBottleneck = 0x40
+	// MaxAckBlocks is the most blocks in one acknowledgment.
+	MaxAckBlocks = ackHasBottleneck - 1
+)
 
 // AckHeader starts an acknowledgment frame. BlockCount AckBlocks follow it, and then any PathReport.
 type AckHeader struct {
 	Time          Ticks
 	BlockCount    uint8
 	HasPathReport bool
+	// HasBottleneck is set by a gateway while many of its sessions lose packets at once.
+	HasBottleneck bool
 	// WatermarkAge bounds the wait of all bytes, FINs and resets of which the frame's receiver may not know.
 	WatermarkAge Age
 }
@@ -41,13 +48,19 @@ func (h AckHeader) Append(buffer []byte) []byte {
 	if h.HasPathReport {
 		h.BlockCount |= ackHasPathReport
 	}
+	if h.HasBottleneck {
+		h.BlockCount |= ackHasBottleneck
+	}
 	return append(buffer, h.BlockCount, byte(h.WatermarkAge))
 }
 
 // ReadAckHeader decodes an AckHeader after the frame's type byte.
 func (r *Reader) ReadAckHeader() AckHeader {
 	sendTime, flags := Ticks(r.ReadUint(4)), uint8(r.ReadUint(1))
-	return AckHeader{Time: sendTime, BlockCount: flags &^ ackHasPathReport, HasPathReport: flags&ackHasPathReport != 0, WatermarkAge: Age(r.ReadUint(1))}
+	return AckHeader{
+		Time: sendTime, BlockCount: flags & MaxAckBlocks, WatermarkAge: Age(r.ReadUint(1)),
+		HasPathReport: flags&ackHasPathReport != 0, HasBottleneck: flags&ackHasBottleneck != 0,
+	}
 }
 
 // PathAge is the age of a path's oldest unvalidated packet.

@@ -86,15 +86,16 @@ func (t *Table) FindOldestWait(now machine.Time, isAnnounced func(*Flow) bool) m
 	return oldest
 }
 
-// AnnounceWaits repeats the states of the flows whose waits have reached minAge, with copies beyond overdueAge.
-// It reports whether any flow has a wait that the peer has not confirmed.
-func (t *Table) AnnounceWaits(now machine.Time, minAge, overdueAge time.Duration) (hasWait bool) {
-	for _, flow := range t.flows {
-		age := now.Sub(flow.GetUnannouncedSince(now))
-		if hasWait = hasWait || age > 0; age >= minAge {
-			flow.repeatState(now)
-			flow.isAnnouncementOverdue = age > overdueAge
-		}
+// getAnnouncementTime returns from when the flow repeats its state, because the peer has not confirmed a message or its end.
+func (f *Flow) getAnnouncementTime() machine.Time {
+	return f.GetUnannouncedSince(machine.Never).Add(ProgressInterval)
+}
+
+// announceWait repeats the flow's state if that is due. A late announcement breaks all idle flows,
+// so it gets copies once two round trips of rtt would take its wait to half of StallTimeout.
+func (f *Flow) announceWait(now machine.Time, rtt time.Duration) {
+	if now >= f.getAnnouncementTime() {
+		f.repeatState(now)
+		f.isAnnouncementOverdue = now.Sub(f.GetUnannouncedSince(now))+2*rtt > StallTimeout/2
 	}
-	return hasWait
 }

@@ -8,55 +8,71 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// A flow without recent progress sends a few of its first unconfirmed bytes in each of the session's rounds.
+// A flow without recent progress adds a few of its first unconfirmed bytes to the session's polls.
 // The peer reports what has arrived and when, which restarts the flow's stall timer.
 const (
-	// MinProgressAge is the time without progress from which a flow takes part in the rounds.
+	// MinProgressAge is the time without progress from which a flow sends requests.
 	MinProgressAge = 1500 * time.Millisecond
-	// ProgressInterval is the usual time between the starts of two rounds.
+	// ProgressInterval is the usual time between two requests of a flow, and the age from which a wait is announced.
 	ProgressInterval = 700 * time.Millisecond
 	// MaxProgressBytes is the longest segment, because each round of a stall adds one byte.
 	MaxProgressBytes = int(StallTimeout / ProgressInterval)
 )
 
-// GetProgressDueTime returns from when any flow takes part in the rounds.
-func (t *Table) GetProgressDueTime() machine.Time {
+// GetProgressDueTime returns from when any flow has a request or an announcement. If that has passed, it may return now.
+func (t *Table) GetProgressDueTime(now machine.Time) machine.Time {
 	dueAt := machine.Never
 	for _, flow := range t.flows {
-		dueAt = min(dueAt, flow.getProgressDueTime())
+		if dueAt = min(dueAt, flow.getProgressDueTime(), flow.getAnnouncementTime()); dueAt <= now {
+			return now
+		}
 	}
 	return dueAt
 }
 
-// AppendProgressRequests appends the requests of the due flows from the ID first on, until frame has sizeLimit bytes. It repeats
-// an open that is older than rtt instead. next is zero after the last flow, and maxAge the longest time without progress.
-func (t *Table) AppendProgressRequests(now machine.Time, frame []byte, first wire.FlowID, sizeLimit int, rtt time.Duration) (_ []byte, next wire.FlowID, maxAge time.Duration) {
-	index, _ := t.searchFlow(first)
-	for _, flow := range t.flows[index:] {
-		if len(frame) >= sizeLimit {
-			return frame, flow.id, maxAge
-		}
+// Round describes one call of AppendProgressRequests.
+type Round struct {
+	VisitedCount, RequestCount int
+	// Next is the ID at which the next call continues.
+	Next wire.FlowID
+	// MaxAge is the longest time without progress.
+	MaxAge time.Duration
+}
+
+// AppendProgressRequests visits the flows in a circle from the ID first on, and appends their due requests while frames
+// stays within sizeLimit. It queues the states of flows with an overdue announcement, or with an open that is older than rtt.
+// If sizeLimit is zero, it queues only those.
+func (t *Table) AppendProgressRequests(now machine.Time, frames []byte, first wire.FlowID, sizeLimit int, rtt time.Duration) (_ []byte, round Round) {
+	start, _ := t.searchFlow(first)
+	for ; round.VisitedCount < len(t.flows); round.VisitedCount++ {
+		flow := t.flows[(start+round.VisitedCount)%len(t.flows)]
+		flow.announceWait(now, rtt)
 		if now < flow.getProgressDueTime() {
 			continue
 		}
 		age := now.Sub(flow.progressAt)
-		if maxAge = max(maxAge, age); flow.target == nil {
-			frame = flow.appendProgressRequest(now, frame)
-		} else if age > rtt {
-			// An unconfirmed open has the same deadline as data.
-			flow.repeatState(now)
+		if round.MaxAge = max(round.MaxAge, age); flow.target != nil {
+			if age > rtt {
+				flow.repeatState(now) // An unconfirmed open has the same deadline as data.
+			}
+		} else if extended := flow.appendProgressRequest(now, frames); len(extended) <= sizeLimit {
+			frames = extended
+			round.RequestCount++
+		} else if round.RequestCount > 0 {
+			round.Next = flow.id
+			break
 		}
 	}
-	return frame, 0, maxAge
+	return frames, round
 }
 
-// HandleProgressRequest stores the segment of request and appends its report to frame, unless that is full.
-func (t *Table) HandleProgressRequest(now machine.Time, request wire.ProgressRequest, frame []byte) []byte {
+// HandleProgressRequest stores the segment of request, and returns its report if the flow exists.
+func (t *Table) HandleProgressRequest(now machine.Time, request wire.ProgressRequest) (_ wire.ProgressReport, found bool) {
 	flow := t.findReceivingFlow(now, request.Flow, request.Offset+wire.Offset(len(request.Data)))
-	if flow == nil || flow.datagrams != nil || len(frame)+wire.MaxProgressEntrySize > wire.MaxPayloadSize {
-		return frame
+	if flow == nil || flow.datagrams != nil {
+		return wire.ProgressReport{}, false
 	}
-	return flow.handleProgressRequest(now, request).Append(frame)
+	return flow.handleProgressRequest(now, request), true
 }
 
 // HandleProgressReport applies report, whose time is progressAt on the local clock. It returns false if the report covers unsent bytes.
@@ -72,7 +88,7 @@ func (t *Table) HandleProgressReport(now machine.Time, report wire.ProgressRepor
 	return true
 }
 
-// getProgressDueTime returns from when the flow takes part in the rounds.
+// getProgressDueTime returns from when the flow sends requests.
 func (f *Flow) getProgressDueTime() machine.Time {
 	if !f.isLive() || f.target == nil && (f.datagrams != nil || !f.send.hasPendingBytes()) {
 		return machine.Never

@@ -56,16 +56,16 @@ func (f *Flow) IsWaitingForTail() bool {
 	return f.isLive() && f.send.nextOffset >= f.send.getSendableEnd()
 }
 
-// TakeSegment removes and returns the next bytes to send. Resends come first.
-func (f *Flow) TakeSegment() (data stream.Range, isResend bool) {
+// TakeSegment removes and returns the next bytes to send, up to maxSize. Resends come first.
+func (f *Flow) TakeSegment(maxSize int) (data stream.Range, isResend bool) {
 	send := &f.send
 	if !send.resend.IsEmpty() {
 		data = send.resend.First()
-		data.End = min(data.End, data.Start+wire.MaxSegmentSize)
+		data.End = min(data.End, data.Start+wire.Offset(maxSize))
 		send.resend.Remove(data)
 		return data, true
 	}
-	data = stream.Range{Start: send.nextOffset, End: min(send.getSendableEnd(), send.nextOffset+wire.MaxSegmentSize)}
+	data = stream.Range{Start: send.nextOffset, End: min(send.getSendableEnd(), send.nextOffset+wire.Offset(maxSize))}
 	send.nextOffset = data.End
 	return data, false
 }

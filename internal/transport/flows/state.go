@@ -25,7 +25,8 @@ type SentState struct {
 // isUrgent reports whether an application is waiting for the frames to connect, or the watermark is.
 func (t *Table) AppendState(packet []byte, roomBytes int, isCapacityScarce bool) (_ []byte, _ SentState, isUrgent bool) {
 	flow := t.controlQueue.GetHead()
-	if flow == nil || roomBytes < maxStateSize || flow.target != nil && roomBytes < MaxFrameSize {
+	if flow == nil || flow.target != nil && roomBytes < MaxFrameSize ||
+		roomBytes < maxStateSize && len(flow.appendControlFrame(make([]byte, 0, maxStateSize))) > roomBytes {
 		return packet, SentState{}, false
 	}
 	t.controlQueue.Pop()

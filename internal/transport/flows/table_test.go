@@ -35,7 +35,7 @@ func TestUnadmittedFlowsAreBoundedPerUser(t *testing.T) {
 	const sessionCount = 4
 	for name, handleFrame := range map[string]func(*Table, wire.FlowID){
 		"progress request": func(table *Table, id wire.FlowID) {
-			table.HandleProgressRequest(testTime, wire.ProgressRequest{Segment: wire.Segment{Flow: id}}, nil)
+			table.HandleProgressRequest(testTime, wire.ProgressRequest{Segment: wire.Segment{Flow: id}})
 		},
 		"segment": func(table *Table, id wire.FlowID) {
 			table.HandleSegment(testTime, wire.Segment{Flow: id, Data: []byte{1}}, false)
@@ -108,7 +108,7 @@ func TestReadAheadLeavesMemoryForDatagrams(t *testing.T) {
 func TestOutOfOrderRangesAreBoundedPerChunk(t *testing.T) {
 	table, storedCount := newTestTable(&GatewayTraits), 0
 	for index := range wire.Offset(stream.MaxDisjointRanges) {
-		table.HandleProgressRequest(testTime, wire.ProgressRequest{Segment: wire.Segment{Offset: 2*index + 1, Data: []byte{1}}}, nil)
+		table.HandleProgressRequest(testTime, wire.ProgressRequest{Segment: wire.Segment{Offset: 2*index + 1, Data: []byte{1}}})
 		if table.Find(0).receive.buffer.Contains(stream.Range{Start: 2*index + 1, End: 2*index + 2}) {
 			storedCount++
 		}

@@ -102,8 +102,11 @@ func (p *frameParser) parseFrame(reader *wire.Reader, content *packetContent) pu
 	case wire.FrameAnnouncement:
 		reader.ReadAnnouncement()
 		return purposeProgress
-	case wire.FrameProgressRequests, wire.FrameProgressReports:
-		reader.ReadBytes(reader.Len())
+	case wire.FrameProgressRequest:
+		reader.ReadProgressRequest()
+		return purposeProgress
+	case wire.FrameProgressReport:
+		reader.ReadProgressReport()
 		return purposeProgress
 	case wire.FrameEcho:
 		reader.ReadUint(1)

@@ -1,0 +1,45 @@
+package transport
+
+import (
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
+)
+
+// A session cannot tell a shared bottleneck from random loss, which needs more polls instead of fewer. A gateway can:
+// it sees a bottleneck if one in starvedShareDivisor of its sessions, and at least minStarvedCount, have low credit at once.
+const starvedShareDivisor, minStarvedCount = 10, 5
+
+// creditCensus counts the sessions of one event loop, anew in each creditInterval.
+type creditCensus struct {
+	period                     int64
+	sessionCount, starvedCount int
+	// hasBottleneck is the result of the previous period.
+	hasBottleneck bool
+}
+
+// countInCensus counts a gateway's session once per period. Users who fake low credit can cost the others
+// only the bonus of earnArrivalCredit, and a later outage for those whose credit is low.
+func (s *Session) countInCensus(now machine.Time) {
+	census, period := &s.Resources.census, int64(now)/int64(creditInterval)
+	if period != census.period {
+		*census = creditCensus{period: period, hasBottleneck: census.starvedCount >= max(census.sessionCount/starvedShareDivisor, minStarvedCount)}
+	}
+	if s.loop.countedPeriod == uint8(period) {
+		return
+	}
+	s.loop.countedPeriod = uint8(period)
+	if census.sessionCount++; s.loop.credit.isLow(now) {
+		census.starvedCount++
+	}
+}
+
+// earnArrivalCredit follows each acknowledgment. One that has met no queue earns a bonus, unless the gateway sees a bottleneck.
+func (s *Session) earnArrivalCredit(now machine.Time, header wire.AckHeader) {
+	s.loop.hasBottleneck = header.HasBottleneck && !s.traits.measuresLoop || s.Resources.census.hasBottleneck
+	if !s.loop.hasBottleneck && now.Sub(s.peer.ackSentAt) <= s.GetBaseRTT()+minCommonQueue {
+		s.loop.credit.add(now, 1)
+	}
+}
+
+// HasBottleneck reports whether the gateway has recently seen a bottleneck that many sessions share. Other relays would not avoid it.
+func (s *Session) HasBottleneck() bool { return s.loop.hasBottleneck }
