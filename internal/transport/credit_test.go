@@ -25,7 +25,7 @@ func TestCreditStaysWithinItsLimits(t *testing.T) {
 	}
 }
 
-// Opens, messages, data and failing paths all have packets to send, and the peer hears none of them.
+// Opens, messages, data and failing paths all have packets to send, and the peer hears none of them. The sender's own link works.
 func TestUnansweredEndSendsOnePacketPerCreditInterval(t *testing.T) {
 	const settleDuration, duration = 3 * time.Second, 20 * time.Second
 	for seed := range uint64(20) {
@@ -41,6 +41,7 @@ func TestUnansweredEndSendsOnePacketPerCreditInterval(t *testing.T) {
 				sessions[0].flows.AddFlow(pair.now, flows.NewFlow(pair.now, wire.Target{Host: "origin.test", Port: 1}, &pair.sender, &flows.Counters{}))
 				sessions[random.IntN(2)].SendMessage(pair.now, wire.Message{Kind: wire.MessageSaturated})
 			}
+			sessions[0].role.(*SenderSession).RecordLocalLink(pair.now)
 			for index, session := range sessions {
 				if session.Advance(pair.now); pair.now.Sub(start) <= settleDuration {
 					settledCounts[index] = session.Counters.SentPackets

@@ -113,10 +113,10 @@ func TestProbeRateIsBoundedWhileAllPathsFail(t *testing.T) {
 	}
 	for range duration / time.Millisecond {
 		pair.now = pair.now.Add(time.Millisecond)
-		session.lastReceiveAt = pair.now
+		session.role.(*SenderSession).RecordLocalLink(pair.now)
 		session.Advance(pair.now)
 	}
-	if count, limit := session.Counters.SentPackets, uint64(pathCount+maxCredit+duration/creditInterval); count > limit || count < limit/2 {
+	if count, limit := session.Counters.SentPackets, uint64(pathCount+1+maxCredit+duration/creditInterval); count > limit || count < limit/2 {
 		t.Errorf("SentPackets = %d in %v, expected %d to %d", count, duration, limit/2, limit)
 	}
 }
