@@ -10,6 +10,9 @@ import (
 // BacklogPressure is the CellSummary.Pressure from which requests slow down, long before refusals start at 1.
 const BacklogPressure = 0.3
 
+// maxUsersPerRelay is about the number of users that a mean relay carries at their peak load.
+const maxUsersPerRelay = 4
+
 // CellSummary describes a cell as a whole.
 type CellSummary struct {
 	Gateway                                              wire.GatewayID
@@ -19,7 +22,7 @@ type CellSummary struct {
 	Saturated, Draining                                  bool
 	// Impaired means that Delay is high, whatever that of the other gateways is.
 	Impaired bool
-	// LacksRelays means that the cell or its region has under half of the relays that it needs.
+	// LacksRelays means that the cell or its region has under half of the relays that it needs, or that its load depends on distant ones.
 	LacksRelays bool
 	// Pressure is the number of backlogged sessions, divided by that at which the cell is saturated.
 	Pressure float64
@@ -40,7 +43,7 @@ func (s *CellSummary) GetState() placement.State {
 		return placement.StateDraining
 	case s.RelayCount == 0:
 		return placement.StateEmpty
-	case s.Weight <= 0, s.LacksRelays && s.Pressure > BacklogPressure:
+	case s.Weight <= 0, s.LacksRelays && (s.Pressure > BacklogPressure || s.UserCount > maxUsersPerRelay*s.RelayCount):
 		return placement.StateFull
 	case s.LacksRelays:
 		return placement.StateShort

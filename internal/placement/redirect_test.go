@@ -73,6 +73,7 @@ func TestRedirectCounts(t *testing.T) {
 		"also after a small loss of weight": {newFleet(Cell{Weight: 0.8}, openCell), 1, 0, 0},
 		"displaced users return":            {newFleet(openCell, openCell), 2, 400, maxCount},
 		"but not before the relays":         {newFleet(openCell, shortCell), 2, 0, 0},
+		"nor into a backlog":                {newFleet(openCell, Cell{Weight: 1, HasBacklog: true}), 2, 0, 0},
 		"and few to a slow gateway":         {newFleet(openCell, slowCell), 2, 0, testUserCount / 100},
 		"a limit causes no stampede":        {newFleet(fullCell, openCell, openCell), 1, 400, 2 * maxCount},
 		"nobody moves between full cells":   {newFleet(fullCell, fullCell, Cell{State: StateDraining}), 1, 0, 0},

@@ -19,7 +19,7 @@ const (
 	StateOpen State = iota
 	// StateShort waits for relays. It still precedes the cells of a more distant region.
 	StateShort
-	// StateFull has a weight of zero, or a backlog while it waits for relays.
+	// StateFull has a weight of zero, or too many users for its relays while it waits for more.
 	StateFull
 	// StateEmpty has no relay.
 	StateEmpty
@@ -37,6 +37,8 @@ type Cell struct {
 	Gateway wire.GatewayID
 	Region  RegionID
 	State   State
+	// HasBacklog postpones the return of users. It does not change the order of cells.
+	HasBacklog bool
 	// Weight is the cell's relative share of the keys. With zero it follows the other cells of its state and region.
 	Weight float64
 }
