@@ -248,3 +248,27 @@ func TestRestartedReplicaStopsWaitingForADeadGateway(t *testing.T) {
 		t.Errorf("the assignment is gateway %d, expected the standby %d", actual, first.Standby.Gateway)
 	}
 }
+
+func TestSurgeOfUsersSpillsBeforeASummaryShowsIt(t *testing.T) {
+	f := newFleetFixture(2, 2)
+	f.tables[0].Summary.RelayCount, f.tables[1].Summary.RelayCount = 20, 380
+	f.pushTables()
+	preference := placement.RankRegions(map[placement.RegionID]time.Duration{placement.GetRegionID("0"): 0, placement.GetRegionID("1"): time.Second})
+	isAssignedNearby := func() bool {
+		return identitytest.RequireValue(f.lookUp(0, discovery.AssignmentRequest{Preference: preference})).Gateway == 1
+	}
+	nearbyCount := 0
+	for range 300 {
+		if f.now = f.now.Add(4 * time.Millisecond); isAssignedNearby() {
+			nearbyCount++
+		}
+	}
+	if nearbyCount < 20*maxUsersPerRelay || nearbyCount > 150 {
+		t.Errorf("%d of 300 users were assigned to 20 relays, expected %d to 150", nearbyCount, 20*maxUsersPerRelay)
+	}
+	// All regions are overloaded alike.
+	f.tables[0].Summary.UserCount, f.tables[1].Summary.UserCount = 2000, 38_000
+	if f.pushTables(); !isAssignedNearby() {
+		t.Error("a shortage that the other region shares changed the assignment")
+	}
+}

@@ -10,9 +10,6 @@ import (
 // BacklogPressure is the CellSummary.Pressure from which requests slow down, long before refusals start at 1.
 const BacklogPressure = 0.3
 
-// maxUsersPerRelay is about the number of users that a mean relay carries at their peak load.
-const maxUsersPerRelay = 4
-
 // CellSummary describes a cell as a whole.
 type CellSummary struct {
 	Gateway                                              wire.GatewayID
@@ -43,7 +40,7 @@ func (s *CellSummary) GetState() placement.State {
 		return placement.StateDraining
 	case s.RelayCount == 0:
 		return placement.StateEmpty
-	case s.Weight <= 0, s.LacksRelays && (s.Pressure > BacklogPressure || s.UserCount > maxUsersPerRelay*s.RelayCount):
+	case s.Weight <= 0, s.LacksRelays && s.Pressure > BacklogPressure:
 		return placement.StateFull
 	case s.LacksRelays:
 		return placement.StateShort
