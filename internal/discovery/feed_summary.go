@@ -27,6 +27,8 @@ type CellSummary struct {
 	Delay time.Duration
 	// Weight is the result of placement.WeightEstimator, or zero during a drain.
 	Weight float64
+	// SupplyCapacity is the part of Capacity that users can reach. It replaces Capacity in the feed.
+	SupplyCapacity wire.Rate
 	// SupplyCount is the number of relays that count for balancing.
 	SupplyCount int
 	// ProtocolVersion is that of the gateway's sessions.

@@ -1,8 +1,6 @@
 package registry
 
 import (
-	"cmp"
-
 	"lirra.example/lirra/internal/machine"
 )
 
@@ -16,15 +14,15 @@ const (
 	// minFlowRatio times its share of the open flows is the least need of a loaded cell, because its load falls with each relay that it loses.
 	minFlowRatio = 0.6
 	// needPerPressure adds the load that a backlogged cell cannot carry.
-	needPerPressure = 0.5
+	needPerPressure = 1
 	// A need is at least minNeedRatio times the cell's share of the users, and at most maxNeedRatio times that or its
 	// region's mean. Hostile users can inflate load, flows and backlog, but their number only with invitations.
 	minNeedRatio, maxNeedRatio = 0.5, 2
 	// A cell keeps minCellRelayCount relays, or minCellRatio of the mean if that is less. A lookup
 	// returns all relays of a smaller cell, and its windows then look up far more often.
-	minCellRelayCount, minCellRatio = 56, 0.7
+	minCellRelayCount, minCellRatio = 56, 0.5
 	// maxCapacityRatio bounds a cell's mean relay capacity relative to the fleet's.
-	maxCapacityRatio = 1.5
+	maxCapacityRatio = 2
 	// maxUnprovenGroupCount is the number of unproven relays of one prefix that count as supply. Anyone can register more.
 	maxUnprovenGroupCount = 8
 )
@@ -40,7 +38,7 @@ type cellTotals struct {
 func (t *cellTotals) addCell(c *cellView) {
 	s := &c.summary
 	t.cellCount, t.userCount, t.relayCount, t.flowCount = t.cellCount+1, t.userCount+s.UserCount, t.relayCount+s.SupplyCount, t.flowCount+s.FlowCount
-	t.weight, t.load, t.capacity = t.weight+s.Weight, t.load+c.meanLoad, t.capacity+float64(s.Capacity)
+	t.weight, t.load, t.capacity = t.weight+s.Weight, t.load+c.meanLoad, t.capacity+float64(s.SupplyCapacity)
 	t.userPressure += s.Pressure * float64(s.UserCount)
 }
 
@@ -81,10 +79,9 @@ func (f *fleetView) computeNeed(c *cellView) cellNeed {
 		}
 		need = max(need, load, minFlowRatio*divide(float64(c.summary.FlowCount), float64(total.flowCount)))
 	}
-	supplyPerRelay := cmp.Or(divide(c.supply, float64(c.summary.SupplyCount)), 1/float64(total.relayCount))
 	return cellNeed{
-		value:    need * (1 + needPerPressure*min(c.summary.Pressure, 1)),
-		minShare: max(minNeedRatio*users, total.getMinCellRelayCount()*supplyPerRelay),
+		value:    need * (1 + needPerPressure*min(c.meanPressure, 1)),
+		minShare: max(minNeedRatio*users, total.getMinCellRelayCount()/float64(total.relayCount)),
 		maxShare: maxNeedRatio * max(users, getUserShare(float64(region.userCount)/float64(region.cellCount))),
 	}
 }
@@ -117,7 +114,7 @@ func (f *fleetView) computeSupply(c *cellView) float64 {
 	if !f.pool.isLoaded() {
 		return relayShare
 	}
-	capacity, minShare := float64(c.summary.Capacity), relayShare/maxCapacityRatio
+	capacity, minShare := float64(c.summary.SupplyCapacity), relayShare/maxCapacityRatio
 	if c.isSlow() || c.meanLoad <= minUtilization*capacity {
 		minShare = relayShare
 	}
