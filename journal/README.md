@@ -74,6 +74,7 @@ Each file records one design decision: the problem, every option with its measur
 - [Registration and NAT classification](relay-registration.md)
 - [Classifying relays per family, and keeping their mappings](relay-classification.md)
 - [The relay's rate limit and queue](relay-queue.md)
+- [Serving users whose network blocks the operator](blocked-networks.md)
 - [Reaching relays from behind a symmetric NAT](reachability.md)
 - [TCP fallback](tcp-fallback.md)
 - [The TCP fallback on slow links and small MTUs](fallback-on-slow-links.md)
