@@ -29,4 +29,8 @@ All ten had 200 downloads on a link of 64 kbit/s. In the four runs that we trace
 A trial waited only for the sender's own backlog, so the losses of a full downlink started it, and its echoes added to that load. Another attempt needs a budget that follows the downlink's rate.
 It also missed a relay that drops only a part of the large packets, and was late in 3 to 31% of the seeds behind a link with 1% of loss.
 
+A seventh attempt sent no probes and evicted nothing, so that an error would be cheap. Each end kept a CUSUM of the likelihood of 30% loss beyond the other paths', and the scheduler avoided a path above a threshold
+([the patch](../prototypes/doubted-paths.diff)). With the control loop, 39 and 143 of 200 seeds fail without it. They fell to 28 and 91 if two close losses trigger it, and to 37 and 70 if one does.
+We had guessed that avoidance after one loss would leave only a few seeds. It was not kept: it closes nothing, and one loss would also take a user's fast relay away. We did not trace the remaining seeds.
+
 **Test.** `TestKnownBugs` has both cases.
