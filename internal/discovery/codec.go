@@ -154,10 +154,24 @@ func (t CellTable) Encode() ([]byte, error) {
 
 func (e *TableEntry) hasValidWeight() bool { return e.Weight >= 0 && e.Weight <= math.MaxFloat32 }
 
+// parseSummary also reads the summary of release de06272, whose gateways serve their users until the end of an upgrade.
+// That has a headroom, which is positive while the cell takes users, instead of Weight and SupplyCapacity.
+func parseSummary(data []byte) (CellSummary, error) {
+	var decoded struct {
+		CellSummary
+		Headroom *float64
+	}
+	err := json.Unmarshal(data, &decoded)
+	if decoded.Headroom != nil {
+		decoded.Weight, decoded.SupplyCapacity = float64(selectFlag(*decoded.Headroom > 0, 1)), decoded.Capacity
+	}
+	return decoded.CellSummary, err
+}
+
 // parseTable calls addEntry with each entry and the bounds of its candidate in data.
 func parseTable(data []byte, addEntry func(entry *TableEntry, start, end int)) (summary CellSummary, err error) {
 	reader := wire.NewReader(data)
-	if err := json.Unmarshal(reader.ReadBytes(int(reader.ReadUint(2))), &summary); err != nil {
+	if summary, err = parseSummary(reader.ReadBytes(int(reader.ReadUint(2)))); err != nil {
 		return CellSummary{}, fmt.Errorf("decode cell summary: %w", err)
 	}
 	var entry TableEntry
