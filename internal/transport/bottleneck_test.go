@@ -41,7 +41,7 @@ func TestBottleneckWithholdsTheBonusAndPostponesAnOutage(t *testing.T) {
 		sender.sendPoll(pair.now)
 		pair.deliver(&pair.sender, &pair.gateway, nil)
 		pair.deliver(&pair.gateway, &pair.sender, nil)
-		if gain := sender.loop.credit.get(pair.now) - lowCredit/2; gain > 1 == hasBottleneck || sender.HasBottleneck() != hasBottleneck {
+		if gain := sender.loop.credit.get(pair.now) - lowCredit/2; gain > 0.5 == hasBottleneck || sender.HasBottleneck() != hasBottleneck {
 			t.Errorf("hasBottleneck = %t: the exchange gained %v, and HasBottleneck = %t", hasBottleneck, gain, sender.HasBottleneck())
 		}
 		start := pair.now

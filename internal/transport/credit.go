@@ -17,9 +17,6 @@ const (
 	lowCredit = 12
 	// reservedCredit is kept from data and probes, for the packets that restart the flows' stall timers.
 	reservedCredit = 3
-	// timelyCredit is what a packet earns whose confirmation has met no queue.
-	// Behind a bottleneck the credit shrinks while fewer than 1/timelyCredit of the round trips succeed.
-	timelyCredit = 1.25
 )
 
 // credit counts packets. The zero value is maxCredit.
@@ -59,17 +56,17 @@ func (c *credit) getDataRoom(now machine.Time) int {
 	return maxTurnPackets
 }
 
-// earnCredit follows the confirmation of packet. Behind a queue a packet earns only its cost, so the packets in that queue cannot multiply.
+// earnCredit returns the cost of a confirmed packet, so the packets that are in a queue cannot multiply.
 // A poll earns nothing if its own reply was lost, or if the round trip is too long for any flow.
 func (s *Session) earnCredit(now machine.Time, packet *sentPacket) {
-	credit := &s.loop.credit
-	switch age := now.Sub(packet.sendTime) - packet.queueDelay - minCommonQueue; {
-	case age <= s.GetBaseRTT():
-		if credit.add(now, timelyCredit); s.loop.hasDueProbe && packet.flow == nil && now >= credit.getSpareTime() {
-			// Polls on a working path earn the probes of the others.
-			s.requestPoll(now)
+	age := now.Sub(packet.sendTime) - packet.queueDelay - minCommonQueue
+	if packet.flow == nil || packet.isPoll {
+		if age > min(s.rate.commonRTT.latest, maxAdmissionRTT) {
+			return
 		}
-	case packet.flow != nil && !packet.isPoll, age <= min(s.rate.commonRTT.latest, maxAdmissionRTT):
-		credit.add(now, 1)
+		if s.loop.hasDueProbe && !s.loop.hasBottleneck && age <= s.GetBaseRTT() && s.loop.credit.get(now) >= reservedCredit-1 {
+			s.requestPoll(now) // Polls on a working path earn the probes of the others.
+		}
 	}
+	s.loop.credit.add(now, 1)
 }
