@@ -41,6 +41,7 @@ Each file records one design decision: the problem, every option with its measur
 ## Speed: the window, scheduler and rate control
 
 - [The relay window and the three failures at scale](relay-window.md)
+- [A relay window that follows demand](demand-window.md)
 - [A fast relay in every window](fast-relays.md)
 - [Pooled relay state and the rate estimator](pooled-relay-state.md)
 - [Tail latency](tail-latency.md)

@@ -55,6 +55,7 @@ Real processes, on a machine that other work kept fully loaded, so that `lirra-f
   A first version of that rule took a resend of one packet for an unfilled turn, and grew the window of a user on a link of 4 Mbit/s to 35.
 - **Repair symbols.** Recovery took 167 ms of a typical segment's 732 on `peak`, and 345 of 1,005 on `second-fleet`. Seven symbols on the last block gained no more than four,
   and four on each of the last two blocks gained 70 ms instead of 41. Near saturation the symbols cost what they gain (`second-fleet`, seed 11: 1,010 to 990 ms), so a session that has waited 0.5 s sends none.
+  A receiver must retain one block while symbols may follow. Extending that to a gateway's uploads cost enough memory to evict honest relays in 7 of 200 seeds of `TestBlockedReadersBeyondMemoryLimitBreakNoFlow`, so only senders do it.
 - **The plan for all waiting flows** raises 100 parallel responses from 11 to 25 Mbit/s in `TestParallelResponsesUseDistantRelaysToo`.
 
 ## What failed
@@ -83,12 +84,16 @@ One run each at the scale of its header, on seed 31 unless noted.
 | Scenario | Result |
 |---|---|
 | `heavy-users` | Passes |
-| `many-light-users` | No request fails. The probe p99 is 1.84 times the ideal (limit 1.5), and the goodput 92.2% (93%). Routers and fiber are 95 and 99% utilized |
+| `many-light-users` | No request fails. The probe p99 is 1.65 and 1.62 times the ideal on seeds 31 and 32 (limit 1.5), and the goodput 90% (93%) |
 | `short-lived-relays` | The probe p99 is 1.90 times the ideal (1.5). The other criteria hold |
 | `flash-crowd`, seeds 31 and 32 | The probe p99 falls from 9.8 and 7.8 s to 7.2 and 6.4 (limit 7), and the lookup criteria now hold |
 | `overload` at scale 0.2, seed 21 | Goodput rises from 79.0 to 79.8% of the capacity. 0.21% of the requests fail after the overload, before and after the change (limit 0.1%) |
 | `liars-20-percent` | 0.08% of the bytes are swallowed |
-SURGE_ROWS
+| `herding` | No fast relay collapses. The goodput while they are dead is 84%, as before (limit 90%) |
+| `user-surge` | **2.5 and 3.3% of the flows break** (seeds 31 and 32), against 16% at `de06272` (seed 31). Refusals take 9 s, and the criteria on goodput, chat and lookups fail too |
+
+In `user-surge`, busy senders at first still grew to 16 relays beside an idle budget of 3, and 4.9% of the flows broke. Growth without offers, and the budget under scarcity, are now 1.6 times the idle budget,
+and a saturated cell stops redraws. That halved the broken flows. In `many-light-users` it lowered the probe p99 from 1.84 times the ideal, and the goodput from 92.2%.
 
 ## Serving young flows first: not merged
 

@@ -37,6 +37,15 @@ type pendingRepair struct {
 	exchangeCount uint8
 }
 
+// getReceivedRepairLimit returns the size up to which a message of the peer may end with repair symbols.
+// Only responses have them beyond the initial exchanges, so a gateway need not retain more of an upload.
+func (t *Table) getReceivedRepairLimit() wire.Offset {
+	if t.traits.SendsResponses {
+		return maxInitialResponseSize
+	}
+	return repairLimit
+}
+
 // startMessage records that the flow, which had nothing to send, has read bytes from offset start on.
 func (f *Flow) startMessage(start wire.Offset) {
 	send := &f.send

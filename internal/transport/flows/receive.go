@@ -186,7 +186,7 @@ func (f *Flow) writeSocket(now machine.Time) {
 		f.startWaiting(f.table.session.GetWaitStart(now))
 	}
 	drainedOffset := receive.buffer.GetDrainedOffset()
-	if receive.expectsData() && drainedOffset < receive.tailOffset+repairLimit {
+	if receive.expectsData() && drainedOffset < receive.tailOffset+f.table.getReceivedRepairLimit() {
 		// Repair symbols can restore a packet only from the rest of its block.
 		receive.buffer.Release(pool, drainedOffset-min(drainedOffset, maxRepairBlock))
 	} else {
