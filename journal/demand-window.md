@@ -92,8 +92,8 @@ One run each at the scale of its header, on seed 31 unless noted.
 | `herding` | No fast relay collapses. The goodput while they are dead is 84%, as before (limit 90%) |
 | `user-surge` | **2.5 and 3.3% of the flows break** (seeds 31 and 32), against 16% at `de06272` (seed 31). Refusals take 9 s, and the criteria on goodput, chat and lookups fail too |
 
-In `user-surge`, busy senders at first still grew to 16 relays beside an idle budget of 3, and 4.9% of the flows broke. Growth without offers, and the budget under scarcity, are now 1.6 times the idle budget,
-and a saturated cell stops redraws. That halved the broken flows. In `many-light-users` it lowered the probe p99 from 1.84 times the ideal, and the goodput from 92.2%.
+In `user-surge`, busy senders at first still grew to 16 relays beside an idle budget of 3, and 4.9 and 4.5% of the flows broke. Growth without offers, and the budget under scarcity, are now 1.6 times the idle budget,
+and a saturated cell stops redraws. That removed a third to a half of the broken flows. In `many-light-users` it lowered the probe p99 from 1.84 times the ideal, and the goodput from 92.2%.
 
 ## Serving young flows first: not merged
 

@@ -13,7 +13,8 @@ const (
 	fullBudgetWait = waitTimeConstant * 2 / 3
 	minBusyBudget  = 24
 	maxBusyBudget  = 60
-	scarceBudget   = 16
+	// scarceBudgetRatio then multiplies the idle budget.
+	scarceBudgetRatio = 1.6
 
 	// The users of a cell share attachmentsPerMbit attachments per Mbit/s of its capacity, which is half of a relay's limit.
 	attachmentsPerMbit = 48
@@ -24,9 +25,15 @@ const (
 	idleBudgetMargin = 0.25
 )
 
-func computeBusyBudget(recentWait time.Duration, isScarce bool) int {
-	if isScarce {
-		return scarceBudget
+// CellState is what a busy budget depends on, apart from the session's own wait.
+type CellState struct {
+	IdleBudget int
+	IsScarce   bool
+}
+
+func computeBusyBudget(recentWait time.Duration, cell CellState) int {
+	if cell.IsScarce {
+		return int(scarceBudgetRatio * float64(cell.IdleBudget))
 	}
 	return minBusyBudget + int((maxBusyBudget-minBusyBudget)*min(recentWait.Seconds()/fullBudgetWait.Seconds(), 1))
 }

@@ -30,7 +30,7 @@ type modelCell struct {
 	outcomes    []Outcome
 	offerCounts []int
 	sessions    []*modelSession
-	isScarce    bool
+	state       CellState
 }
 
 type modelSession struct {
@@ -99,7 +99,7 @@ func (c *modelCell) runFor(duration time.Duration) {
 				session.Update(c.now, &c.pool, session)
 			}
 			if session.RecordState(c.now, true, session.isWaiting) {
-				session.accept(session.TakeOffer(c.now, &c.pool, session, NeedCapacity, c.isScarce, c.random))
+				session.accept(session.TakeOffer(c.now, &c.pool, session, NeedCapacity, c.state, c.random))
 			}
 		}
 	}
@@ -241,9 +241,11 @@ func TestBudgetFollowsTheWaitForRelays(t *testing.T) {
 		session.isWaiting = true
 		cell.runFor(500 * time.Millisecond)
 		expectBudget(minBusyBudget, minBusyBudget+5)
-		cell.isScarce = true
-		cell.runFor(3 * time.Second)
-		expectBudget(scarceBudget, scarceBudget)
+		for idleBudget, expected := range map[int]int{MaxIdleBudget: 16, minIdleBudget: 4} {
+			cell.state = CellState{IdleBudget: idleBudget, IsScarce: true}
+			cell.runFor(3 * time.Second)
+			expectBudget(expected, expected)
+		}
 	})
 }
 
@@ -260,7 +262,7 @@ func TestRestrictiveClassesAreOfferedFirst(t *testing.T) {
 			session := cell.addSessions(1, sender, false)
 			cell.runFor(time.Second)
 			var actual [symmetric + 1]int
-			for _, candidate := range session.TakeOffer(cell.now, &cell.pool, session, NeedCapacity, true, cell.random).Candidates[:3] {
+			for _, candidate := range session.TakeOffer(cell.now, &cell.pool, session, NeedCapacity, CellState{MaxIdleBudget, true}, cell.random).Candidates[:3] {
 				actual[candidate.Reachability]++
 			}
 			if actual != expected {
@@ -278,7 +280,7 @@ func TestOnlyFastRelaysServeTheNeedForOne(t *testing.T) {
 		cell.addSessions(1000, wire.ReachabilityCone, false)
 		cell.runFor(3 * time.Second)
 		for _, session := range cell.sessions {
-			session.accept(session.TakeOffer(cell.now, &cell.pool, session, NeedFastRelay, false, cell.random))
+			session.accept(session.TakeOffer(cell.now, &cell.pool, session, NeedFastRelay, cell.state, cell.random))
 		}
 		if count := cell.offerCounts[50]; count != 11 || sumCounts(cell.offerCounts) != count {
 			cell.t.Errorf("%d of %d offers named the fast relay, expected all of 11", count, sumCounts(cell.offerCounts))

@@ -92,7 +92,7 @@ func (r *Recipient) isPermitted(now machine.Time, need Need) bool {
 }
 
 // TakeOffer draws relays from pool. The result has no candidates if none is available, or the session has had too many.
-func (r *Recipient) TakeOffer(now machine.Time, pool *Pool, session Session, need Need, isScarce bool, random *rand.Rand) (offer Offer) {
+func (r *Recipient) TakeOffer(now machine.Time, pool *Pool, session Session, need Need, cell CellState, random *rand.Rand) (offer Offer) {
 	if r.classSerial == 0 || !r.isPermitted(now, need) {
 		return offer
 	}
@@ -101,7 +101,7 @@ func (r *Recipient) TakeOffer(now machine.Time, pool *Pool, session Session, nee
 		return hasPath || slices.ContainsFunc(r.pending, func(other pendingOffer) bool { return other.relay == id })
 	}}
 	if need == NeedCapacity {
-		offer.Budget = computeBusyBudget(r.recentWait, isScarce)
+		offer.Budget = computeBusyBudget(r.recentWait, cell)
 		sought.count = min(max((offer.Budget-session.CountPaths())/2, 1), maxCandidateCount)
 	}
 	selected := pool.draw(now, sought, random)
