@@ -82,7 +82,7 @@ func (r networkReport) writeText(output io.Writer) error {
 	addPolicy(t, r.Manifest)
 	t.AddHeader("NODE", "ROLE", "ID", "REGION", "ADDRESSES")
 	for _, entry := range r.Manifest.Directories {
-		t.AddRow(entry.Name, "directory", "", entry.Region, strings.Join(cmdline.FormatValues(entry.Addresses), " "))
+		t.AddRow(entry.Name, "directory", "", entry.Region, strings.Join(append(cmdline.FormatValues(entry.Addresses), entry.Carriers...), " "))
 	}
 	for _, entry := range r.Manifest.Gateways {
 		t.AddRow(entry.Name, "gateway", entry.ID, entry.Region, strings.Join(cmdline.FormatValues(entry.Addresses), " "))

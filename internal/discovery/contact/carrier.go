@@ -9,7 +9,9 @@ import (
 	"net/http"
 	"net/url"
 	"regexp"
+	"strconv"
 	"strings"
+	"unicode"
 
 	"lirra.example/lirra/internal/identity"
 )
@@ -34,10 +36,16 @@ func parseCarrier(text string) (carrier, error) {
 		}
 		return dnsCarrier(zone), nil
 	}
-	if address, err := url.Parse(text); err != nil || address.Scheme != "https" || address.Hostname() == "" || len(text) > identity.MaxCarrierLength {
-		return nil, fmt.Errorf("carrier %.300q must be https://HOST/PATH or dns:ZONE, of at most %d characters", text, identity.MaxCarrierLength)
+	if address, err := url.Parse(text); err != nil || address.Scheme != "https" || address.Hostname() == "" || !isValidPort(address.Port()) ||
+		strings.ContainsFunc(text, unicode.IsSpace) || len(text) > identity.MaxCarrierLength {
+		return nil, fmt.Errorf("carrier %.300q must be https://HOST/PATH or dns:ZONE, with a valid port, no white space and at most %d characters", text, identity.MaxCarrierLength)
 	}
 	return httpsCarrier(text), nil
+}
+
+func isValidPort(text string) bool {
+	port, err := strconv.ParseUint(text, 10, 16)
+	return text == "" || err == nil && port > 0
 }
 
 // CheckCarrier returns an error unless text names a carrier that this release can use.

@@ -99,6 +99,7 @@ func FuzzParsePlaintext(f *testing.F) {
 func TestCheckCarrier(t *testing.T) {
 	for text, isValid := range map[string]bool{
 		"https://front.example/a/b?c=d": true, "dns:t.example.org": true, "dns:" + longestZone: true,
+		"https://front.example:99999/": false, "https://front.example/a b": false, "https://front.example:8443/": true,
 		"http://front.example/": false, "https:///path": false, "front.example": false, "https://front.example/" + strings.Repeat("a", 255): false,
 		"dns:": false, "dns:example": false, "dns:T.example.org": false, "dns:t.example.org.": false, "dns:t..org": false, "dns:z" + longestZone: false,
 	} {

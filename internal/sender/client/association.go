@@ -79,7 +79,7 @@ func (a *Association) findOrOpenFlow(host string, port uint16) *datagramFlow {
 		region, _ = a.sourceRegions.Get(frameSource{host, port})
 	}
 	if a.flows[region] == nil && a.lifetime.Err() == nil {
-		flow := &datagramFlow{conn: a.opener.startConn(wire.Target{Network: wire.NetworkUDP, Host: host}, region, nil, false), isOpening: true}
+		flow := &datagramFlow{conn: a.opener.startConn(wire.Target{Network: wire.NetworkUDP, Host: host}, connOptions{region: region}), isOpening: true}
 		a.flows[region] = flow
 		a.receivers.Go(func() {
 			flow.sendQueueAfterOpen(a.lifetime)

@@ -40,22 +40,33 @@ type Conn struct {
 // StartConn opens a flow and returns its connection without waiting for the origin. earlyData, of at most
 // MaxEarlyDataSize bytes, is the start of the stream. For TCP, it and further writes travel without waiting too.
 func (o *Opener) StartConn(target wire.Target, earlyData []byte) *Conn {
-	return o.startConn(target, "", earlyData, target.Network == wire.NetworkTCP)
+	return o.startConn(target, connOptions{earlyData: earlyData, sendsEarly: target.Network == wire.NetworkTCP})
 }
 
-// startConn uses region, unless it is empty, instead of the route of target.
-func (o *Opener) startConn(target wire.Target, region string, earlyData []byte, sendsEarly bool) *Conn {
+// StartCopiedConn is StartConn for a caller that copies another program's stream, whose EOF can wait behind a blocked Write.
+func (o *Opener) StartCopiedConn(target wire.Target) *Conn {
+	return o.startConn(target, connOptions{sendsEarly: true, mayHideFIN: true})
+}
+
+type connOptions struct {
+	// region, unless it is empty, replaces the route of the target.
+	region                 string
+	earlyData              []byte
+	sendsEarly, mayHideFIN bool
+}
+
+func (o *Opener) startConn(target wire.Target, options connOptions) *Conn {
 	c := &Conn{opener: o, target: target, opened: make(chan struct{}), accepted: make(chan struct{}), closed: make(chan struct{})}
-	c.socket.conn = c
+	c.socket.conn, c.socket.mayHideFIN = c, options.mayHideFIN
 	c.socket.PipeSocket, c.PipeConn = netio.NewPipe(o.loop.Post)
-	if len(earlyData) > 0 {
-		_, _ = c.Write(earlyData) // A new pipe neither fails nor blocks.
+	if len(options.earlyData) > 0 {
+		_, _ = c.Write(options.earlyData) // A new pipe neither fails nor blocks.
 	}
 	isPosted := o.loop.Post(func(now machine.Time) {
-		c.flow = o.sender.OpenInRegion(now, region, encodeTarget(target), connObserver{c})
+		c.flow = o.sender.OpenInRegion(now, options.region, encodeTarget(target), connObserver{c})
 		if !o.deliveries.addConn(c) {
 			c.flow.Fail(now, wire.ReasonShutdown)
-		} else if sendsEarly {
+		} else if options.sendsEarly {
 			c.attachSocket(now)
 		}
 	})

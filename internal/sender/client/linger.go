@@ -14,10 +14,15 @@ const orphanTimeout = time.Minute
 // EOF, as with TCP, so the flow is reset once the written bytes are delivered.
 type lingeringSocket struct {
 	*netio.PipeSocket
-	conn           *Conn
-	hasUnreadInput bool
+	conn                       *Conn
+	hasUnreadInput, mayHideFIN bool
 	// cancelTimer is nil unless a reset is scheduled.
 	cancelTimer func()
+}
+
+// InspectPeer implements machine.PeerInspector. A pipe reports its writer's own half-close at once, even while it is full.
+func (s *lingeringSocket) InspectPeer() machine.PeerState {
+	return machine.PeerState{IsKnown: !s.mayHideFIN}
 }
 
 func (s *lingeringSocket) CloseWrite() error {

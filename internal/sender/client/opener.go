@@ -60,7 +60,7 @@ func (o *Opener) Dial(ctx context.Context, target wire.Target) (*Conn, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}
-	conn := o.startConn(target, "", nil, false)
+	conn := o.startConn(target, connOptions{})
 	if err := conn.WaitUntilOpen(ctx); err != nil {
 		conn.Abort()
 		return nil, err

@@ -112,7 +112,7 @@ func (s *Server) ShareSession(listener net.Listener, settings string) {
 				waitForDisconnect(ctx, conn)
 			})
 			context.AfterFunc(ctx, func() { _ = conn.SetWriteDeadline(time.Now().Add(failureFlushTimeout)) })
-			flow := s.opener.StartConn(request.Target, nil)
+			flow := s.opener.StartCopiedConn(request.Target)
 			if err := copyStreams(ctx, localFlow{flow, s.lifetime}, sharedInput{stream, conn}, stream, cancel); err != nil {
 				result.Failure = err.Error()
 			}

@@ -27,7 +27,7 @@ const (
 // It closes output only after the origin's last byte, and returns nil only once both
 // directions are delivered in full. After an error, a Read of input, or after the end of ctx a Write to output, may still be pending.
 func RelayStreams(ctx context.Context, opener *client.Opener, target wire.Target, input io.Reader, output io.WriteCloser) error {
-	return copyStreams(ctx, localFlow{opener.StartConn(target, nil), context.Background()}, input, output, func() {})
+	return copyStreams(ctx, localFlow{opener.StartCopiedConn(target), context.Background()}, input, output, func() {})
 }
 
 // localFlow is a flow of this process.
