@@ -6,8 +6,11 @@ import (
 )
 
 // A session cannot tell a shared bottleneck from random loss, which needs more polls instead of fewer. A gateway can:
-// it sees a bottleneck if one in starvedShareDivisor of its sessions, and at least minStarvedCount, have low credit at once.
+// it sees a bottleneck if one in starvedShareDivisor of its sessions, and at least minStarvedCount, are starved at once.
 const starvedShareDivisor, minStarvedCount = 10, 5
+
+// starvedSuspectCount suspect paths are too many for the failures of single relays.
+const starvedSuspectCount = 3
 
 // creditCensus counts the sessions of one event loop, anew in each creditInterval.
 type creditCensus struct {
@@ -17,8 +20,8 @@ type creditCensus struct {
 	hasBottleneck bool
 }
 
-// countInCensus counts a gateway's session once per period. Users who fake low credit can cost the others
-// only the bonus of earnArrivalCredit, and a later outage for those whose credit is low.
+// countInCensus counts a gateway's session once per period. Users who fake starvation cost the others
+// the bonus of earnArrivalCredit and the growth of their windows, and delay the outages of those whose credit is low.
 func (s *Session) countInCensus(now machine.Time) {
 	census, period := &s.Resources.census, int64(now)/int64(creditInterval)
 	if period != census.period {
@@ -28,9 +31,20 @@ func (s *Session) countInCensus(now machine.Time) {
 		return
 	}
 	s.loop.countedPeriod = uint8(period)
-	if census.sessionCount++; s.loop.credit.isLow(now) {
+	if census.sessionCount++; s.isStarved(now) {
 		census.starvedCount++
 	}
+}
+
+// isStarved reports whether the session loses packets on many paths. The bonus of earnArrivalCredit can keep its credit high meanwhile.
+func (s *Session) isStarved(now machine.Time) bool {
+	suspectCount := 0
+	for _, path := range s.paths {
+		if path.state == pathSuspect {
+			suspectCount++
+		}
+	}
+	return suspectCount >= starvedSuspectCount || s.loop.credit.isLow(now)
 }
 
 // earnArrivalCredit follows each acknowledgment. One that has met no queue earns a bonus, unless the gateway sees a bottleneck.

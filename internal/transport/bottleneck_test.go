@@ -53,3 +53,12 @@ func TestBottleneckWithholdsTheBonusAndPostponesAnOutage(t *testing.T) {
 		}
 	}
 }
+
+func TestSessionWithSeveralSuspectPathsIsStarvedDespiteItsCredit(t *testing.T) {
+	s, now := newUnmeasuredSession(t)
+	for index, path := range s.paths {
+		if path.state = pathSuspect; s.isStarved(now) != (index+1 >= starvedSuspectCount) {
+			t.Errorf("isStarved = %t with %d suspect paths", s.isStarved(now), index+1)
+		}
+	}
+}
