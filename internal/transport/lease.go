@@ -23,7 +23,7 @@ const (
 	maxDelayVariation = 3 * time.Second
 	// leaseDuration lets the last packet reach the relay within evictionBound.
 	leaseDuration = evictionBound - maxDelayVariation
-	// baseDataAge is the age of a lease up to which a fast path carries data. It exceeds listedAge by two keepalive intervals.
+	// baseDataAge is the age of a lease up to which a fast path carries data. It exceeds listedAge by two poll intervals.
 	baseDataAge = listedAge + 2*maxPollInterval
 	// maxReorderDelay is the longest time by which a packet is assumed to overtake another on its path.
 	maxReorderDelay = 5 * time.Second

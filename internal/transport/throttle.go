@@ -11,10 +11,10 @@ import (
 const (
 	// throttleLag is the input lag that a gateway does not let persist. It is below the senders' timeouts.
 	throttleLag = 150 * time.Millisecond
-	// Below minSessionRate per session, keepalives and heartbeats outnumber the data packets.
+	// Below minSessionRate per session, polls and heartbeats outnumber the data packets.
 	minSessionRate = 32 * wire.Kbit
 	// overloadedSessionRate replaces it above overloadLag. The probes that such a lag causes need the loop's
-	// whole capacity, and a queue that keeps growing breaks every flow. Progress rounds are not throttled.
+	// whole capacity, and a queue that keeps growing breaks every flow. Polls are not throttled.
 	overloadedSessionRate = minSessionRate / 8
 	// throttleStep is the least relative decrease with which the throttle starts, and the largest increase in one tick.
 	throttleStep        = 0.2

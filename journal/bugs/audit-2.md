@@ -1,4 +1,4 @@
-# audit-2: a gateway that receives nothing stalls flows for over 10 s (open)
+# audit-2: a gateway that receives nothing stalls flows for over 10 s (fixed)
 
 **Found by** `lirra-audit`, in the fault `drop-inbound` of the phase `gateway`: up to 17 s in four of six whole runs of `7393d69`.
 
@@ -17,4 +17,7 @@ The sender cannot tell that from an outage of its own uplink, and ends the sessi
 The two limits left 0.05 s of margin in most of the runs that passed. The machine's load differed between the rows.
 ledger-6's fix probably makes the excess more frequent, because its watermarks are newer. It stays: without it, a pause of 5 s resets every idle flow of a slow link, which is worse than a reset that is up to 1.5 s late.
 
-**Test.** `TestKnownBugs/inbound-drop`. It fails 5 of 50 seeds.
+**Fix.** A gateway's watermark is never later than the last packet that its event loop received from any session. Unlike the dropped limits at the sender, that costs a busy gateway nothing.
+The audit's phase `gateway` has not been repeated with it.
+
+**Test.** `TestGatewayThatOnlySendsHidesNoStall`. It failed 123 of 1,000 seeds before, and fails none.

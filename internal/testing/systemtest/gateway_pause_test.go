@@ -31,6 +31,10 @@ func checkPushDuringGatewayPause(n *network, idle *flow) {
 	idle.expectEcho()
 }
 
+func TestGatewayThatOnlySendsHidesNoStall(t *testing.T) {
+	runIdleFlowTest(t, 12, 20*time.Millisecond, checkGatewayThatOnlySends)
+}
+
 // The origins' bytes do not reach such a gateway, so its watermarks do not cover them.
 func checkGatewayThatOnlySends(n *network, idle *flow) {
 	active := idle.user.openIdleFlow()

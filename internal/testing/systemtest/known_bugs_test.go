@@ -43,7 +43,6 @@ func TestKnownBugs(t *testing.T) {
 		"late-push":      {seededBug{"known-8", "violation: stall"}, buildIdleFlowTest(12, shortRTT, checkPushAfterDeathOfAllPeers)},
 		"two-relay-push": {seededBug{"link-2", "violation: stall"}, buildIdleFlowTest(2, shortRTT, checkPushAfterDeathOfAllPeers)},
 		"paused-busy":    {seededBug{"known-19", "waiting for delivery"}, buildIdleFlowTest(12, shortRTT, checkGatewayPauseBesideTraffic)},
-		"inbound-drop":   {seededBug{"audit-2", "waiting for a reset"}, buildIdleFlowTest(12, 20*time.Millisecond, checkGatewayThatOnlySends)},
 		"one-relay-push": {seededBug{"final-1", "waiting for a reset|violation: stall"}, buildIdleFlowTest(8, 2800*time.Millisecond, expectResetBesideBlackhole)},
 		"paused-gateway": {seededBug{"known-19", resetPattern}, buildIdleFlowTest(12, shortRTT, checkLongGatewayPause)},
 		"slow-failover":  {seededBug{"known-20", "no session 10s after"}, checkFailoverAtLongRoundTrip},

@@ -15,7 +15,6 @@ import (
 	"lirra.example/lirra/internal/testing/deployment"
 	"lirra.example/lirra/internal/testing/hostile"
 	"lirra.example/lirra/internal/testing/link"
-	"lirra.example/lirra/internal/testing/seeded"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -231,7 +230,6 @@ func TestFailoverAtLongRoundTrips(t *testing.T) {
 const maxPromisedFailoverRTT = 1500 * time.Millisecond
 
 func TestFailoverAtTheLongestPromisedRoundTrip(t *testing.T) {
-	seeded.MarkKnownBug(t, "known-20", "no new flow was accepted")
 	checkFailoverAtRoundTrip(t, maxPromisedFailoverRTT)
 }
 
