@@ -39,6 +39,32 @@ so the sweep of `de06272` first brought as many cases as possible to 400, and on
 ## The baseline
 
 `failure-rates-de06272/` has the counts of every case, the kinds of its failures with their first seeds, and the script that adds seeds.
+One seed of every case took 380 CPU seconds, so 1,000 each would take over three hours on 32 cores. The sweep had 21,600 CPU seconds, for 302,000 runs from seed 200,000,000.
+
+| Cases at `de06272` | 1,000 seeds | 300 to 999 | 100 to 299 | 12 to 99 | 2 to 11 |
+|---|---|---|---|---|---|
+| `systemtest` | 160 | 221 | 27 | 19 | 0 |
+| `fleet/virtual` | 0 | 3 | 1 | 5 | 8, all of known bugs |
+
+No seed violated safety. 27 cases failed for a reason that no mark names, most of them on under 1% of their seeds. The tests of `registry`, `transport` and `discovery` have no rates, and still allow no failure on their fixed seeds.
+
+X25519 took 41% of the CPU time in a profile. The sweep replaced it, through a build overlay, with a version that caches its results. That halved the time of small cases and left their logs identical.
+The overlay is not kept, because it patches the standard library. The recorded CPU times of small cases are therefore up to half too low.
+
+## Checks
+
+| Check | Result |
+|---|---|
+| `rates.py planted`: three faults in 5% of the seeds, against records of 0 of 400 | Confirmed after 116, 356 and 612 seeds |
+| The same with records of about 45 seeds | **All three passed.** That is why the size of a record matters |
+| Corrupt bytes in 5% of the seeds of a case whose known bug fails every seed | Fails at once |
+| `rates.py neutral`, `go test` only: 1 and 2 draws at `428b9a3`; 3, 4, 5, 7, 8 and 9 at `c7dcbcc`; 6 and 10 at `a7fef78` | Pass |
+| 3 draws at `428b9a3` | **Failed** in a new case that had no record yet, and a rate of 2%. New cases need their record before the next change |
+| 6 and 10 draws at `c7dcbcc` | **Failed**, correctly: `629a1f2` had raised `TestBlockedReadersBeyondMemoryLimitBreakNoFlow` from 0 to 4%, which its four default seeds had missed |
+| The block of CI at `1fed962`: 43,000 runs, 4,200 CPU seconds with the overlay | Only that rise. It has not run under the neutral changes |
+
+A smaller block found that `8a839d7` had raised `TestBlockedReadersStayWithinMemoryLimitAndDelayNoOtherUser/upload=true` from 0 to 25%. Both rises were then fixed.
+The block of CI did not confirm that `TestAddressChangeRestoresEveryAttachment/700ms/upload` went from 1 to 7 of 1,000 seeds in the same commit.
 
 ## Pinned seeds
 

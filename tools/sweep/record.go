@@ -125,7 +125,7 @@ func recordRates(ctx context.Context, o *options, packages []*testPackage) error
 			record = seeded.Record{Counts: old.Add(record.Counts), SeedCost: old.SeedCost}
 		case record.IsBelow(old.Counts):
 			fmt.Printf("improved %s: %v seeds failed, and %v before\n", caseName, record.Counts, old.Counts)
-			if old.KnownCount > 0 && record.KnownCount == 0 && record.SeedCount >= closingSeedCount {
+			if len(p.cases[caseName]) > 0 && record.KnownCount == 0 && record.SeedCount >= closingSeedCount {
 				fmt.Println("\tits known bug no longer shows: remove the mark")
 			}
 		default:
