@@ -47,6 +47,7 @@ type datagramState struct {
 }
 
 func (f *Flow) setNetwork(network wire.Network) {
+	f.isInternal = network == wire.NetworkDirectory
 	if network == wire.NetworkUDP {
 		f.datagrams, f.send.creditOffset, f.receive.creditOffset = &datagramState{}, 0, 0
 	}

@@ -54,6 +54,8 @@ type Flow struct {
 	isResetByPeer, isClosed        bool
 	// isAnnouncementOverdue requests copies of the next state.
 	isAnnouncementOverdue bool
+	// isInternal is set for wire.NetworkDirectory. Such a flow has no application or origin, so no counter includes it.
+	isInternal bool
 }
 
 func newFlow() *Flow {
@@ -126,10 +128,14 @@ func (f *Flow) HandleSocketEvents(now machine.Time, events machine.SocketEvents)
 }
 
 func (f *Flow) getCounters() *Counters {
-	if f.table == nil {
+	switch {
+	case f.isInternal:
+		return &Counters{}
+	case f.table == nil:
 		return f.target.counters
+	default:
+		return f.table.counters
 	}
-	return f.table.counters
 }
 
 // HasEnded reports whether the flow has finished or failed.
