@@ -64,6 +64,7 @@ Each file records one design decision: the problem, every option with its measur
 ## Placement and the directory
 
 - [One owner for cell placement](cell-assignment.md)
+- [Users follow machines, and relays follow load](users-follow-machines.md)
 - [Placing relays in cells](cell-placement.md)
 - [Directory: cost per lookup and refusal under overload](directory.md)
 - [Directory requests on slow links](directory-timeouts.md)
