@@ -2,6 +2,7 @@ package transport
 
 import (
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -27,7 +28,8 @@ func (s *Session) countInCensus(now machine.Time) {
 	if period != census.period {
 		*census = creditCensus{period: period, hasBottleneck: census.starvedCount >= max(census.sessionCount/starvedShareDivisor, minStarvedCount)}
 	}
-	if s.loop.countedPeriod == uint8(period) {
+	// A sender that has been silent for this long has left or lost its own link, and its credit stays low until the session expires.
+	if s.loop.countedPeriod == uint8(period) || now.Sub(s.lastReceiveAt) > flows.StallTimeout {
 		return
 	}
 	s.loop.countedPeriod = uint8(period)

@@ -17,7 +17,7 @@ func TestBottleneckNeedsManyStarvedSessionsAndEndsWithThem(t *testing.T) {
 		for period, starvedCount := range []int{test.starvedCount, 0, 0} {
 			for index := range sessions {
 				session := &sessions[index]
-				if session.Resources, session.loop.credit = resources, (credit{}); index < starvedCount {
+				if session.Resources, session.loop.credit, session.lastReceiveAt = resources, (credit{}), now; index < starvedCount {
 					session.loop.credit.add(now, -maxCredit)
 				}
 				// Frequent calls must not add to the count.
