@@ -123,6 +123,8 @@ func recordRates(ctx context.Context, o *options, packages []*testPackage) error
 			fmt.Printf("new      %s: %v seeds failed\n", caseName, record.Counts)
 		case o.extendsRecords:
 			record = seeded.Record{Counts: old.Add(record.Counts), SeedCost: old.SeedCost}
+		case record.HasRisenFrom(old.Counts):
+			return fmt.Errorf("%s: a failure rate has risen: %v seeds failed, and %v before", caseName, record.Counts, old.Counts)
 		case record.IsBelow(old.Counts):
 			fmt.Printf("improved %s: %v seeds failed, and %v before\n", caseName, record.Counts, old.Counts)
 			if len(p.cases[caseName]) > 0 && record.KnownCount == 0 && record.SeedCount >= closingSeedCount {

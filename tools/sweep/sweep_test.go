@@ -60,12 +60,20 @@ func TestRecordOnlyLowersARate(t *testing.T) {
 	} {
 		p := &testPackage{suite: buildFixture(t, directory, step.percent)}
 		p.baseline, _ = seeded.LoadBaseline(p.getBaselinePath())
-		if err := recordRates(t.Context(), step.options, []*testPackage{p}); err != nil {
-			t.Fatal(err)
+		if err := recordRates(t.Context(), step.options, []*testPackage{p}); (err != nil) != (step.percent == 60) {
+			t.Fatalf("at %d%%: error %v, expected one only for the rise", step.percent, err)
 		}
 		if saved, err := seeded.LoadBaseline(p.getBaselinePath()); err != nil || saved[fixtureName].Counts != step.expected {
 			t.Fatalf("at %d%%: baseline = %v, error %v, expected %v", step.percent, saved, err, step.expected)
 		}
+	}
+}
+
+func TestRecordDoesNotTradeKnownFailuresForOthers(t *testing.T) {
+	expected := seeded.Counts{SeedCount: 200, KnownCount: 200}
+	p := &testPackage{suite: buildFixture(t, t.TempDir(), 30), baseline: seeded.Baseline{fixtureName: {Counts: expected}}}
+	if err := recordRates(t.Context(), buildOptions(200), []*testPackage{p}); err == nil || p.baseline[fixtureName].Counts != expected {
+		t.Errorf("baseline = %v, error %v, expected %v and an error", p.baseline, err, expected)
 	}
 }
 

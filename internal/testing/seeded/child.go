@@ -173,7 +173,8 @@ func (b Binary) runBatch(ctx context.Context, caseName string, seeds []uint64) (
 	switch lastOutput := result.outputs[len(outcomes)]; {
 	case len(outcomes) < len(seeds) && result.state.ExitCode() > 1:
 		outcomes = append(outcomes, Outcome{Seed: seeds[len(outcomes)], Class: Unsafe, Failure: "crash: " + crashPattern.FindString(lastOutput), Output: lastOutput})
-	case len(outcomes) < len(seeds), !result.state.Success() && !slices.ContainsFunc(result.reports, func(r childReport) bool { return r.HasFailed }):
+	case len(outcomes) < len(seeds), result.state.ExitCode() > 1, unsafePattern.MatchString(lastOutput),
+		!result.state.Success() && !slices.ContainsFunc(result.reports, func(r childReport) bool { return r.HasFailed }):
 		return nil, fmt.Errorf("%s ran %d of %d seeds and ended with %v:\n%s", caseName, len(outcomes), len(seeds), result.state, quoteOutput(lastOutput))
 	}
 	for index := range outcomes {

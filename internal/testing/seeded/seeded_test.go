@@ -49,12 +49,19 @@ func TestVerdictsOfRun(t *testing.T) {
 				panic(knownMessage)
 			}
 		}, "FAIL"},
+		{"panic_after_the_last_seed", buggy, failAt(knownMessage, isAny), "FAIL"},
+		{"new_failure_beside_a_tiny_record", Counts{SeedCount: 2, KnownCount: 2}, failAt("late", isAny), "FAIL"},
+		{"rise_above_a_small_record", Counts{SeedCount: 30}, failAt("late", func(seed uint64) bool { return seed%4 == 1 }), "FAIL"},
 		{"exit", buggy, func(*testing.T, uint64) { os.Exit(1) }, "FAIL"},
 	}
 	if os.Getenv(fixtureVariable) != "" {
 		MarkKnownBug(t, "example-1", `lost \d+ bytes`)
 		for _, c := range cases {
-			t.Run(c.name, func(t *testing.T) { Run(t, 4, c.test) })
+			t.Run(c.name, func(t *testing.T) {
+				if Run(t, 4, c.test); c.name == "panic_after_the_last_seed" && os.Getenv(caseVariable) != "" {
+					panic(knownMessage)
+				}
+			})
 		}
 		return
 	}

@@ -11,6 +11,8 @@ const (
 	MinRise = 0.05
 	// riseSignificance is the p-value that confirms a rise. It is small because a suite has hundreds of cases.
 	riseSignificance = 1e-4
+	// finalSignificance replaces it after the last confirmation seed, if the reference has no failure. Otherwise a small reference could confirm no rise.
+	finalSignificance = 0.01
 	// excessSignificance is the p-value, against the reference's rate, at which failures deserve further seeds.
 	excessSignificance = 0.3
 	// missProbability bounds the chance that a confirmation ends early although the rate has risen by Trial.MinRise.
@@ -19,9 +21,12 @@ const (
 	firstConfirmationCount = 16
 )
 
+// failureClasses have a rate each.
+var failureClasses = []Class{OtherFailure, KnownFailure}
+
 // Trial is a sequential test of whether one case fails more often than a reference.
 type Trial struct {
-	// FirstSeeds can only raise a suspicion. Up to MaxConfirmationCount seeds from ConfirmationSeed on decide it.
+	// FirstSeeds can only raise a suspicion. Up to MaxConfirmationCount seeds from ConfirmationSeed on decide it, and at least one block.
 	FirstSeeds           []uint64
 	ConfirmationSeed     uint64
 	MaxConfirmationCount int
@@ -57,6 +62,7 @@ func (v Verdict) String() string {
 // Judge runs seeds until it has confirmed a rise of either class of failures, or has no more reason to suspect one.
 func (t Trial) Judge() (verdict Verdict, err error) {
 	var allSeeds []uint64
+	maxConfirmationCount := max(t.MaxConfirmationCount, firstConfirmationCount)
 	for seeds := t.FirstSeeds; len(seeds) > 0; {
 		outcomes, err := t.RunSeeds(seeds)
 		if err != nil {
@@ -71,9 +77,12 @@ func (t Trial) Judge() (verdict Verdict, err error) {
 			return Verdict{}, err
 		}
 		confirmation, isSuspect := CountOutcomes(verdict.Outcomes[len(t.FirstSeeds):]), false
-		for _, class := range []Class{OtherFailure, KnownFailure} {
-			reference := verdict.Reference.getRate(class)
-			if reference.seedCount == 0 && total.getRate(class).failureCount > 0 || confirmation.getRate(class).isAbove(reference) {
+		for _, class := range failureClasses {
+			reference, significance := verdict.Reference.getRate(class), riseSignificance
+			if reference.failureCount == 0 && confirmation.SeedCount == maxConfirmationCount {
+				significance = finalSignificance
+			}
+			if reference.seedCount == 0 && total.getRate(class).failureCount > 0 || confirmation.getRate(class).isAbove(reference, significance) {
 				verdict.Example = findOutcome(verdict.Outcomes, class)
 				return verdict, nil
 			}
@@ -83,7 +92,7 @@ func (t Trial) Judge() (verdict Verdict, err error) {
 			break
 		}
 		count := confirmation.SeedCount
-		seeds = ListSeeds(t.ConfirmationSeed+uint64(count), min(max(count, firstConfirmationCount), t.MaxConfirmationCount-count))
+		seeds = ListSeeds(t.ConfirmationSeed+uint64(count), min(max(count, firstConfirmationCount), maxConfirmationCount-count))
 	}
 	return verdict, nil
 }
@@ -97,7 +106,12 @@ func findOutcome(outcomes []Outcome, class Class) *Outcome {
 
 // IsBelow reports whether c has significantly fewer failures than other.
 func (c Counts) IsBelow(other Counts) bool {
-	return rate{other.KnownCount + other.OtherCount, other.SeedCount}.isAbove(rate{c.KnownCount + c.OtherCount, c.SeedCount})
+	return rate{other.KnownCount + other.OtherCount, other.SeedCount}.isAbove(rate{c.KnownCount + c.OtherCount, c.SeedCount}, riseSignificance)
+}
+
+// HasRisenFrom reports whether c has significantly more failures of either class than other.
+func (c Counts) HasRisenFrom(other Counts) bool {
+	return slices.ContainsFunc(failureClasses, func(class Class) bool { return c.getRate(class).isAbove(other.getRate(class), riseSignificance) })
 }
 
 // rate is a sample of a binomial distribution.
@@ -111,13 +125,13 @@ func (c Counts) getRate(class Class) rate {
 }
 
 // isAbove is Fisher's exact test, one-sided. It treats reference as a sample too: a true rate of 1 in 2,000 usually shows 0 of 1,000.
-func (r rate) isAbove(reference rate) bool {
+func (r rate) isAbove(reference rate, significance float64) bool {
 	failureCount, pValue := r.failureCount+reference.failureCount, 0.0
 	for count := r.failureCount; count <= min(failureCount, r.seedCount); count++ {
 		pValue += math.Exp(computeLogBinomial(r.seedCount, count) + computeLogBinomial(reference.seedCount, failureCount-count) -
 			computeLogBinomial(r.seedCount+reference.seedCount, failureCount))
 	}
-	return pValue <= riseSignificance
+	return pValue <= significance
 }
 
 // suggestsRise reports whether r exceeds reference, and Wald's sequential test cannot yet rule out a rise by minRise.

@@ -15,11 +15,11 @@ func drawOutcomes(random *rand.Rand, count int, class Class, probability float64
 	return outcomes
 }
 
-// measureFailedFraction repeats a trial, each time with a newly drawn baseline of 1,000 seeds.
-func measureFailedFraction(t *testing.T, trialCount, firstCount int, oldRate, newRate float64) float64 {
+// measureFailedFraction repeats a trial, each time with a newly drawn baseline of recordedCount seeds.
+func measureFailedFraction(t *testing.T, trialCount, recordedCount, firstCount int, oldRate, newRate float64) float64 {
 	random, failedCount := rand.New(rand.NewPCG(1, 2)), 0
 	for range trialCount {
-		record := Record{Counts: CountOutcomes(drawOutcomes(random, 1000, OtherFailure, oldRate))}
+		record := Record{Counts: CountOutcomes(drawOutcomes(random, recordedCount, OtherFailure, oldRate))}
 		verdict, err := Trial{
 			FirstSeeds: ListSeeds(0, firstCount), MaxConfirmationCount: 2 * record.SeedCount, MinRise: MinRise, GetReference: record.GetReference,
 			RunSeeds: func(seeds []uint64) ([]Outcome, error) {
@@ -38,8 +38,19 @@ func measureFailedFraction(t *testing.T, trialCount, firstCount int, oldRate, ne
 
 func TestUnchangedRateIsRarelyReported(t *testing.T) {
 	for _, rate := range []float64{0.0005, 0.003, 0.01, 0.08, 0.35, 0.9, 1} {
-		if fraction := measureFailedFraction(t, 5000, 100, rate, rate); fraction > 0.0005 {
+		if fraction := measureFailedFraction(t, 5000, 1000, 100, rate, rate); fraction > 0.0005 {
 			t.Errorf("rate %v: %v of the trials failed, expected at most 0.0005", rate, fraction)
+		}
+	}
+}
+
+func TestUnchangedRateIsRarelyReportedAgainstASmallRecord(t *testing.T) {
+	for _, recordedCount := range []int{3, 12, 30, 100, 300} {
+		for _, rate := range []float64{0.003, 0.01, 0.03, 0.1, 0.3} {
+			fraction := measureFailedFraction(t, 5000, recordedCount, recordedCount/3, rate, rate)
+			if t.Logf("rate %v, %d recorded seeds: %v of the trials failed", rate, recordedCount, fraction); fraction > 0.005 {
+				t.Error("expected at most 0.005")
+			}
 		}
 	}
 }
@@ -52,7 +63,7 @@ func TestRiseIsReported(t *testing.T) {
 		{100, 0, 0.05, 0.98}, {100, 0.0005, 0.05, 0.98}, {100, 0.01, 0.06, 0.93}, {100, 0, 0.02, 0.6}, {100, 0.08, 0.16, 0.85}, {100, 0.35, 0.5, 0.95},
 		{4, 0, 0.05, 0.15}, {1, 0, 1, 1},
 	} {
-		fraction := measureFailedFraction(t, 1000, test.firstCount, test.oldRate, test.newRate)
+		fraction := measureFailedFraction(t, 1000, 1000, test.firstCount, test.oldRate, test.newRate)
 		if t.Logf("%+v: %v of the trials failed", test, fraction); fraction < test.minFraction {
 			t.Error("expected at least minFraction")
 		}
@@ -61,7 +72,7 @@ func TestRiseIsReported(t *testing.T) {
 
 func TestFisherTestAtItsThreshold(t *testing.T) {
 	// With equal samples and no failure in the reference, the p-value is slightly below 2^-failureCount.
-	if reference := (rate{0, 1000}); (rate{13, 1000}).isAbove(reference) || !(rate{14, 1000}).isAbove(reference) {
+	if reference := (rate{0, 1000}); (rate{13, 1000}).isAbove(reference, riseSignificance) || !(rate{14, 1000}).isAbove(reference, riseSignificance) {
 		t.Error("expected 14 failures of 1,000 to be the least that exceed 0 of 1,000")
 	}
 }
