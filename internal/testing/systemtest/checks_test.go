@@ -26,7 +26,7 @@ var probingAllowance = machine.RateLimit{PerSecond: 150, Burst: 4096}
 
 func (n *network) checkPeriodically(now machine.Time) {
 	n.world.Schedule(checkInterval, n.checkPeriodically)
-	n.requireNoError(n.world.Err())
+	n.requireSafety(n.world.Err() == nil, "%v", n.world.Err())
 	for _, f := range n.flows {
 		switch {
 		case f.isResolved() || now < f.user.unavailableUntil:

@@ -26,6 +26,7 @@ func (a *application) expectEOF(timeout time.Duration) {
 func (f *flow) expectLoss(timeout time.Duration, isExpected bool) {
 	f.network.t.Helper()
 	f.waitUntil(timeout, "the result", f.isResolved)
+	f.network.requireSafety(!isExpected || f.result.IsBroken(), "unreported loss: %v", f)
 	f.network.require(f.result.HasLostBytes == isExpected && f.result.IsBroken() == isExpected, "expected a reported loss to be %t: %v", isExpected, f)
 }
 
@@ -68,7 +69,7 @@ func TestBytesOfAClosedPeerReachAReaderThatWrites(t *testing.T) {
 					n.require(a.readBytes == closedPeerBytes, "expected all bytes: %v", a.flow)
 				}
 				n.require(upload.origin.hasEOF && upload.origin.writtenBytes == byteCount, "expected EOF and a complete write: %v", upload)
-				n.require(!download.client.hasEOF, "EOF hides the loss: %v", download)
+				n.requireSafety(!download.client.hasEOF, "EOF hides the loss: %v", download)
 				upload.expectLoss(0, false)
 				download.expectLoss(0, true)
 			}
@@ -91,7 +92,7 @@ func TestClientThatOnlyWritesToAClosedOriginIsReset(t *testing.T) {
 					f.expectLoss(maxStall, true)
 				}
 				f.client.expectReset(2 * maxStall)
-				n.require(!f.client.hasEOF, "EOF hides the loss: %v", f)
+				n.requireSafety(!f.client.hasEOF, "EOF hides the loss: %v", f)
 			}
 		}
 	})
@@ -126,7 +127,7 @@ func TestEOFIsWithheldFromARemoteClientWhoseFINIsBlocked(t *testing.T) {
 		f.origin.appendBytes(0)
 		n.world.RunFor(5 * time.Second)
 		n.require(f.client.finTime != 0, "expected a half-closed client: %v", f)
-		n.require(!f.client.hasEOF, "EOF before the blocked upload's delivery: %v", f)
+		n.requireSafety(!f.client.hasEOF, "EOF before the blocked upload's delivery: %v", f)
 	})
 }
 

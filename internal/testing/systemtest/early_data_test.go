@@ -100,7 +100,8 @@ func TestEarlyDataIsNotRepeatedAtAnotherGateway(t *testing.T) {
 		later := user.openEarlyFlow(planUpload(500)).expectSuccess(maxStall)
 		n.world.RunFor(sessionTimeout)
 		n.require(later.gateway != paused, "the sender did not fail over: %v", later)
-		n.require(f.isEnded() && (f.gateway == nil || f.gateway == paused), "expected an end at the paused gateway: %v", f)
+		n.requireSafety(f.gateway == nil || f.gateway == paused, "early data was repeated at another gateway: %v", f)
+		n.require(f.isEnded(), "expected an end at the paused gateway: %v", f)
 	})
 }
 

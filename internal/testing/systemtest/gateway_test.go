@@ -118,7 +118,7 @@ func TestCredentialOfAnotherNetworkIsRefused(t *testing.T) {
 		user.allowFailures(0)
 		f := user.openFlow(idlePlan)
 		f.expectEnd(2*time.Second, wire.ReasonUnauthorized)
-		n.require(f.gateway == nil, "the gateway connected: %v", f)
+		n.requireSafety(f.gateway == nil, "the gateway connected: %v", f)
 	})
 }
 
@@ -139,7 +139,7 @@ func TestDestinationAndUserAddressStayPrivate(t *testing.T) {
 	cluster{nat: wire.ReachabilityCone}.runTest(t, func(n *network, user *userNode) {
 		n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
 			n.requireSafety(!bytes.Contains(datagram, []byte(originDomain)), "a datagram from %v shows the destination", source)
-			n.require(getRole(destination) != roleGateway || getRole(source) == roleRelay && !bytes.Contains(datagram, user.link.Address.AsSlice()),
+			n.requireSafety(getRole(destination) != roleGateway || getRole(source) == roleRelay && !bytes.Contains(datagram, user.link.Address.AsSlice()),
 				"a datagram from %v shows the user's address to the gateway", source)
 			return true
 		}
@@ -147,7 +147,7 @@ func TestDestinationAndUserAddressStayPrivate(t *testing.T) {
 		user.openFlow(flowPlan{refusal: wire.ReasonEgressDenied})
 		user.openFlow(flowPlan{origin: script{staysOpen: true, resetDelay: time.Second}}).client.expectReset(maxStall)
 		log := user.log.String()
-		n.require(log != "" && !strings.Contains(log, originDomain) && !strings.Contains(log, user.link.Address.String()), "log = %q", log)
+		n.requireSafety(log != "" && !strings.Contains(log, originDomain) && !strings.Contains(log, user.link.Address.String()), "log = %q", log)
 	})
 }
 
@@ -183,7 +183,7 @@ func TestRestartedGatewayAwaitsDirectory(t *testing.T) {
 		restarted.IsPartitioned = true
 		restarted.Start()
 		n.world.RunFor(maxStall)
-		n.require(restarted.Machine.GetStatus().HandshakeCount == 0, "a handshake was answered with a manifest that may be old")
+		n.requireSafety(restarted.Machine.GetStatus().HandshakeCount == 0, "a handshake was answered with a manifest that may be old")
 		restarted.IsPartitioned = false
 		n.waitUntil(maxStall, "a new session", user.isConnected)
 	})
