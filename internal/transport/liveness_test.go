@@ -186,6 +186,15 @@ func TestAnnouncementMovesTheWaitToTheSender(t *testing.T) {
 	if age := pair.now.Sub(gateway.getWatermarkBesideOtherSessions(pair.now)); age > maxWatermarkLag || waitingSince > pushedAt || pushedAt.Sub(waitingSince) > wire.AgeUnit {
 		t.Errorf("the watermark is %v old and the sender waits from %v after the push, expected about 0s each", age, waitingSince.Sub(pushedAt))
 	}
+	// The wait lasts until progress requests have delivered the message.
+	for flow := pair.sender.session.flows.Find(0); pair.now.Sub(pushedAt) < 4*time.Second; {
+		pair.runSteps(1, nil)
+		isWaiting := flow.GetStatus().WaitingSince != 0
+		if age := pair.now.Sub(gateway.getWatermarkBesideOtherSessions(pair.now)); age > maxWatermarkLag || isWaiting != (pair.sender.socket.writtenBytes < 1000) {
+			t.Fatalf("%v after the push, the watermark is %v old and isWaiting = %t with %d bytes, expected about 0s and a wait until 1000 bytes",
+				pair.now.Sub(pushedAt), age, isWaiting, pair.sender.socket.writtenBytes)
+		}
+	}
 }
 
 func TestConfirmedLateDuplicateIsNoProgress(t *testing.T) {
