@@ -72,6 +72,11 @@ REVERTED_FIXES = {
         {"now = max(arrivalTime, pause.Start)": ""},
         {"testing/systemtest": "TestPacketsOfAPausedBlackholeCountAtTheirArrival"},
     ),
+    "quarantined_batch": (
+        "sender/window",
+        {"cache.isSample = isSample && slices": "cache.isSample = isSample || slices"},
+        {"testing/systemtest": "TestQuarantinedRelaysReturnWhenABatchHasNoOthers"},
+    ),
     "throttled_cell": ("gateway/relaystate", {"&& b.isThrottled.Load()": "&& false"}, {"gateway/relaystate": "TestOnlyARelaysOwnDelayLowersItsRate"}),
 }
 

@@ -100,12 +100,13 @@ func TestFlowSurvivesAddressChangeOfEveryRelay(t *testing.T) {
 func TestQuarantinedRelaysReturnWhenABatchHasNoOthers(t *testing.T) {
 	runSeeds(t, 4, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, networkConfig{seed: seed})
-		n.addPublicRelays(9)
+		// A busy sender learns of later relays from offers, so its first batch must already count as a sample.
+		n.addPublicRelays(13)
 		n.world.RunFor(3 * time.Second)
 		user := n.addUser(link.Config{NAT: link.NATConfig{Kind: wire.ReachabilitySymmetric, Filtering: true, IdleTimeout: 20 * time.Second}})
 		user.openFlow(planDownload(1 << 30))
 		idle := user.openIdleFlow()
-		n.addPublicRelays(17)
+		n.addPublicRelays(13)
 		n.world.RunFor(45 * time.Second)
 		paused := user.listWindowRelays()[:16]
 		for _, r := range paused {
