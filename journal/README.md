@@ -7,6 +7,7 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Scale and overload
 
+- [One control loop and its credit](control-loop.md)
 - [Where the time goes at launch size (`de06272`)](launch-time-table-de06272.md)
 - [Running the launch size on separate machines](launch-size.md)
 - [Figures of the earlier launch runs](launch-size-runs.md)
