@@ -307,3 +307,47 @@ As it proposed, the link now stays down for a fixed time, 0.5 s, and the unit te
 
 - `TestFlowSurvivesChangeOfNetwork` creates the next router before it deletes the link. On a busy machine that setup had used most of the stall bound. The assertions are unchanged.
 - `TestBulkDataAvoidsPathsWhoseFirstPacketArrivesLate` left with [its rule](data-path-ablation.md#one-deletion-was-wrong). `TestBulkDataUsesSlowPathsOnlyWhileFastPathsAreFull` tests the restored one.
+
+## Failure rates, and the changes after `de06272`
+
+A model that wrote none of these changes reviewed them. **With the fixes below, the tests by rate are as strict as the old ones for safety, and stricter for most cases.**
+They are weaker for a rise of under about 1%, and for a small rise in a case with under about 100 recorded seeds, which its fixed seeds used to catch by chance.
+
+| Planted fault | Result |
+|---|---|
+| Beside a known failure: a race, a panic in a goroutine or a cleanup, SIGKILL, exit status 0, `Goexit`, a timeout, a safety violation in a cleanup | Each fails |
+| A safety violation in a known bug's case, or in a confirmation block | Each fails |
+| Each of the 24 commands of `.ci/run` fails, with stubs and without the stage `tools` | Each fails the run |
+| A panic after a child's last seed, beside a known failure | **Passed.** Fixed |
+| A new failure on every seed, with a record of two seeds. Five cases have five seeds or fewer | **Passed.** A confirmation now has at least 16 seeds |
+| A rise to 25% from 0 of 30 | **Passed.** When the seeds run out, p <= 0.01 now confirms a rise from zero. In a model, that fails at most 0.14% of the neutral trials of a case |
+| `sweep record` after known failures fell and others rose | **It raised the line.** It now refuses |
+| A seed that calls `t.Skip` | Passes, as before. No case does so |
+
+Two more gaps came from reading. The test cache does not see a scenario file that only child processes read, so CI passes `-count=1`.
+An EOF that hides a loss, an unreported loss, repeated early data, a leaked address, a foreign credential's connect, a handshake with an old manifest and a busy loop
+were judged by rate, and are now safety violations. The general checks of wrong bytes, truncation, overcounts, second connects and nonce reuse already were.
+
+**Perturbations.** Ten neutral ones passed: extra random draws in four functions, jitter larger by 0.1%, polls 7 µs earlier, probes 13 µs later, other addresses, and two shifted start times.
+Each ran `go test` on the 91 cases of the tests that cost at most 40 ms per seed, and both `.ci/run rates` and `sweep check` on six cases, two of them with rates of 36 and 48%. The expensive cases were not perturbed.
+Four regressions in 5% of the seeds each failed both commands: a spurious reset, no probes, no replies to polls, and a reused packet number. The third first passed on a case that does not need those replies.
+
+**Weak cases.** [75 of 482 cases](failure-rates-weak-cases.tsv) have a modelled chance of under 90% to detect a rise by 5% in CI on 32 cores, among them all 18 of `fleet/virtual`.
+54 have under 200 recorded seeds, and the others too few seeds in CI or a recorded rate that hides the rise.
+Only `TestScenariosWithKnownIssues/known-9` existed at `de06272` and has its first record, 0 of 12, from later code. Four more lines were lowered by later code, and none was raised.
+
+| Changed test | Verdict |
+|---|---|
+| `TestQuarantinedRelaysReturnWhenABatchHasNoOthers` | **It had stopped testing its rule**: without it, 0 of 4 seeds failed, and 4 of 4 at `de06272`. With 13 initial relays, 4 of 4 fail again, and 0 of 60 with the rule |
+| `TestConeUsersLeaveScarcePublicRelaysToSymmetricUsers` | Accepted: 4 of 4 seeds fail without the reservation. The rule that ends a reservation had no test, and has one now. It does not cover the reservation in offers |
+| `TestAnnouncementMovesTheWaitToTheSender` | Weaker. It observes 4 s again, and fails if the watermark is not recomputed |
+| `TestProbeBehindAGrowingQueueIsNotRepeated` | It left with its rule. `TestProbeBehindAQueueIsNotRepeated` fails without either of the two remaining rules |
+| The probe-rate and credit tests | Weaker. `TestPollRateIsBoundedWhileTheLinkIsDown` fails if those polls double or need no flow. A session with a flow sends up to 4.35 packets/s then |
+| `TestChurnFollowsLoadWithoutMoves` | Restored. Load now moves relays, so the churn starts after that correction. It fails without the arrival weights |
+| The two tests that an impaired cell gets no relays | A slow cell now keeps a minimum by design. A new test bounds it after a restart, and fails if needs ignore the weights |
+| The tests of headroom, failover, refusals and impairment | They left with their mechanisms, and the weights have their own. Read, without mutations |
+| `TestFullRegionSpillsToTheNext` opens a quarter of the flows | Accepted: opens now move, so the old 640 also fill the next region, and 2 of 4 seeds fail. It now requires a spill |
+| `TestRedirectCounts` lost "39 cells divide the last one's room" | **Rejected, and still open.** Each full cell now redirects 492 users in 5 s toward the only open one, where the limit was 61 |
+| `TestLossOfTwoBytesAfterATLS13AlertIsReported` is deleted | The loss is still unreported: the bug became a limit |
+
+The reviewer's own changes above have no second reviewer.
