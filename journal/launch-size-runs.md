@@ -150,7 +150,7 @@ Whether the remaining relays or the gateways' tunnels were the limit was not det
 
 ## The fifth run: steady at launch size, then overload
 
-`3d5ba90` ran with seed 71903 for 330 s ([figures](../docs/scale.md#launch-size)). The first 150 s were as good as or better than those of `327d0ea`.
+`3d5ba90` ran with seed 71903 for 330 s (the figures are in `docs/scale.md` of `de06272`). The first 150 s were as good as or better than those of `327d0ea`.
 From the gateways' restart on, the failed share rose in every period and never recovered: 487,185 opens were refused as overloaded, and 73,563 requests timed out.
 The worst tunnels belonged to cells whose gateway had not been killed, so the three machines per killed cell did not prevent the saturation.
 

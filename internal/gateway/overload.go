@@ -77,8 +77,8 @@ func (c *overloadController) isSaturated() bool {
 	return c.limit.PerSecond > 0
 }
 
-// update adapts the limit. canShed is set while most other cells can take users from this one.
-func (c *overloadController) update(totals relaystate.Totals, status Status, canShed bool) {
+// update adapts the limit. expectsRelays is set while other cells can give relays to this one.
+func (c *overloadController) update(totals relaystate.Totals, status Status, expectsRelays bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	backloggedCount := status.backloggedCount
@@ -106,7 +106,7 @@ func (c *overloadController) update(totals relaystate.Totals, status Status, can
 
 	rate := c.limit.PerSecond
 	switch {
-	case rate == 0 && c.excessCount > c.getOnsetCount(canShed) && lacksCapacity:
+	case rate == 0 && c.excessCount > c.getOnsetCount(expectsRelays) && lacksCapacity:
 		c.onsetRate = c.admittedRate
 		rate = c.admittedRate * math.Exp(-proportionalGain*(min(c.pressure, 1.2)-targetPressure))
 	case rate == 0 || c.pressure < minPressure || hasDemandEnded || c.reliefCount > onsetUpdateCount:
@@ -123,8 +123,8 @@ func (c *overloadController) update(totals relaystate.Totals, status Status, can
 }
 
 // getOnsetCount postpones refusals while moves to other cells may make them unnecessary.
-func (c *overloadController) getOnsetCount(canShed bool) int {
-	if canShed && c.pressure < maxSheddingPressure {
+func (c *overloadController) getOnsetCount(expectsRelays bool) int {
+	if expectsRelays && c.pressure < maxPostponedPressure {
 		return 8 * onsetUpdateCount
 	}
 	return onsetUpdateCount

@@ -11,10 +11,10 @@ import (
 
 // cellModel finishes 400 flows per second, and counts each unfinished one as a backlogged session.
 type cellModel struct {
-	controller overloadController
-	now        machine.Time
-	backlog    int
-	canShed    bool
+	controller    overloadController
+	now           machine.Time
+	backlog       int
+	expectsRelays bool
 }
 
 // offerFlows offers openRate flows per second for duration and returns how many were refused.
@@ -29,7 +29,7 @@ func (m *cellModel) offerFlows(openRate int, duration time.Duration) (refusedCou
 			}
 		}
 		m.backlog = max(m.backlog-100, 0)
-		m.controller.update(relaystate.Totals{Capacity: 1000 * wire.Mbit, Load: 900 * wire.Mbit, RelayCount: 1000}, Status{backloggedCount: m.backlog, activeSessionCount: 3000}, m.canShed)
+		m.controller.update(relaystate.Totals{Capacity: 1000 * wire.Mbit, Load: 900 * wire.Mbit, RelayCount: 1000}, Status{backloggedCount: m.backlog, activeSessionCount: 3000}, m.expectsRelays)
 	}
 	return refusedCount
 }
@@ -49,12 +49,12 @@ func TestOverloadControllerRefusesOnlySustainedExcess(t *testing.T) {
 }
 
 func TestSpareCellsPostponeRefusals(t *testing.T) {
-	for _, canShed := range []bool{false, true} {
-		model := &cellModel{now: machine.Time(time.Hour), backlog: 1000, canShed: canShed}
-		if refusedCount := model.offerFlows(400, 20*time.Second); (refusedCount == 0) != canShed {
-			t.Errorf("%d early refusals with canShed = %v", refusedCount, canShed)
+	for _, expectsRelays := range []bool{false, true} {
+		model := &cellModel{now: machine.Time(time.Hour), backlog: 1000, expectsRelays: expectsRelays}
+		if refusedCount := model.offerFlows(400, 20*time.Second); (refusedCount == 0) != expectsRelays {
+			t.Errorf("%d early refusals with expectsRelays = %v", refusedCount, expectsRelays)
 		}
-		if canShed && model.offerFlows(400, 20*time.Second) == 0 {
+		if expectsRelays && model.offerFlows(400, 20*time.Second) == 0 {
 			t.Error("a backlog that no move reduced caused no refusal")
 		}
 	}
