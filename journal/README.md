@@ -7,7 +7,7 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Scale and overload
 
-- [One control loop and its credit](control-loop.md)
+- [The launch run's conditions on one machine](launch-conditions.md)
 - [Where the time goes at launch size (`de06272`)](launch-time-table-de06272.md)
 - [Running the launch size on separate machines](launch-size.md)
 - [Figures of the earlier launch runs](launch-size-runs.md)
@@ -19,6 +19,7 @@ Each file records one design decision: the problem, every option with its measur
 
 ## The session: liveness and the promises
 
+- [One control loop and its credit](control-loop.md)
 - [Session protocol 2](session-protocol.md)
 - [Bounds for stalls and evictions](promise-bounds.md)
 - [Two state machines for liveness](liveness-state-machines.md)
@@ -41,8 +42,8 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Speed: the window, scheduler and rate control
 
-- [The relay window and the three failures at scale](relay-window.md)
 - [A relay window that follows demand](demand-window.md)
+- [The relay window and the three failures at scale](relay-window.md)
 - [A fast relay in every window](fast-relays.md)
 - [Pooled relay state and the rate estimator](pooled-relay-state.md)
 - [Tail latency](tail-latency.md)
@@ -64,8 +65,8 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Placement and the directory
 
-- [One owner for cell placement](cell-assignment.md)
 - [Users follow machines, and relays follow load](users-follow-machines.md)
+- [One owner for cell placement](cell-assignment.md)
 - [Placing relays in cells](cell-placement.md)
 - [Directory: cost per lookup and refusal under overload](directory.md)
 - [Directory requests on slow links](directory-timeouts.md)
@@ -74,20 +75,21 @@ Each file records one design decision: the problem, every option with its measur
 ## Relays and reachability
 
 - [Relay protocol 3: one design for the attach, the masking and the header](relay-protocol-3.md)
+- [Serving users whose network blocks the operator](blocked-networks.md)
 - [Registration and NAT classification](relay-registration.md)
 - [Classifying relays per family, and keeping their mappings](relay-classification.md)
 - [The relay's rate limit and queue](relay-queue.md)
-- [Serving users whose network blocks the operator](blocked-networks.md)
 - [Reaching relays from behind a symmetric NAT](reachability.md)
 - [TCP fallback](tcp-fallback.md)
 - [The TCP fallback on slow links and small MTUs](fallback-on-slow-links.md)
 - [Falling back to TCP where UDP is impaired but not silent](impaired-udp.md)
 - [Strategies against the defenses](hostile-strategies.md)
 - [Packaging for routers, laptops and phones](volunteer-packaging.md)
-- [An omitted data cap keeps the stored one](stored-data-cap.md)
 
 ## Operators and clients
 
+- [The signed set of records: built, not merged](signed-set.md)
+- [An omitted data cap keeps the stored one](stored-data-cap.md)
 - [Manifest, policy and keys](signed-documents.md)
 - [The operator's daily work](operator-tools.md)
 - [Logs and the admin port](logging-and-admin-port.md)
@@ -97,6 +99,8 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Tests and instruments
 
+- [Seeded tests are judged by failure rates](failure-rates.md)
+- [The harness prints the time table](time-table.md)
 - [Virtual time](simulation.md)
 - [Fleet harness](fleet-harness.md)
 - [The checker and the load generator](checker.md)
