@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/app/localnet"
+	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -20,6 +21,9 @@ const (
 )
 
 var standardSize = clusterSize{relayCount: 32, relayRate: 2000 * wire.Kbit}
+
+// largeSize leaves relays outside the largest window, which would hold a whole cell of standardSize.
+var largeSize = clusterSize{relayCount: transport.MaxPathCount + 16, relayRate: standardSize.relayRate}
 
 // experiment is the part of a case that runs on a ready cluster.
 type experiment func(ctx context.Context, c *cluster) error
@@ -43,8 +47,8 @@ func ListLocalCases() []Case {
 	}
 	addBothDirections("bulk", "one 16 MB flow", standardSize, measureGoodput)
 	addBothDirections("stop-busiest", "SIGSTOP of the busiest relay", standardSize, relayFault{syscall.SIGSTOP, 1, requireAtMost(0.3)}.measureGap)
-	addBothDirections("stop-all", "SIGSTOP of every relay in use", standardSize, relayFault{syscall.SIGSTOP, allRelays, requireAtMost(2)}.measureGap)
-	addBothDirections("kill-all", "SIGKILL of every relay in use", standardSize, relayFault{syscall.SIGKILL, allRelays, requireAtMost(2)}.measureGap)
+	addBothDirections("stop-all", "SIGSTOP of every relay in use", largeSize, relayFault{syscall.SIGSTOP, allRelays, requireAtMost(2)}.measureGap)
+	addBothDirections("kill-all", "SIGKILL of every relay in use", largeSize, relayFault{syscall.SIGKILL, allRelays, requireAtMost(2)}.measureGap)
 	addCase("idle-push", "the origin sends first on an idle flow whose relays have all just died", measureIdlePush)
 	addBothDirections("blackhole", "a relay sends receipts and drops data",
 		clusterSize{relayCount: standardSize.relayCount - wrappedRelayCount, relayRate: standardSize.relayRate}, measureBlackhole)
