@@ -347,7 +347,7 @@ Only `TestScenariosWithKnownIssues/known-9` existed at `de06272` and has its fir
 | The two tests that an impaired cell gets no relays | A slow cell now keeps a minimum by design. A new test bounds it after a restart, and fails if needs ignore the weights |
 | The tests of headroom, failover, refusals and impairment | They left with their mechanisms, and the weights have their own. Read, without mutations |
 | `TestFullRegionSpillsToTheNext` opens a quarter of the flows | Accepted: opens now move, so the old 640 also fill the next region, and 2 of 4 seeds fail. It now requires a spill |
-| `TestRedirectCounts` lost "39 cells divide the last one's room" | **Rejected, and still open.** Each full cell now redirects 492 users in 5 s toward the only open one, where the limit was 61 |
+| `TestRedirectCounts` lost "39 cells divide the last one's room" | **Rejected.** Each full cell redirected 492 users in 5 s toward the only open one, where the limit was 61. The case is back with that limit, and the slow cells now divide what the others can take in |
 | `TestLossOfTwoBytesAfterATLS13AlertIsReported` is deleted | The loss is still unreported: the bug became a limit |
 
 The reviewer's own changes above have no second reviewer.

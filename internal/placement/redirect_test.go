@@ -67,18 +67,19 @@ func TestRedirectCounts(t *testing.T) {
 		home               wire.GatewayID
 		minCount, maxCount int
 	}{
-		"users at home stay":                {newFleet(openCell, openCell), 1, 0, 0},
-		"also without relays":               {newFleet(shortCell, openCell), 1, 0, 0},
-		"also with a backlog":               {newFleet(Cell{State: StateFull, Weight: 1}, openCell), 1, 0, 0},
-		"also after a small loss of weight": {newFleet(Cell{Weight: 0.8}, openCell), 1, 0, 0},
-		"displaced users return":            {newFleet(openCell, openCell), 2, 400, maxCount},
-		"but not before the relays":         {newFleet(openCell, shortCell), 2, 0, 0},
-		"nor into a backlog":                {newFleet(openCell, Cell{Weight: 1, HasBacklog: true}), 2, 0, 0},
-		"and few to a slow gateway":         {newFleet(openCell, slowCell), 2, 0, testUserCount / 100},
-		"a limit causes no stampede":        {newFleet(fullCell, openCell, openCell), 1, 400, 2 * maxCount},
-		"nobody moves between full cells":   {newFleet(fullCell, fullCell, Cell{State: StateDraining}), 1, 0, 0},
-		"one slow gateway empties at once":  {buildLaunchFleet(1), 1, testUserCount * 98 / 100, testUserCount},
-		"ten divide one budget":             {buildLaunchFleet(10), 1, maxFleetCount / 11, maxFleetCount / 10},
+		"users at home stay":                  {newFleet(openCell, openCell), 1, 0, 0},
+		"also without relays":                 {newFleet(shortCell, openCell), 1, 0, 0},
+		"also with a backlog":                 {newFleet(Cell{State: StateFull, Weight: 1}, openCell), 1, 0, 0},
+		"also after a small loss of weight":   {newFleet(Cell{Weight: 0.8}, openCell), 1, 0, 0},
+		"displaced users return":              {newFleet(openCell, openCell), 2, 400, maxCount},
+		"but not before the relays":           {newFleet(openCell, shortCell), 2, 0, 0},
+		"nor into a backlog":                  {newFleet(openCell, Cell{Weight: 1, HasBacklog: true}), 2, 0, 0},
+		"and few to a slow gateway":           {newFleet(openCell, slowCell), 2, 0, testUserCount / 100},
+		"a limit causes no stampede":          {newFleet(fullCell, openCell, openCell), 1, 400, 2 * maxCount},
+		"nobody moves between full cells":     {newFleet(fullCell, fullCell, Cell{State: StateDraining}), 1, 0, 0},
+		"39 cells divide the last one's room": {newFleet(append(slices.Repeat([]Cell{fullCell}, 39), openCell)...), 1, 1, maxCount / 10},
+		"one slow gateway empties at once":    {buildLaunchFleet(1), 1, testUserCount * 98 / 100, testUserCount},
+		"ten divide one budget":               {buildLaunchFleet(10), 1, maxFleetCount / 11, maxFleetCount / 10},
 	} {
 		var redirector Redirector
 		redirector.SetFleet(c.fleet)
