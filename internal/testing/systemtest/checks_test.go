@@ -73,7 +73,6 @@ var overloadTests = []string{
 	"TestMemoryReserveAdmitsUsersWithoutBuffers",
 	"TestOpensWaitAtTheFlowLimitOnlyWhileFlowsEnd",
 	"TestRandomFaultsWithEarlyDataAndLittleMemory",
-	"TestRefusalMovesOnlyLaterOpensToAnotherGateway",
 	"TestRefusalsEndWhileUsersFillTheirOwnLinks",
 	"TestSaturatedCellAdmitsLightUser",
 	"TestSaturatedCellRevokesOpenCredits",
