@@ -92,6 +92,8 @@ func TestEarlyDataSurvivesLossAndSlowConnects(t *testing.T) {
 // dialOrigin fails the test at a second connect.
 func TestEarlyDataIsNotRepeatedAtAnotherGateway(t *testing.T) {
 	cluster{gatewayCount: 2}.runEarlyDataTest(t, 0, func(n *network, user *userNode) {
+		// The gateway that pauses must be the one in use, so the sender's move to its nearest region has to be over.
+		n.world.RunFor(20 * time.Second)
 		paused := user.openEarlyFlow(planUpload(500)).expectSuccess(time.Second).gateway
 		user.allowFailures(maxStall)
 		paused.Process.Pause(7 * time.Second)
