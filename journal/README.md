@@ -7,6 +7,7 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Scale and overload
 
+- [Where the time goes after the control loop, the placement and the demand window](time-table-5a3f4c7.md)
 - [The launch run's conditions on one machine](launch-conditions.md)
 - [Where the time goes at launch size (`de06272`)](launch-time-table-de06272.md)
 - [Running the launch size on separate machines](launch-size.md)

@@ -350,4 +350,5 @@ Only `TestScenariosWithKnownIssues/known-9` existed at `de06272` and has its fir
 | `TestRedirectCounts` lost "39 cells divide the last one's room" | **Rejected.** Each full cell redirected 492 users in 5 s toward the only open one, where the limit was 61. The case is back with that limit, and the slow cells now divide what the others can take in |
 | `TestLossOfTwoBytesAfterATLS13AlertIsReported` is deleted | The loss is still unreported: the bug became a limit |
 
-The reviewer's own changes above have no second reviewer.
+The reviewer's own changes above have no second reviewer. A tester checked one more by reading: `kill-all-*` and `stop-all-*` now run in a cell of 80 relays, because a window can hold all 32.
+`lirra-audit` kills a window in cells of about 27 relays, and needs the same change.
