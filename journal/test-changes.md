@@ -351,4 +351,5 @@ Only `TestScenariosWithKnownIssues/known-9` existed at `de06272` and has its fir
 | `TestLossOfTwoBytesAfterATLS13AlertIsReported` is deleted | The loss is still unreported: the bug became a limit |
 
 The reviewer's own changes above have no second reviewer. A tester checked one more by reading: `kill-all-*` and `stop-all-*` now run in a cell of 80 relays, because a window can hold all 32.
+Two tests of early replies now wait for the sender's move to its nearest region, because they paused or killed a gateway that it had just left.
 `lirra-audit` kills a window in cells of about 27 relays, and needs the same change.
