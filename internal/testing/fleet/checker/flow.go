@@ -160,8 +160,8 @@ func (f *FlowMonitor) CheckDelivered(endTime machine.Time, deliveredBytes int64,
 		readBytes -= f.proxy.lateBytes
 	}
 	difference := max(deliveredBytes-readBytes, 0)
-	if deliveredBytes < TagSize {
-		difference = 0 // The origin cannot attribute the bytes of an incomplete tag.
+	if deliveredBytes < TagSize || (f.proxy != nil && f.proxy.hasLostReports) {
+		difference = 0 // The origin cannot attribute the bytes of an incomplete tag, or count those of a lost report.
 	}
 	if endedCleanly {
 		difference = max(difference, f.Upload.sentBytes-deliveredBytes, deliveredBytes-f.Upload.sentBytes)

@@ -17,6 +17,7 @@ type proxyState struct {
 	checkDelivered func()
 	deliveredBytes int64
 	isClosed       bool
+	hasLostReports bool
 	isEndDeferred  bool
 }
 
@@ -94,6 +95,13 @@ func (f *FlowMonitor) RecordProxyReceipt(receiptTime machine.Time, endOffset int
 func (f *FlowMonitor) RecordProxyClose() {
 	f.proxy.isClosed = true
 	f.resumeEnd()
+}
+
+// RecordProxyLoss is RecordProxyClose when reports may be missing, so that the proxy's byte count is unknown.
+// The caller must mark the run invalid.
+func (f *FlowMonitor) RecordProxyLoss() {
+	f.proxy.hasLostReports = true
+	f.RecordProxyClose()
 }
 
 // IsEndDeferred reports whether the flow has ended and its evaluation waits for reports of the proxy.

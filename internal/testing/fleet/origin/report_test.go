@@ -72,6 +72,13 @@ func resetGateway(s *proxiedSystem) { s.gateway.Reset() }
 
 func resetHop(s *proxiedSystem) { s.hop.Reset() }
 
+// failHop ends the server's connections as a timeout does, without the reports in transit.
+func failHop(s *proxiedSystem) {
+	for untagged := range s.exchange.server.untagged {
+		untagged.HandleSocketEvents(s.world.Now(), machine.Failed)
+	}
+}
+
 func shutDownProxy(s *proxiedSystem) {
 	isDrained := false
 	s.proxy.Shutdown(s.world.Now(), func() { isDrained = true })
@@ -132,6 +139,9 @@ func TestPromisesAreMeasuredAtTheProxy(t *testing.T) {
 		"proxy clock ahead": {steps: []testStep{sendRequest, deliverUpload(0, 100), breakFlow(100)}, clockOffset: 15 * time.Second},
 		"overcount with the proxy clock behind": {
 			steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(100), advanceSeconds(0.005), deliverUpload(40, 100)}, overcountedBytes: 60, clockOffset: -15 * time.Second,
+		},
+		"timeout of the hop with delivered bytes in it": {
+			steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(40), failHop}, isInvalid: true,
 		},
 		"no last report":   {steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(40)}, isInvalid: true},
 		"reset of the hop": {steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(0), resetHop}, isInvalid: true},

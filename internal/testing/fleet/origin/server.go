@@ -39,6 +39,7 @@ type Server struct {
 	proxyClocks                   map[netip.Addr]*proxyClock
 	readBuffers                   [][]byte
 	writeBuffers                  [][]byte
+	hasLostReports                bool
 }
 
 // NewServer returns a server that uses host for its timers.
