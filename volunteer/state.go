@@ -21,6 +21,9 @@ const (
 	lockFileName     = "relay.lock"
 )
 
+// ErrNoNetwork means that Config.Network is empty, and that no earlier Start has stored a network.
+var ErrNoNetwork = errors.New("a network string is required")
+
 // stateDirectory is the relay's durable state. The lock keeps two relays from
 // sharing one identity and from spending one data cap twice.
 type stateDirectory struct {
@@ -67,7 +70,7 @@ func (s *stateDirectory) openManifestStore(config *Config) (err error) {
 		return err
 	}
 	if s.settings.stored.Network == "" {
-		return cmp.Or(err, fmt.Errorf("a network string is required: state directory %s has no manifest", config.StateDirectory))
+		return cmp.Or(err, fmt.Errorf("%w: state directory %s has no manifest", ErrNoNetwork, config.StateDirectory))
 	} else if s.network, err = identity.ParseNetwork(s.settings.stored.Network); err != nil {
 		return fmt.Errorf("settings file %s: %w", s.settings.path, err)
 	}

@@ -76,6 +76,7 @@ type Status struct {
 	// DataUsedBytes covers the current period over all runs. It is zero without a cap.
 	DataUsedBytes    int64     `json:"data_used_bytes"`
 	DataCapResetTime time.Time `json:"data_cap_reset_time,omitzero"`
+	DataCapPeriod    Period    `json:"data_cap_period"`
 }
 
 // GetStatus returns the current Status, also after the relay has stopped.
@@ -108,6 +109,7 @@ func (r *Relay) buildStatus(now machine.Time) Status {
 		RefusedAttachCount: core.Counters.RefusedAttachCount,
 		RateBytesPerSecond: r.config.RateBytesPerSecond,
 		DataCapBytes:       r.config.DataCapBytes,
+		DataCapPeriod:      r.config.DataCapPeriod,
 		DataCapResetTime:   r.dataCap.allowance.ResetTime,
 	}
 	if core.ObservedAddress.IsValid() {

@@ -12,4 +12,7 @@ import (
 // version is set by deploy/build-release.sh.
 var version string
 
-func main() { os.Exit(cmdline.Run(version, cli.BuildFeatures(nil))) }
+func main() {
+	cli.SelectDefaultCommand()
+	os.Exit(cmdline.Run(version, cli.BuildFeatures(nil)))
+}

@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"lirra.example/lirra/internal/machine"
 )
 
 // IsDiskUnwritable reports whether err is that of a full or read-only disk.
 func IsDiskUnwritable(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EROFS)
+	return machine.HasErrno(err, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS)
 }
 
 // HasAnyFile reports whether directory has a file with one of names.

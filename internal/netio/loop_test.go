@@ -2,7 +2,6 @@ package netio
 
 import (
 	"context"
-	"errors"
 	"net"
 	"net/netip"
 	"runtime"
@@ -138,7 +137,7 @@ func TestStopFlushesAndReleases(t *testing.T) {
 	if size, err := receiver.Read(make([]byte, 16)); size != 4 {
 		t.Errorf("received %d bytes and error %v, expected the last datagram", size, err)
 	}
-	if _, err := peer.Read(make([]byte, 1)); !errors.Is(err, syscall.ECONNRESET) {
+	if _, err := peer.Read(make([]byte, 1)); !machine.HasErrno(err, syscall.ECONNRESET) {
 		t.Errorf("peer read %v, expected a reset", err)
 	}
 	if loop.Run(ctx) == nil {

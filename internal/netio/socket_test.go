@@ -180,7 +180,7 @@ func TestResetReachesPeer(t *testing.T) {
 			pair.socket.Close()
 			pair.checkCallsFail(t)
 		})
-		if _, err := io.ReadAll(pair.peer); !errors.Is(err, syscall.ECONNRESET) {
+		if _, err := io.ReadAll(pair.peer); !machine.HasErrno(err, syscall.ECONNRESET) {
 			t.Errorf("peer read ended with %v, expected a reset", err)
 		}
 	})

@@ -2,7 +2,6 @@ package netio
 
 import (
 	"bytes"
-	"errors"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -145,7 +144,7 @@ func buildShardDatagrams(shardCount int) [][]byte {
 
 func TestShardsReceiveTheirSessions(t *testing.T) {
 	loops, shards := createShards(t, 3)
-	if _, err := ListenShardedUDP(loops, shards[0].GetLocalAddress(), ListenConfig{}); !errors.Is(err, syscall.EADDRINUSE) {
+	if _, err := ListenShardedUDP(loops, shards[0].GetLocalAddress(), ListenConfig{}); !machine.HasErrno(err, syscall.EADDRINUSE) {
 		t.Errorf("second listen on the address returned %v, expected EADDRINUSE", err)
 	}
 	sender, datagrams := listenRecorder(loops[0], loopbackAddress), buildShardDatagrams(len(shards))

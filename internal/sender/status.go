@@ -2,7 +2,9 @@ package sender
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -16,7 +18,7 @@ const (
 	lookupErrorPrefix  = "no relay delivers, and the directory lookup failed: "
 )
 
-// Status is a snapshot of a sender. It names no origin.
+// Status is a snapshot of a sender. Only BrokenFlows names origins, so it must not be logged or stored.
 type Status struct {
 	// Connected reports whether a relay is delivering to the gateway that gets new flows.
 	Connected bool `json:"connected"`
@@ -24,9 +26,11 @@ type Status struct {
 	Gateway string `json:"gateway,omitempty"`
 	Region  string `json:"region,omitempty"`
 	// RTT is the lowest round-trip time of the session with Gateway.
-	RTT          time.Duration       `json:"rtt_ns,omitempty"`
-	Reachability string              `json:"reachability"`
-	LastError    string              `json:"last_error,omitempty"`
+	RTT          time.Duration `json:"rtt_ns,omitempty"`
+	Reachability string        `json:"reachability"`
+	LastError    string        `json:"last_error,omitempty"`
+	// Advice tells the user whether to wait or to act on LastError.
+	Advice       string              `json:"advice,omitempty"`
 	Destinations []DestinationStatus `json:"destinations"`
 	BrokenFlows  []BrokenFlow        `json:"broken_flows"`
 	Counters     Counters            `json:"counters"`
@@ -42,11 +46,20 @@ type DestinationStatus struct {
 	Evictions []window.Eviction    `json:"evictions"`
 }
 
-// BrokenFlow records a flow that lost bytes or ended with an error. DeliveredOffset counts only its upload.
+// BrokenFlow records a flow that lost bytes or ended with an error. DeliveredOffset counts its upload, and ReceivedBytes its download.
 type BrokenFlow struct {
 	Time            machine.Time `json:"time_unix_ns"`
 	Reason          string       `json:"reason"`
 	DeliveredOffset wire.Offset  `json:"delivered_offset"`
+	ReceivedBytes   wire.Offset  `json:"received_bytes"`
+	Site            string       `json:"site"`
+	Advice          string       `json:"advice"`
+}
+
+// formatSite escapes the host, which an application has chosen, so that a terminal shows it as text.
+func formatSite(target wire.Target) string {
+	quoted := strconv.QuoteToASCII(target.Host)
+	return quoted[1 : len(quoted)-1]
 }
 
 // Counters are a sender's cumulative totals.
@@ -82,9 +95,9 @@ func (s *Sender) GetStatus(now machine.Time) Status {
 	}
 	switch e, home := s.exits[0], s.exits[0].active; {
 	case home == nil && !e.hasGateways() && e.region != "":
-		status.LastError = fmt.Sprintf("the manifest lists no gateway in region %q", e.region)
+		status.LastError, status.Advice = fmt.Sprintf("the manifest lists no gateway in region %q", e.region), adviceChangeRegion
 	case home == nil && !e.hasGateways():
-		status.LastError = "the manifest lists no gateway"
+		status.LastError, status.Advice = "the manifest lists no gateway", adviceAskOperator
 	case home == nil && e.assignment.lastError != nil:
 		status.LastError = lookupErrorPrefix + e.assignment.lastError.Error()
 	case home == nil:
@@ -96,11 +109,18 @@ func (s *Sender) GetStatus(now machine.Time) Status {
 	case home.isSuspended:
 		status.LastError = "idle: relays are attached again at the next flow"
 	case home.refusal != wire.ReasonNone:
-		status.LastError = "the gateway refused the session: " + home.refusal.String()
+		status.LastError, status.Advice = "the gateway refused the session: "+home.refusal.String(), getAdvice(home.refusal)
 	case home.window.GetLookupError() != nil:
 		status.LastError = lookupErrorPrefix + home.window.GetLookupError().Error()
 	default:
 		status.LastError = "no relay delivers"
+	}
+	switch e := s.exits[0]; {
+	case status.Connected || status.Advice != "":
+	case e.assignment.hasStatus(http.StatusForbidden):
+		status.Advice = getAdvice(wire.ReasonUnauthorized)
+	case e.active == nil || !e.active.isSuspended:
+		status.Advice = AdviceWait
 	}
 	return status
 }

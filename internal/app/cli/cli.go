@@ -15,7 +15,7 @@ func BuildFeatures(handler gateway.MessageHandler) cmdline.Features {
 		Hint: "Run 'lirra up' to try a whole network on this machine.",
 		NewCommands: func(p *cmdline.Program) []*cobra.Command {
 			return []*cobra.Command{
-				newUpCommand(p), newSenderCommand(p), newConnectCommand(p), newServiceCommand(p), newSupervisorCommand(), relayapp.NewCommand(p),
+				newUpCommand(p), newSenderCommand(p), newConnectCommand(p), newServiceCommand(p), newSupervisorCommand(), relayapp.NewCommand(p), newJoinCommand(p),
 				newGatewayCommand(p, handler), newDirectoryCommand(p), newNetworkCommand(),
 			}
 		},

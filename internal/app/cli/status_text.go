@@ -63,16 +63,19 @@ func addSender(t cmdline.Table, status *daemon.SenderStatus) {
 	if status.Connected {
 		t.AddField("Exit", "%s, region %s, round trip %v", status.Gateway, cmp.Or(status.Region, "none"), status.RTT.Round(time.Millisecond))
 	}
+	if status.Advice != "" {
+		t.AddRow("Advice", status.Advice)
+	}
 	t.AddRow("Reachability", status.Reachability)
 	addTransport(t, status.Counters.Transport)
 	for _, destination := range status.Destinations {
 		addDestination(t, destination)
 	}
 	if len(status.BrokenFlows) > 0 {
-		t.AddHeader("FLOW BROKEN AT", "UPLOAD BYTES DELIVERED", "REASON")
+		t.AddHeader("FLOW BROKEN AT", "SITE", "BYTES RECEIVED", "UPLOAD BYTES DELIVERED", "REASON")
 	}
 	for _, flow := range status.BrokenFlows[max(0, len(status.BrokenFlows)-maxEventRowCount):] {
-		t.AddRow(formatTime(flow.Time), flow.DeliveredOffset, flow.Reason)
+		t.AddRow(formatTime(flow.Time), flow.Site, flow.ReceivedBytes, flow.DeliveredOffset, flow.Reason+". "+flow.Advice)
 	}
 }
 

@@ -69,7 +69,7 @@ func (c *RelayConfig) StartService(_ context.Context, node lifecycle.NodeConfig)
 			}
 		},
 		FillStatus: func(status *lifecycle.Status) {
-			snapshot := &relayStatus{relay.GetStatus()}
+			snapshot := &Status{Status: relay.GetStatus()}
 			if status.Details = snapshot; !snapshot.Registered || snapshot.State == volunteer.StateConnecting {
 				status.NotReadyReason = string(snapshot.State)
 			}

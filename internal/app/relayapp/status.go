@@ -10,10 +10,15 @@ import (
 	"lirra.example/lirra/volunteer"
 )
 
-type relayStatus struct{ volunteer.Status }
+// Status is the relay's part of a lifecycle.Status.
+type Status struct {
+	volunteer.Status
+	// SettingsPath, unless empty, is the page of the admin port that changes the limits.
+	SettingsPath string `json:"settings_path,omitempty"`
+}
 
 // CollectMetrics implements lifecycle.Details.
-func (s *relayStatus) CollectMetrics(samples admin.Samples) {
+func (s *Status) CollectMetrics(samples admin.Samples) {
 	samples.AddGauge("users", int64(s.ActiveUserCount), "Attached users.")
 	samples.AddGauge("rate_limit_bytes_per_second", s.RateBytesPerSecond, "Configured rate, or 0.")
 	samples.AddGauge("data_cap_bytes", s.DataCapBytes, "Configured data cap, or 0.")

@@ -185,7 +185,7 @@ func (c *Client) GetStatus() sender.Status {
 	status := sender.Status{LastError: "the sender has stopped"}
 	c.loop.Call(func(now machine.Time) { status = c.sender.GetStatus(now) })
 	if c.store.Get() == nil {
-		status.LastError = fmt.Sprint("cannot download the manifest, retrying: ", c.manifestError)
+		status.LastError, status.Advice = fmt.Sprint("cannot download the manifest, retrying: ", c.manifestError), sender.AdviceWait
 	}
 	return status
 }

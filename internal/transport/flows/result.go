@@ -19,6 +19,8 @@ type Result struct {
 	DeliveredOffset wire.Offset
 	// ReadOffset counts the local bytes that the flow took. They may have reached the origin even without Opened.
 	ReadOffset wire.Offset
+	// WrittenOffset counts the peer's bytes that the flow has written to its socket.
+	WrittenOffset wire.Offset
 	// IsRefused reports that the open failed and the origin cannot have a byte, so that a retry is safe.
 	IsRefused bool
 	// HasLostBytes reports to a sender that bytes of an application which did not abort may be undelivered.
@@ -38,7 +40,7 @@ func (f *Flow) buildResult() Result {
 	// Only the gateway's own refusal shows that sent bytes have not reached the origin.
 	mayHaveDelivered := end > 0 && (f.isAccepted || !f.isResetByPeer)
 	return Result{
-		Opened: f.isOpenReported, Reason: f.reason, DeliveredOffset: f.send.deliveredOffset, ReadOffset: end,
+		Opened: f.isOpenReported, Reason: f.reason, DeliveredOffset: f.send.deliveredOffset, ReadOffset: end, WrittenOffset: f.receive.buffer.GetDrainedOffset(),
 		IsRefused:    !f.isAcceptReported && !mayHaveDelivered,
 		HasLostBytes: isSender && f.reason != wire.ReasonNone && f.datagrams == nil && !f.isAbortedLocally() && f.hasUndeliveredBytes(),
 	}
@@ -53,7 +55,7 @@ func (f *Flow) isAbortedLocally() bool {
 		return false
 	}
 	_, err := f.socket.GetUnacknowledgedBytes()
-	isUnreachable := errors.Is(err, syscall.ETIMEDOUT) || errors.Is(err, syscall.EHOSTUNREACH) || errors.Is(err, syscall.ENETUNREACH)
+	isUnreachable := machine.HasErrno(err, syscall.ETIMEDOUT, syscall.EHOSTUNREACH, syscall.ENETUNREACH)
 	return err != nil && !isUnreachable && !errors.Is(err, machine.ErrFailedAfterEOF)
 }
 

@@ -60,7 +60,7 @@ function describeSender({ sender, listen_address }) {
   return {
     state: sender.connected ? "connected" : isIdle ? "idle" : "not connected",
     severity: sender.connected ? "good" : isIdle ? "" : "bad",
-    cause: sender.last_error?.replace("idle: ", ""),
+    cause: [sender.last_error?.replace("idle: ", ""), sender.advice].filter(Boolean).join(". "),
     series: { Received: totals.received_bytes, Sent: totals.sent_bytes },
     details: {
       "Proxy": listen_address,
@@ -72,7 +72,8 @@ function describeSender({ sender, listen_address }) {
     },
     tables: [
       ...destinations.flatMap(createWindowTables),
-      ...createEventTable("Broken flows", ["Upload delivered", "Reason"], sender.broken_flows, flow => [formatSize(flow.delivered_offset), flow.reason]),
+      ...createEventTable("Broken flows", ["Site", "Arrived", "Reason"], sender.broken_flows, flow =>
+        [flow.site, `${formatSize(flow.received_bytes)} down, ${formatSize(flow.delivered_offset)} up`, `${flow.reason}. ${flow.advice}`]),
     ],
   };
 }
@@ -97,6 +98,7 @@ function describeRelay({ relay }) {
       "Relayed": formatSize(relay.forwarded_bytes),
       "Rate limit": relay.rate_bytes_per_second ? formatRate(relay.rate_bytes_per_second) : "none",
       "Data cap": relay.data_cap_bytes ? undefined : "none",
+      "Settings": relay.settings_path && Object.assign(createElement("a", ["Change the limits"]), { href: relay.settings_path }),
       "Gateway": relay.gateway,
       "Public address": relay.public_address,
       "Reachability": relay.reachability,
@@ -175,7 +177,8 @@ async function refreshPage() {
   renderStatus(status);
 }
 
-getElement("toggle").onclick = event => sendRequest(event.target.value, "POST").then(refreshPage).catch(renderFailure);
+// The second click of a double click would find the opposite action on the button.
+getElement("toggle").onclick = event => event.detail > 1 || sendRequest(event.target.value, "POST").then(refreshPage).catch(renderFailure);
 for (;;) {
   await refreshPage().catch(renderFailure);
   await new Promise(resolve => setTimeout(resolve, REFRESH_INTERVAL_MS));
