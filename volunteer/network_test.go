@@ -16,6 +16,7 @@ import (
 	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/wire"
 )
@@ -120,14 +121,16 @@ func attachSender(t *testing.T, r *Relay) func(timeout time.Duration) bool {
 	conn := requireValue(net.Dial("udp", r.GetStatus().PublicAddress))
 	t.Cleanup(func() { conn.Close() })
 	request := wire.Signal{Type: wire.TypeAttach, Token: 1, Gateway: 1}
+	key, random := mask.NewKey(r.state.key.Public), machine.NewEntropy([32]byte{}).NewRandom()
 	var datagram []byte
 	return func(timeout time.Duration) bool {
 		buffer := requireValue(make([]byte, wire.MaxDatagramSize), conn.SetReadDeadline(time.Now().Add(timeout)))
 		// exchangeDatagram returns the next signal while attaching, and otherwise waits for the echo.
 		exchangeDatagram := func(sent []byte) (wire.Signal, bool) {
-			requireValue(conn.Write(sent))
+			requireValue(conn.Write(key.Encode(make([]byte, 0, wire.MaxDatagramSize), sent, random)))
 			for size, err := conn.Read(buffer); err == nil; size, err = conn.Read(buffer) {
-				if signal, err := wire.ParseSignal(buffer[:size]); datagram == nil && err == nil || bytes.Equal(buffer[:size], sent) {
+				decoded, _ := key.Decode(buffer[:size])
+				if signal, err := wire.ParseSignal(decoded); datagram == nil && err == nil || bytes.Equal(decoded, sent) {
 					return signal, true
 				}
 			}

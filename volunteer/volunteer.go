@@ -86,7 +86,8 @@ func Start(config Config) (*Relay, error) {
 	config.ListenAddress = endpoint.GetLocalAddress()
 	ctx, stop := context.WithCancel(context.Background())
 	r := &Relay{config: config, state: state, loop: loop, nat64: nat64, stop: stop, done: make(chan struct{}), isPaused: config.StartPaused, joinTime: netio.Now()}
-	ports := nat.NewPortSet(endpoint, endpoint)
+	masks := relay.NewMaskLayer(endpoint, [32]byte{})
+	ports := nat.NewPortSet(masks, masks)
 	ports.ReturnsToFirstPort = true
 	wrapper := fallback.NewRelayWrapper(ports)
 	if _, err := loop.ListenTCP(config.ListenAddress, wrapper.AcceptConnection); err != nil {
@@ -96,7 +97,8 @@ func Start(config Config) (*Relay, error) {
 	wrapper.SetOverheadHandler(r.core.AddOverhead)
 	wrapper.SetMachine(r.startDataCap(ctx))
 	ports.SetMachine(wrapper)
-	endpoint.Start(ports)
+	masks.SetMachine(ports, r.core)
+	endpoint.Start(masks)
 	r.applyPause(r.joinTime)
 	// A mapping that an earlier process has left lets the gateway's probes pass.
 	if state.settings.stored.MappedPort != 0 {

@@ -4,6 +4,7 @@ import (
 	"net/netip"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -20,7 +21,7 @@ const (
 
 	// Each replyBudget may use replyRateShare of the relay's rate, within these bounds.
 	replyRateShare      = 0.1
-	replyLinkSize       = 48
+	replyLinkSize       = 48 + mask.MeanSealOverhead
 	minRepliesPerSecond = 10
 	maxRepliesPerSecond = 8000
 	minPaddedBurst      = 8

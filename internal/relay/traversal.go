@@ -7,6 +7,7 @@ import (
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/wire"
 )
@@ -18,7 +19,7 @@ const (
 	maxClockRequestCount = 4
 	probeBatchSize       = 8
 	// probeRateShare is the fraction of the relay's rate that the probes of all traversals may use.
-	probeRateShare = 0.5
+	probeRateShare = 2.0 / 3
 	// NATs assign natPortCount ports from firstNATPort on. portStride has no common divisor with that count.
 	firstNATPort = 1024
 	natPortCount = 1<<16 - firstNATPort
@@ -126,7 +127,7 @@ func (r *Relay) transmitTraversal(now machine.Time, t *traversal) bool {
 		destination := netip.AddrPortFrom(ip, t.getProbePort())
 		probe := wire.Signal{Type: wire.TypeTraversalProbe, Token: t.attestation.Token}.Append(r.host.GetSendBuffer())
 		if r.shaper.rate > 0 {
-			seconds := float64(getLinkSize(destination, probe)) / (probeRateShare * float64(r.shaper.rate))
+			seconds := float64(getLinkSize(destination, probe)+mask.MeanSealOverhead) / (probeRateShare * float64(r.shaper.rate))
 			r.traversals.batchTime = r.traversals.batchTime.Add(time.Duration(seconds * float64(time.Second)))
 		}
 		r.sendUnqueued(now, destination, probe)

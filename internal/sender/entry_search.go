@@ -176,7 +176,7 @@ func (s *Sender) sendEntryProbes(now machine.Time) {
 			probe.sentAt = 0 // The answer may be to either transmission.
 		}
 		request := wire.Signal{Type: wire.TypeAttach, Token: probe.token, Gateway: probe.gateway}
-		s.host.Send(s.nat.SelectPublicAddress(probe.candidate), request.Append(s.host.GetSendBuffer()))
+		s.windowConfig.SendToRelay(s.nat.SelectPublicAddress(probe.candidate), probe.candidate.Key, request)
 	}
 }
 

@@ -91,8 +91,9 @@ func (s *Sender) startMeasurement(now machine.Time, batches []discovery.Batch) {
 
 func (s *Sender) listLandmarks(batch discovery.Batch, region placement.RegionID) (landmarks []landmark) {
 	for _, candidate := range batch.Candidates {
-		request := wire.Signal{Type: wire.TypeAttach, Gateway: batch.Gateway}
-		landmarks = append(landmarks, landmark{address: s.nat.SelectPublicAddress(candidate), request: request, gatewayRTT: candidate.RTT, region: region})
+		address, request := s.nat.SelectPublicAddress(candidate), wire.Signal{Type: wire.TypeAttach, Gateway: batch.Gateway}
+		s.config.Masks.SetRelayKey(address, candidate.Key)
+		landmarks = append(landmarks, landmark{address: address, request: request, gatewayRTT: candidate.RTT, region: region})
 	}
 	for _, directory := range s.config.Manifest.Directories {
 		if len(batch.Candidates) > 0 || directory.Region == "" || placement.GetRegionID(directory.Region) != region {

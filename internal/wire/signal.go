@@ -5,10 +5,10 @@ import (
 	"net/netip"
 )
 
-// RelayProtocolVersion covers the signals, the Route and the datagrams of package relaywire: all
+// RelayProtocolVersion covers the masks, the signals, the Route and the datagrams of package relaywire: all
 // that a relay parses. It is independent of the session protocol, and a new optional field,
 // message kind or forwarded type does not change it.
-const RelayProtocolVersion = 2
+const RelayProtocolVersion = 3
 
 type (
 	// AttachToken is a secret that a sender draws for one attachment. Only that
@@ -37,7 +37,7 @@ const (
 // without having verified their source address. No answer is larger.
 const signalRequestSize = 32
 
-// Signal is an unencrypted datagram between a sender and a relay or directory.
+// Signal is a datagram between a sender and a relay or directory.
 // Every type carries Token; the comment on each other field lists its types.
 type Signal struct {
 	Type  Type

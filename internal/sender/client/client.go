@@ -19,6 +19,7 @@ import (
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/fallback"
@@ -138,7 +139,8 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 		}()
 	}
 	senderConfig.RequestContact = contacts.requestContact
-	senderConfig.Ports = nat.NewPortSet(endpoint, endpoint)
+	senderConfig.Masks = mask.NewSenderLayer(endpoint, [32]byte{})
+	senderConfig.Ports = nat.NewPortSet(senderConfig.Masks, senderConfig.Masks)
 	wrapper := fallback.NewSenderWrapper(senderConfig.Ports, loop, senderConfig.Logger)
 	client.Opener = &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: logger}
 	client.store, client.expiryTime = store, invitation.Credential.Certificate.ExpiryTime.Time()
@@ -146,7 +148,8 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 	client.startRevision = senderConfig.Manifest.GetRevision()
 	wrapper.SetMachine(client.sender)
 	senderConfig.Ports.SetMachine(wrapper)
-	endpoint.Start(senderConfig.Ports)
+	senderConfig.Masks.SetMachine(senderConfig.Ports)
+	endpoint.Start(senderConfig.Masks)
 	store.Subscribe(func(manifest *identity.Manifest) {
 		endpoint.Post(func(machine.Time) { client.sender.SetManifest(manifest) })
 	})

@@ -50,8 +50,8 @@ func (c *cluster) addWrappedRelays(loop *netio.Loop) (map[string]*wrappedRelay, 
 		if err != nil {
 			return nil, err
 		}
-		control := &wrappedRelay{}
-		wrapper, err := hostile.NewWrapper(endpoint, hostile.Config{
+		control, masks := &wrappedRelay{}, relay.NewMaskLayer(endpoint, generateSeed())
+		wrapper, err := hostile.NewWrapper(masks, hostile.Config{
 			Behavior: "drop", AffectedFraction: 1,
 			IsActive: func(machine.Time) bool { return control.isDropping.Load() },
 			OnDrop: func(now machine.Time, drop hostile.Drop) {
@@ -64,7 +64,8 @@ func (c *cluster) addWrappedRelays(loop *netio.Loop) (map[string]*wrappedRelay, 
 		}
 		core := relay.New(wrapper, relay.Config{Key: key, Manifest: c.Network.Manifest, Rate: standardSize.relayRate, Seed: generateSeed()})
 		wrapper.SetRelay(core)
-		endpoint.Start(wrapper)
+		masks.SetMachine(wrapper, core)
+		endpoint.Start(masks)
 		relays[core.GetStatus(netio.Now()).ID.String()] = control
 	}
 	return relays, nil

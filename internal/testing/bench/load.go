@@ -16,6 +16,7 @@ import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/sender"
@@ -105,7 +106,7 @@ func (g *loadGenerator) close() {
 }
 
 // addNode binds a socket on the worker that index selects, and runs the machine from build on it.
-func (g *loadGenerator) addNode(index int, delay time.Duration, build func(w *worker, host machine.Host, seed [32]byte) (machine.Machine, error)) {
+func (g *loadGenerator) addNode(index int, delay time.Duration, build func(w *worker, host mask.Host, seed [32]byte) (machine.Machine, error)) {
 	w := g.workers[index%len(g.workers)]
 	start := func(machine.Time) {
 		endpoint, err := w.loop.ListenUDP(loopbackAddress, netio.ListenConfig{})
@@ -125,9 +126,12 @@ func (g *loadGenerator) addNode(index int, delay time.Duration, build func(w *wo
 // addRelays starts relays without a rate limit.
 func (g *loadGenerator) addRelays(count int) {
 	for index := range count {
-		g.addNode(index, 0, func(_ *worker, host machine.Host, seed [32]byte) (machine.Machine, error) {
+		g.addNode(index, 0, func(_ *worker, host mask.Host, seed [32]byte) (machine.Machine, error) {
 			key, err := identity.GenerateKeyPair(cryptorand.Reader)
-			return relay.New(host, relay.Config{Key: key, Manifest: g.cluster.Network.Manifest, MaxSenderCount: relay.MaxSenderLimit, Seed: seed}), err
+			masks := relay.NewMaskLayer(host, generateSeed())
+			core := relay.New(masks, relay.Config{Key: key, Manifest: g.cluster.Network.Manifest, MaxSenderCount: relay.MaxSenderLimit, Seed: seed})
+			masks.SetMachine(core, core)
+			return masks, err
 		})
 	}
 }
@@ -136,17 +140,19 @@ func (g *loadGenerator) addRelays(count int) {
 func (g *loadGenerator) addUsers(ctx context.Context, userCount, flowsPerUser int) error {
 	store := identity.NewStaticManifestStore(g.cluster.Network.Manifest)
 	for index := range userCount {
-		g.addNode(index, time.Duration(index)*userStartInterval, func(w *worker, host machine.Host, seed [32]byte) (machine.Machine, error) {
+		g.addNode(index, time.Duration(index)*userStartInterval, func(w *worker, host mask.Host, seed [32]byte) (machine.Machine, error) {
 			credential, err := identity.IssueCredential(g.cluster.Network.RootKey, wire.UserID(firstUserID+index), cryptorand.Reader)
-			user := sender.New(host, sender.Config{
-				Credential: credential, Manifest: g.cluster.Network.Manifest, Seed: seed, Resources: w.resources,
+			masks := mask.NewSenderLayer(host, generateSeed())
+			user := sender.New(masks, sender.Config{
+				Credential: credential, Manifest: g.cluster.Network.Manifest, Seed: seed, Resources: w.resources, Masks: masks,
 				Directory: discovery.NewClient(ctx, host, store, credential, nil),
 			})
 			for range flowsPerUser {
 				user.Open(netio.Now(), w.origin, &application{worker: w})
 			}
 			w.senders = append(w.senders, user)
-			return user, err
+			masks.SetMachine(user)
+			return masks, err
 		})
 	}
 	pollContext, cancel := context.WithTimeout(ctx, time.Duration(userCount)*userStartInterval+ioTimeout)

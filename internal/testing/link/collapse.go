@@ -33,10 +33,10 @@ type collapseDetector struct {
 	recoveryTime machine.Time
 }
 
-func (d *collapseDetector) recordDatagram(datagram []byte) {
+func (d *collapseDetector) recordDatagram(datagram []byte, size int) {
 	if route, err := wire.ParseRoute(datagram); err == nil {
 		buckets := d.bytesByUser[route.Attachment]
-		buckets[d.bucketIndex] += uint32(len(datagram))
+		buckets[d.bucketIndex] += uint32(size)
 		d.bytesByUser[route.Attachment] = buckets
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -36,7 +37,7 @@ type Config struct {
 	LocatePeer func(peer netip.AddrPort) PeerLocation
 	// Seed determines the jitter, the losses and the ports.
 	Seed uint64
-	// OnInbound, unless nil, observes every datagram that passes the NAT.
+	// OnInbound, unless nil, observes every datagram that passes the NAT. Of a masked data packet it gets only the header.
 	OnInbound func(now machine.Time, datagram []byte, wireSize int)
 }
 
@@ -67,6 +68,9 @@ type Counters struct {
 
 // Host is a machine.Host behind an emulated link and NAT.
 type Host struct {
+	// FindMaskKey, unless nil, lets the link's observers read the datagrams to and from peer.
+	FindMaskKey func(peer netip.AddrPort) *mask.Key
+
 	// deadline and timer belong to the emulator's calendar.
 	deadline         machine.Time
 	timer            machine.Timer[*Host]
@@ -334,7 +338,7 @@ func (h *Host) TransmitDue(now machine.Time) machine.Time {
 		h.emulator.sampleLag(deliveryTime)
 		due.port.transmit(now, due.peer, due.payload[:due.size])
 		if h.collapse.userLimit > 0 {
-			h.collapse.recordDatagram(due.payload[:due.size])
+			h.collapse.recordDatagram(h.unmask(due.peer, due.payload[:due.size]), int(due.size))
 		}
 		h.emulator.pool.release(due)
 	}

@@ -86,7 +86,7 @@ func newFirewall(port *localPort) *nat {
 func (n *nat) send(now machine.Time, peer peerKey, datagram []byte) {
 	if used := n.getMapping(now, peer); used != nil {
 		n.refreshMapping(now, used, peer)
-		n.host.emulator.observeDatagram(now, peer, datagram, false)
+		n.host.observeDatagram(now, peer, datagram, false)
 		used.endpoint.Send(peer.getAddress(), datagram)
 	}
 }
@@ -199,14 +199,14 @@ func (m *mapping) HandleDatagram(now machine.Time, source netip.AddrPort, datagr
 	if peer == 0 {
 		return
 	}
-	n.host.emulator.observeDatagram(now, peer, datagram, true)
+	n.host.observeDatagram(now, peer, datagram, true)
 	if now >= m.expiryTime || n.hasMappingPerPeer && peer != m.peer || n.isFilteringCone && !m.isMapped && now >= n.permissions.Get(peer) {
 		n.host.filteredPackets++
 		return
 	}
 	n.refreshMapping(now, m, peer)
 	if observe := n.host.config.OnInbound; observe != nil {
-		observe(now, datagram, len(datagram)+peer.getHeaderSize())
+		observe(now, n.host.unmask(peer, datagram), len(datagram)+peer.getHeaderSize())
 	}
 	n.host.enqueue(now, &n.host.downlink, route{n.port, peer}, datagram)
 }

@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -15,8 +16,29 @@ func (h *Host) EstimateUplinkWait(now machine.Time, wireSize int) time.Duration 
 // GetDownlinkWait returns the time, beyond Config.Delay, that the packet which is being delivered took to cross the downlink.
 func (h *Host) GetDownlinkWait() time.Duration { return h.lastCrossingTime - h.config.Delay }
 
-func (e *Emulator) observeDatagram(now machine.Time, peer peerKey, datagram []byte, isInbound bool) {
-	if len(datagram) > 0 && wire.Type(datagram[0]) != wire.TypeData && e.OnControlDatagram != nil {
-		e.OnControlDatagram(now, peer.getIPv4Address(), wire.Type(datagram[0]), len(datagram)+peer.getHeaderSize(), isInbound)
+// unmask returns the plain form of datagram, but only the header of a masked data packet. The result is empty if it is not authentic.
+func (h *Host) unmask(peer peerKey, datagram []byte) []byte {
+	if h.FindMaskKey == nil {
+		return datagram
+	}
+	key := h.FindMaskKey(peer.getAddress())
+	if key == nil {
+		return datagram
+	}
+	header, isSealed := key.ReadHeader(datagram)
+	if isSealed {
+		header, _ = key.Decode(bytes.Clone(datagram))
+	}
+	return header
+}
+
+// observeDatagram does not unmask a full-size datagram, which only the TCP fallback's signals share with data packets.
+func (h *Host) observeDatagram(now machine.Time, peer peerKey, datagram []byte, isInbound bool) {
+	observe := h.emulator.OnControlDatagram
+	if observe == nil || len(datagram) == wire.MaxDatagramSize {
+		return
+	}
+	if plain := h.unmask(peer, datagram); len(plain) > 0 && wire.Type(plain[0]) != wire.TypeData {
+		observe(now, peer.getIPv4Address(), wire.Type(plain[0]), len(datagram)+peer.getHeaderSize(), isInbound)
 	}
 }

@@ -97,8 +97,8 @@ func (e *Endpoint) Send(destination netip.AddrPort, datagram []byte) {
 	if destination.Addr().Is6() && e.ipv6Address.IsValid() {
 		source = e.ipv6Address
 	}
-	if !e.isClosed && !e.process.isKilled && source.Addr().Is6() == destination.Addr().Is6() && (w.Filter == nil || w.Filter(source, destination, datagram)) {
-		w.Inject(source, destination, datagram)
+	if !e.isClosed && !e.process.isKilled && source.Addr().Is6() == destination.Addr().Is6() && (w.Filter == nil || w.Filter(source, destination, w.decode(source, destination, datagram))) {
+		w.transmit(source, destination, datagram)
 	}
 }
 
@@ -162,7 +162,7 @@ func (e *Endpoint) run() {
 
 func (e *Endpoint) receive(source netip.AddrPort, datagram []byte) {
 	if p := e.process; p.OnArrival != nil {
-		p.OnArrival(p.Now(), datagram)
+		p.OnArrival(p.Now(), p.world.decode(source, e.address, datagram))
 	}
 	e.dispatchDatagram(source, datagram)
 }

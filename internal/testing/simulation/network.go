@@ -61,6 +61,13 @@ func (n *network) getNextArrival() machine.Time {
 // Inject transmits a copy of datagram from any source, bypassing Filter. It
 // panics if datagram is larger than wire.MaxDatagramSize.
 func (w *World) Inject(source, destination netip.AddrPort, datagram []byte) {
+	if w.View != nil {
+		datagram = w.View.Encode(source, destination, datagram)
+	}
+	w.transmit(source, destination, datagram)
+}
+
+func (w *World) transmit(source, destination netip.AddrPort, datagram []byte) {
 	if len(datagram) > wire.MaxDatagramSize {
 		panic(fmt.Sprintf("simulation: datagram of %d bytes exceeds %d", len(datagram), wire.MaxDatagramSize))
 	}

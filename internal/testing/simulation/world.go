@@ -33,6 +33,8 @@ type World struct {
 	// Filter, unless nil, sees every sent datagram, and drops it by returning
 	// false. It must not modify or retain datagram; it may Inject altered copies.
 	Filter func(source, destination netip.AddrPort, datagram []byte) bool
+	// View may be nil.
+	View View
 
 	now            machine.Time
 	timers         machine.TimerQueue[*event]

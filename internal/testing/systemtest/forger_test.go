@@ -7,6 +7,7 @@ import (
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/window"
 	"lirra.example/lirra/internal/testing/deployment"
@@ -21,6 +22,7 @@ import (
 type forger struct {
 	userNode
 	cipher.AEAD
+	masks     *mask.SenderLayer
 	window    *window.Window
 	initiator *handshake.Initiator
 	session   *transport.SenderSession
@@ -39,15 +41,16 @@ func (n *network) addForger(config link.Config) *forger {
 		node: node{network: n, link: config}, credential: credential, unavailableUntil: machine.Never, failuresAllowedUntil: machine.Never,
 	}}
 	f.startProcess()
+	f.masks = f.startMaskLayer()
 	f.window = window.New(window.Config{
 		LookupBackoff: &window.LookupBackoff{}, SignalRTT: &window.SignalRTT{},
-		Host: f.host, Directory: &deployment.DirectoryClient{Deployment: n.deployment, Process: f.process, Host: f.host},
+		Host: f.masks, Masks: f.masks, Directory: &deployment.DirectoryClient{Deployment: n.deployment, Process: f.process, Host: f.host},
 		Policy: window.Adaptive{}, NAT: &window.NAT{}, Relays: &window.RelayTable{}, Random: n.random, Entropy: n.entropy, Counters: &window.Counters{},
 		GetManifest:     func() *identity.Manifest { return n.deployment.Manifest },
 		IntroductionKey: identity.NewIntroductionKey(deployment.DrawSeed(n.entropy)),
 	}, n.deployment.Gateways[0].ID)
 	f.initiator = f.newInitiator()
-	f.host.Start(f)
+	f.masks.SetMachine(f)
 	n.world.RunFor(time.Second)
 	f.host.Post(func(now machine.Time) { f.window.SendHandshake(now, 0, f.initiator.GetRequest(), 1) })
 	n.waitUntil(2*time.Second, "the forger's session", f.window.IsDelivering)
@@ -80,7 +83,7 @@ func (f *forger) HandleDatagram(now machine.Time, source netip.AddrPort, datagra
 		if !f.window.HandleSignal(now, source, signal) && signal.Type == wire.TypeChallenge {
 			// This completes an attach of floodAttaches.
 			signal.Type, signal.Gateway = wire.TypeAttach, f.network.deployment.Gateways[0].ID
-			f.host.Send(source, signal.Append(f.host.GetSendBuffer()))
+			f.masks.Send(source, signal.Append(f.host.GetSendBuffer()))
 		}
 	} else if route.Type == wire.TypeData && f.session != nil && !f.isSessionStopped {
 		f.session.HandlePacket(now, source, route, datagram)
@@ -89,7 +92,7 @@ func (f *forger) HandleDatagram(now machine.Time, source netip.AddrPort, datagra
 		f.network.requireNoError(err)
 		f.AEAD = outcome.Keys.Send.DeriveCipher(wire.KeyEpoch{})
 		f.session = transport.NewSenderSession(now, transport.Config{
-			ID: outcome.Session, SendKey: f, ReceiveKey: &outcome.Keys.Receive, Host: f.host,
+			ID: outcome.Session, SendKey: f, ReceiveKey: &outcome.Keys.Receive, Host: f.masks,
 			Resources: transport.NewResources(1 << 30), Counters: &f.counters, Random: f.network.random, Owner: f,
 		})
 		f.window.SetSession(now, f.session)

@@ -95,7 +95,7 @@ func (f *forger) floodPadding() {
 			header := wire.Route{Type: wire.TypeData, Attachment: path.Attachment, Session: f.session.ID}.Append(f.host.GetSendBuffer())
 			header = wire.AppendUint(wire.AppendUint(header, uint64(path.ID), 2), number, 3)
 			nonce := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(path.ID)), uint64(path.Relay)^number)
-			f.host.Send(path.Address, f.Seal(header, nonce, append([]byte{byte(wire.FramePing)}, make([]byte, wire.MaxPayloadSize-1)...), header))
+			f.masks.Send(path.Address, f.Seal(header, nonce, append([]byte{byte(wire.FramePing)}, make([]byte, wire.MaxPayloadSize-1)...), header))
 		}
 	})
 }
@@ -120,7 +120,7 @@ func (f *forger) floodAttaches() {
 	f.repeatAction(10*time.Millisecond, func(machine.Time) {
 		for _, entry := range entries {
 			attach := wire.Signal{Type: wire.TypeAttach, Token: wire.AttachToken(n.random.Uint64()), Gateway: n.deployment.Gateways[0].ID}
-			f.host.Send(entry.Address, attach.Append(f.host.GetSendBuffer()))
+			f.window.SendToRelay(entry.Address, entry.Key, attach)
 		}
 	})
 }

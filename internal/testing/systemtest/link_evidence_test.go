@@ -124,10 +124,11 @@ func buildTestWithoutUDP(check func(*network, *flow)) func(*testing.T, uint64) {
 		user.process.Kill()
 		user.startProcess()
 		user.directory.Process, user.directory.Host = user.process, user.host
-		user.sender = sender.New(blockedHost{user.host}, sender.Config{
-			Credential: user.credential, Manifest: n.deployment.Manifest, Seed: deployment.DrawSeed(n.entropy), Directory: outageDirectory{user.directory, user},
+		masks := user.startMaskLayer()
+		user.sender = sender.New(blockedHost{masks}, sender.Config{
+			Masks: masks, Credential: user.credential, Manifest: n.deployment.Manifest, Seed: deployment.DrawSeed(n.entropy), Directory: outageDirectory{user.directory, user},
 		})
-		user.host.Start(user.sender)
+		masks.SetMachine(user.sender)
 		n.waitUntil(maxStall, "the first session", user.isConnected)
 		idle := user.openIdleFlow()
 		n.world.RunFor(drawBetween(n, 5*time.Second, time.Minute))

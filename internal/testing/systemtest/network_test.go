@@ -70,6 +70,7 @@ func newNetwork(t testing.TB, config networkConfig) *network {
 	binary.BigEndian.PutUint64(seed[:], config.seed)
 	n := &network{t: t, world: simulation.NewWorld(), entropy: rand.NewChaCha8(seed), monitor: newDatagramMonitor()}
 	n.random, n.applications, n.world.Filter = rand.New(n.entropy), n.world.NewProcess(0), n.filterDatagram
+	n.world.View = newMaskView(n)
 	var err error
 	n.deployment, err = deployment.Start(deployment.Config{
 		Gateways: n.placeNodes(roleGateway, cmp.Or(config.gatewayCount, 1), config.regionCount), Directories: n.placeNodes(roleDirectory, cmp.Or(config.directoryCount, 1), 1),

@@ -10,6 +10,7 @@ import (
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/sender"
@@ -35,8 +36,10 @@ func (n *node) startProcess() {
 
 type relayNode struct {
 	node
-	relay *relay.Relay
-	rate  wire.Rate
+	relay     *relay.Relay
+	masks     *relay.MaskLayer
+	publicKey wire.PublicKey
+	rate      wire.Rate
 	// behavior applies while isHostile is set.
 	behavior  hostile.Config
 	isHostile bool
@@ -54,13 +57,16 @@ func (n *network) addRelay(config link.Config, rate wire.Rate, behavior hostile.
 	r.startProcess()
 	r.arrivalTimes, r.process.OnArrival = map[uint32]machine.Time{}, r.recordArrival
 	behavior.IsActive, behavior.OnDrop, behavior.Seed = func(machine.Time) bool { return r.isHostile }, r.recordDrop, n.random.Uint64()
-	wrapper, err := hostile.NewWrapper(r.host, behavior)
+	r.masks = relay.NewMaskLayer(r.host, deployment.DrawSeed(n.entropy))
+	wrapper, err := hostile.NewWrapper(r.masks, behavior)
 	n.requireNoError(err)
 	key, err := identity.GenerateKeyPair(n.entropy)
 	n.requireNoError(err)
 	r.relay = relay.New(wrapper, relay.Config{Key: key, Manifest: n.deployment.Manifest, Rate: rate, Seed: deployment.DrawSeed(n.entropy)})
 	wrapper.SetRelay(r.relay)
-	r.host.Start(wrapper)
+	r.masks.SetMachine(wrapper, r.relay)
+	r.publicKey = key.Public
+	r.host.Start(r.masks)
 	n.relays = append(n.relays, r)
 	return r
 }
@@ -113,9 +119,10 @@ func (u *userNode) restartSender() {
 	u.label.Generation++
 	n := u.network
 	u.directory = &deployment.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, User: u.credential.Certificate.User, Latency: 3 * u.link.Delay}
-	ports := nat.NewPortSet(u.host, u.host)
+	masks := u.startMaskLayer()
+	ports := nat.NewPortSet(masks, masks)
 	config := sender.Config{
-		Ports: ports, Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Region: u.region, FastOpen: u.getFastOpen(), Seed: deployment.DrawSeed(n.entropy),
+		Ports: ports, Masks: masks, Credential: u.credential, Manifest: n.deployment.Manifest, Routes: u.routes, Region: u.region, FastOpen: u.getFastOpen(), Seed: deployment.DrawSeed(n.entropy),
 		Directory: u.directory, Logger: slog.New(slog.NewTextHandler(&u.log, nil)),
 	}
 	if u.configureSender != nil {
@@ -123,7 +130,14 @@ func (u *userNode) restartSender() {
 	}
 	u.sender = sender.New(hostile.LabelUser(ports, u.label), config)
 	ports.SetMachine(u.sender)
-	u.host.Start(ports)
+	masks.SetMachine(ports)
+}
+
+// startMaskLayer starts the lowest layer of the user's process. The caller must set its machine.
+func (u *userNode) startMaskLayer() *mask.SenderLayer {
+	masks := mask.NewSenderLayer(u.host, deployment.DrawSeed(u.network.entropy))
+	u.host.Start(masks)
+	return masks
 }
 
 func (u *userNode) String() string { return fmt.Sprint("user ", u.label.Index) }

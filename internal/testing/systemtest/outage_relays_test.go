@@ -70,7 +70,7 @@ func runUnrequestedReceiptTest(t *testing.T, hostileCount int) {
 				signal := attached[source.link.Address]
 				signal.Type = signalType
 				source.host.Post(func(machine.Time) {
-					source.host.Send(signal.ObservedAddress, signal.Append(source.host.GetSendBuffer()))
+					source.masks.Send(signal.ObservedAddress, signal.Append(nil))
 				})
 			}
 			n.world.RunFor(interval)

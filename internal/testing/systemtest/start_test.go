@@ -34,10 +34,11 @@ func (u *userNode) runStart(limitDuration, timeout time.Duration) (refusal wire.
 	u.startProcess()
 	u.directory = &deployment.DirectoryClient{Deployment: n.deployment, Process: u.process, Host: u.host, User: u.credential.Certificate.User, Latency: 3 * u.link.Delay}
 	startTime := u.process.Now()
-	u.sender = sender.New(u.host, sender.Config{
-		Credential: u.credential, Manifest: n.deployment.Manifest, Seed: deployment.DrawSeed(n.entropy), Directory: limitingDirectory{u.directory, startTime.Add(limitDuration)},
+	masks := u.startMaskLayer()
+	u.sender = sender.New(masks, sender.Config{
+		Masks: masks, Credential: u.credential, Manifest: n.deployment.Manifest, Seed: deployment.DrawSeed(n.entropy), Directory: limitingDirectory{u.directory, startTime.Add(limitDuration)},
 	})
-	u.host.Start(u.sender)
+	masks.SetMachine(u.sender)
 	n.waitUntil(timeout, "the end of the start", func() bool {
 		var isPending bool
 		isPending, refusal = u.sender.CheckStart(u.process.Now(), startTime)

@@ -96,7 +96,10 @@ func StartChangeableNetwork(t testing.TB) (invitation string, changeManifest fun
 	endpoint.Start(node.GetShard(0))
 	for range relayCount {
 		host := listen()
-		host.Start(relay.New(host, relay.Config{Key: RequireValue(identity.GenerateKeyPair(rand.Reader)), Manifest: store.Get(), Seed: [32]byte(GenerateBytes(32))}))
+		masks := relay.NewMaskLayer(host, [32]byte{})
+		core := relay.New(masks, relay.Config{Key: RequireValue(identity.GenerateKeyPair(rand.Reader)), Manifest: store.Get(), Seed: [32]byte(GenerateBytes(32))})
+		masks.SetMachine(core, core)
+		host.Start(masks)
 	}
 
 	publisher := discovery.Publisher{

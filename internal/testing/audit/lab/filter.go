@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/testing/audit"
-	"lirra.example/lirra/internal/wire"
 )
 
 // minDataLength separates data packets from heartbeats, receipts and acknowledgments.
@@ -95,7 +94,7 @@ func (l *lab) readCounters(table string) ([]counter, error) {
 	return counters, err
 }
 
-// buildUserCounterRules has three counters for each sender and each of relays: the sender's datagrams, the gateways' that the relay forwards
+// buildUserCounterRules has three counters for each sender and each of relays: the sender's datagrams, the relay's
 // to it, and the large ones of both beyond the token bucket. The size of an nftables bucket is its burst plus one second of its rate.
 func (l *lab) buildUserCounterRules(relays []*node) string {
 	var rules []string
@@ -103,7 +102,7 @@ func (l *lab) buildUserCounterRules(relays []*node) string {
 		for _, relay := range relays {
 			rules = append(rules,
 				fmt.Sprintf("ip saddr %v ip daddr %v ip protocol udp counter", sender, relay.ip),
-				fmt.Sprintf("ip saddr %v ip daddr %v ip protocol udp @th,64,8 %d counter", relay.ip, sender, wire.TypeData),
+				fmt.Sprintf("ip saddr %v ip daddr %v ip protocol udp counter", relay.ip, sender),
 				fmt.Sprintf("ip saddr {%v,%v} ip daddr {%[1]v,%v} ip protocol udp meta length > %d limit rate over %d bytes/second burst %d bytes counter",
 					sender, relay.ip, minDataLength, audit.BudgetBytesPerSecond, audit.BudgetBurstBytes-audit.BudgetBytesPerSecond))
 		}

@@ -10,6 +10,7 @@ import (
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 	"lirra.example/lirra/internal/testing/link"
@@ -59,14 +60,21 @@ func (m *DirectoryMeter) AddAttempt() { m.retryCount.Add(1) }
 // blocks and counts what the sender exchanges with directories.
 type directoryAccess struct {
 	*link.Host
+	masks  *mask.SenderLayer
 	user   *userSlot
 	client discovery.Directory
 	ports  *nat.PortSet
 }
 
 func newDirectoryAccess(user *userSlot) *directoryAccess {
-	return &directoryAccess{user.host, user, user.population.config.NewDirectory(user.host, &user.meter), nat.NewPortSet(user.host, user.host)}
+	config := &user.population.config
+	masks := mask.NewSenderLayer(user.host, DeriveSeed(config.Scenario, "sender mask seed", user.parameters.Index, user.generation))
+	user.host.FindMaskKey = masks.FindKey
+	return &directoryAccess{user.host, masks, user, config.NewDirectory(user.host, &user.meter), nat.NewPortSet(masks, masks)}
 }
+
+// GetSendBuffer implements machine.Host.
+func (a *directoryAccess) GetSendBuffer() []byte { return a.masks.GetSendBuffer() }
 
 // Send implements machine.Host. A sender's only datagrams to the operator are address requests to directories.
 func (a *directoryAccess) Send(destination netip.AddrPort, datagram []byte) {
