@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-const maxRouterProgramSize = 9_000_000
+const maxRouterProgramSize = 9_500_000
 
 // procdScript stands in for OpenWrt's UCI and procd functions, and runs the command of the package's init script.
 const procdScript = `config() { :; }

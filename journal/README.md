@@ -7,6 +7,7 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Scale and overload
 
+- [The launch run after those three changes](launch-run-281441b.md)
 - [Where the time goes after the control loop, the placement and the demand window](time-table-5a3f4c7.md)
 - [The launch run's conditions on one machine](launch-conditions.md)
 - [Where the time goes at launch size (`de06272`)](launch-time-table-de06272.md)
@@ -89,6 +90,7 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Operators and clients
 
+- [The Windows build under Wine, and volunteers without a terminal](windows.md)
 - [The signed set of records: built, not merged](signed-set.md)
 - [An omitted data cap keeps the stored one](stored-data-cap.md)
 - [Manifest, policy and keys](signed-documents.md)

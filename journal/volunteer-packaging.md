@@ -39,3 +39,16 @@ The library has no help texts, so `admin.Samples` writes the `lirra_*` metrics, 
 With four downloads at 20 Mbit/s for 30 s and a request for `/metrics` and `/status` each second, the peak is 10.6 to 11.5 MiB on 386 and 12.8 to 13.4 on amd64 (three runs each).
 Nearly the whole program file is resident: 7.0 MiB on 386. The mipsle file is 1 MiB larger, so a router may exceed 12 MiB. The live heap is about 2 MB, half of it the send and receive batches.
 The mipsle program has 8,913,089 bytes and grows in steps of 64 KiB, so the second further step fails the size test.
+
+## The limit rises to 9.5 MB
+
+The TLS server for users behind filters adds 262 kB to a program of 8,995,009 bytes. We expected to find that much elsewhere, and did not:
+
+| Option | Saves | Cost |
+|---|---|---|
+| No inlining at all | 115 kB | Slower forwarding |
+| The runtime's older garbage collector | 16 kB | An experiment flag that Go will remove |
+| No `--config` in this program | About 260 kB, estimated from the symbols | A documented flag is lost |
+| No TCP listener in this program | All of it | Routers are most of the public relays, which those users need |
+
+So the test's limit rose instead. It was our own budget, and no router's.
