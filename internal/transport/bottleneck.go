@@ -41,7 +41,7 @@ func (s *Session) countInCensus(now machine.Time) {
 // isStarved reports whether the session loses packets on many paths. The bonus of earnArrivalCredit can keep its credit high meanwhile.
 func (s *Session) isStarved(now machine.Time) bool {
 	suspectCount := 0
-	for _, path := range s.paths {
+	for path := range s.iteratePaths(s.busyPaths) {
 		if path.state == pathSuspect {
 			suspectCount++
 		}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/prefetch"
 	"lirra.example/lirra/internal/transport/congestion"
 	"lirra.example/lirra/internal/wire"
 )
@@ -135,13 +134,6 @@ type closingPath struct {
 	unvalidatedSince machine.Time
 }
 
-func (t *pathTable) prefetchLeases() {
-	for _, path := range t.paths {
-		prefetch.LoadLine(&path.trackedSince)
-		prefetch.LoadLine(&path.lease.loss.since)
-	}
-}
-
 // buildPathReport returns the report for an acknowledgment that is sent now. It is valid until the next call.
 func (s *Session) buildPathReport(now machine.Time) *wire.PathReport {
 	report, unlistedSince := &s.Resources.pathReport, now
@@ -154,7 +146,7 @@ func (s *Session) buildPathReport(now machine.Time) *wire.PathReport {
 			report.Listed = append(report.Listed, wire.PathAge{Path: wire.ShortPathID(id), Age: wire.NewAge(now.Sub(since))})
 		}
 	}
-	for _, path := range s.paths {
+	for path := range s.iteratePaths(s.busyPaths) {
 		addPath(path.ID, path.getUnvalidatedSince(now))
 	}
 	for _, path := range s.closingPaths {
@@ -172,8 +164,12 @@ func (s *Session) applyPathReport(now machine.Time, report *wire.PathReport) {
 		return
 	}
 	peer.needsPathScan = len(report.Listed) > 0
-	for _, path := range s.paths {
+	for _, entry := range report.Listed {
+		s.markBusy(entry.Path)
+	}
+	for path := range s.iteratePaths(s.getExpirablePaths(now)) {
 		s.applyPathAge(now, path, report)
+		s.unmarkIfIdle(path)
 	}
 	s.resumeTransmission(now)
 }
@@ -184,6 +180,7 @@ func (s *Session) applyPathAge(now machine.Time, path *Path, report *wire.PathRe
 		path.lease.peerSince, s.peer.needsPathScan = max(path.lease.peerSince, s.peer.ackSentAt.Add(-report.Listed[index].Age.GetDuration())), true
 		// The packet may have arrived, and only its acknowledgment was lost.
 		path.received.requestReport()
+		s.markBusy(path.getShortID())
 	}
 	s.checkLease(now, path)
 }

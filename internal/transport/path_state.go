@@ -57,6 +57,7 @@ func (s *Session) applyPathEvent(now machine.Time, path *Path, event pathEvent) 
 		return
 	}
 	if previous == pathActive {
+		s.markBusy(path.getShortID())
 		s.abandonOutstanding(now, path)
 	}
 	if path.state == pathActive {

@@ -15,9 +15,11 @@ type Arrival struct {
 	Session  *Session
 	Datagram []byte
 	path     *Path
+	// confirmable is empty for a datagram that is too large to be an acknowledgment.
+	confirmable pathSet
 }
 
-// PrefetchForPackets loads the state that every call of HandlePacket reads.
+// PrefetchForPackets loads the state that every call of HandlePacket reads, and the paths that an acknowledgment may confirm.
 func PrefetchForPackets(now machine.Time, arrivals []Arrival) {
 	for _, arrival := range arrivals {
 		prefetch.LoadValue(arrival.Session)
@@ -26,17 +28,30 @@ func PrefetchForPackets(now machine.Time, arrivals []Arrival) {
 		arrival, s := &arrivals[index], arrivals[index].Session
 		prefetch.LoadElements(s.receiveCiphers)
 		prefetch.LoadValue(s.rate)
+		prefetch.LoadElements(s.paths)
 		if len(arrival.Datagram) >= wire.PacketHeaderSize {
 			arrival.path = s.findPathByShortID(readShortPathID(arrival.Datagram))
+		}
+		if len(arrival.Datagram) < wire.MaxDatagramSize/2 {
+			arrival.confirmable = s.busyPaths
 		}
 	}
 	for _, arrival := range arrivals {
 		prefetch.LoadValue(arrival.path)
 		arrival.Session.receiveCiphers.prefetchNewest()
+		for path := range arrival.Session.iteratePaths(arrival.confirmable) {
+			prefetch.LoadValue(path)
+		}
 	}
 	for _, arrival := range arrivals {
 		if arrival.path != nil && arrival.path.isPooled() {
 			arrival.path.shared.PrefetchForCharge(now)
+		}
+		for path := range arrival.Session.iteratePaths(arrival.confirmable) {
+			if oldest := path.getOldest(); oldest != nil {
+				prefetch.LoadValue(oldest)
+				prefetch.LoadInterfaceLine(&path.shared)
+			}
 		}
 	}
 }
@@ -60,5 +75,28 @@ func (s *Session) prefetchRelays() {
 	for _, path := range s.paths {
 		prefetch.LoadLine(path.pacer)
 		prefetch.LoadInterfaceLine(&path.shared)
+	}
+}
+
+// prefetchLeases loads what an acknowledgment reads of the paths that it may include.
+func (t *pathTable) prefetchLeases() {
+	for path := range t.iteratePaths(t.busyPaths) {
+		prefetch.LoadLine(&path.trackedSince)
+		prefetch.LoadLine(&path.lease.loss.since)
+	}
+}
+
+// prefetchTimers loads what checkPaths reads.
+func (t *pathTable) prefetchTimers() {
+	for path := range t.iteratePaths(t.busyPaths) {
+		prefetch.LoadLine(path)
+		prefetch.LoadLine(&path.inFlightBytes)
+		prefetch.LoadLine(&path.outstanding)
+	}
+	for path := range t.iteratePaths(t.busyPaths) {
+		if oldest := path.getOldest(); oldest != nil {
+			prefetch.LoadLine(&path.trackedSince)
+			prefetch.LoadValue(oldest)
+		}
 	}
 }
