@@ -19,8 +19,8 @@ type Machine interface {
 // Prefetcher is an optional interface of a Machine whose state exceeds the CPU cache.
 type Prefetcher interface {
 	// PrefetchState loads the state that HandleDatagram is about to need for datagrams, and changes
-	// nothing. An element may consist of several concatenated datagrams.
-	PrefetchState(now Time, datagrams [][]byte)
+	// nothing. sources parallels datagrams, whose elements may consist of several concatenated datagrams.
+	PrefetchState(now Time, sources []netip.AddrPort, datagrams [][]byte)
 }
 
 // Host is the environment of one Machine. Only Post is safe for concurrent use.

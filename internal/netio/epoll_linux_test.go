@@ -148,7 +148,7 @@ type prefetchingMachine struct {
 	prefetched chan []byte
 }
 
-func (m prefetchingMachine) PrefetchState(_ machine.Time, datagrams [][]byte) {
+func (m prefetchingMachine) PrefetchState(_ machine.Time, _ []netip.AddrPort, datagrams [][]byte) {
 	m.prefetched <- bytes.Clone(datagrams[0])
 }
 
