@@ -29,8 +29,6 @@ const (
 	// MaxLoopCount is the largest GatewayConfig.LoopCount.
 	MaxLoopCount        = 256
 	maxDefaultLoopCount = 4
-	// gatewayGCPercent keeps the heap close to its live size. Packets allocate nothing, so collections stay rare.
-	gatewayGCPercent = 8
 	// Name lookups may use 1/lookupSocketDivisor of the descriptors and ports.
 	lookupSocketDivisor = 6
 	// pushTimeout is how long a gateway stays ready while no directory accepts its table.
@@ -132,7 +130,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		s.loops = append(s.loops, loop)
 	}
 	netio.ReserveProcessors(len(s.loops))
-	debug.SetGCPercent(gatewayGCPercent)
+	debug.SetGCPercent(minGCPercent)
 	endpoints, err := netio.ListenShardedUDP(s.loops, address, netio.ListenConfig{IsServer: true})
 	if err != nil {
 		return address, fmt.Errorf("--listen: %w", err)
@@ -175,6 +173,10 @@ func (s *gatewayService) startTasks(ctx context.Context, tasks *errgroup.Group) 
 	for _, loop := range s.loops {
 		tasks.Go(func() error { return loop.Run(ctx) })
 	}
+	tasks.Go(func() error {
+		tuneCollector(ctx, s.gateway.GetStatus)
+		return nil
+	})
 	tasks.Go(func() error {
 		maintainHugePages(ctx)
 		return nil

@@ -1,0 +1,27 @@
+package daemon
+
+import (
+	"testing"
+
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestGCPercentFollowsTheTraffic(t *testing.T) {
+	const liveBytes = 100_000_000
+	for _, test := range []struct {
+		current     int
+		trafficRate wire.Rate
+		expected    int
+	}{
+		{minGCPercent, 0, minGCPercent},
+		{minGCPercent, 600 * wire.Mbit, 30},
+		{30, 700 * wire.Mbit, 30},
+		{30, 400 * wire.Mbit, 20},
+		{30, 40_000 * wire.Mbit, maxGCPercent},
+		{minGCPercent + 1, wire.Mbit, minGCPercent},
+	} {
+		if actual := selectGCPercent(test.current, test.trafficRate, liveBytes); actual != test.expected {
+			t.Errorf("%+v: the percentage is %d", test, actual)
+		}
+	}
+}
