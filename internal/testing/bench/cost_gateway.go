@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,8 +66,8 @@ func measureGatewayCost(ctx context.Context, t *trial) error {
 
 // measureGatewayScaling saturates a gateway on each core count that leaves cores for the load.
 func measureGatewayScaling(ctx context.Context, t *trial) error {
-	var goodputs []float64
-	for loopCount := 1; loopCount <= 8; loopCount *= 2 {
+	var singleGoodput float64
+	for _, loopCount := range []int{1, 4, 8, 16} {
 		var used usage
 		err := t.runCell(ctx, loopCount, func(ctx context.Context, gateway meter) (err error) {
 			if err = gateway.load.addUsers(ctx, t.UserCount, 1); err == nil {
@@ -80,11 +81,13 @@ func measureGatewayScaling(ctx context.Context, t *trial) error {
 		} else if err != nil {
 			return err
 		}
-		goodputs = append(goodputs, used.getGoodput())
+		singleGoodput = cmp.Or(singleGoodput, used.getGoodput())
 		t.recordValue(fmt.Sprint("goodput, --loops ", loopCount), used.getGoodput(), "Gbit/s", Target{})
 		t.recordValue(fmt.Sprint("CPU, --loops ", loopCount), used.getCoreCount(), "cores", Target{})
+		if loopCount == 8 {
+			t.recordValue("speedup on 8 cores", used.getGoodput()/singleGoodput, "", requireAtLeast(6))
+		}
 	}
-	t.recordValue("speedup on 8 cores", goodputs[len(goodputs)-1]/goodputs[0], "", requireAtLeast(6))
 	return nil
 }
 
