@@ -199,7 +199,10 @@ func (s *gatewayService) buildPublisher() discovery.Publisher {
 		AllSources: s.allSources, ListOwnSources: func() []netip.Addr { return egress.ListOwnAddresses(s.config.EgressSources) },
 		BuildTable: func() (discovery.CellTable, bool) {
 			var table discovery.CellTable
-			isRunning := loop.Call(func(now machine.Time) { table = s.gateway.BuildTable(now) })
+			isRunning := loop.Call(s.gateway.CaptureTable)
+			if isRunning {
+				table = s.gateway.FinishTable()
+			}
 			s.summary.Store(new(table.Summary))
 			return table, isRunning
 		},

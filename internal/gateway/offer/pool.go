@@ -78,41 +78,59 @@ type relay struct {
 // ticketGroup holds the relays of one NAT class, each once per offer that it has credit for.
 type ticketGroup []*relay
 
+// ticketTable is indexed by the need, and by the relays' classes in IPv4 and IPv6.
+type ticketTable [needCount][wire.ReachabilityNone + 1][wire.ReachabilityNone + 1]ticketGroup
+
 // Pool offers each relay at a rate that is proportional to its unused capacity. Many of those relays are newer
 // than the senders' cached candidates. The zero value is empty, and its methods are safe for concurrent use.
 type Pool struct {
-	mutex  sync.Mutex
-	relays map[wire.RelayID]*relay
-	// tickets is indexed by the need, and by the relays' classes in IPv4 and IPv6.
-	tickets [needCount][wire.ReachabilityNone + 1][wire.ReachabilityNone + 1]ticketGroup
+	mutex sync.Mutex
+	// Only Update changes the keys of relays, so it reads them without the mutex.
+	relays  map[wire.RelayID]*relay
+	tickets ticketTable
 	// sessionCredits limits the sessions that get offers, so that a synchronized burst causes no surge of attaches.
 	sessionCredits [needCount]credit
 	updatedAt      machine.Time
 }
 
-// Update replaces the relays of a cell that has userCount users. The gateway calls it about twice per second.
+// Update replaces the relays of a cell that has userCount users. The gateway calls it about twice per second, from
+// one goroutine at a time. The event loops wait for the mutex, so it holds that for only one relay at a time.
 func (p *Pool) Update(now machine.Time, listings []Listing, userCount int) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	elapsed := min(now.Sub(p.updatedAt), time.Second)
-	if p.updatedAt = now; p.relays == nil {
-		p.relays = map[wire.RelayID]*relay{}
-	}
-	for need := range needCount {
-		p.sessionCredits[need].refill(2+userSharesPerSecond[need]*float64(userCount), elapsed, elapsed)
-	}
-	clear(p.tickets[:])
+	p.updatedAt = now
+	var tickets ticketTable
 	for index := range listings {
-		p.updateRelay(now, &listings[index], elapsed)
+		candidate := &listings[index].Candidate
+		entry, credits := p.updateRelay(now, &listings[index], elapsed)
+		for need := range needCount {
+			group := &tickets[need][candidate.FindEndpoint(wire.IPv4).Reachability][candidate.FindEndpoint(wire.IPv6).Reachability]
+			for range int(credits[need]) {
+				*group = append(*group, entry)
+			}
+		}
 	}
 	for id, entry := range p.relays {
 		if entry.listedAt != now {
+			p.mutex.Lock()
 			delete(p.relays, id)
+			p.mutex.Unlock()
 		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.tickets = tickets
+	for need := range needCount {
+		p.sessionCredits[need].refill(2+userSharesPerSecond[need]*float64(userCount), elapsed, elapsed)
 	}
 }
 
-func (p *Pool) updateRelay(now machine.Time, listing *Listing, elapsed time.Duration) {
+// updateRelay returns the entry of listing, and its credits.
+func (p *Pool) updateRelay(now machine.Time, listing *Listing, elapsed time.Duration) (*relay, [needCount]credit) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.relays == nil {
+		p.relays = map[wire.RelayID]*relay{}
+	}
 	entry := p.relays[listing.Candidate.ID]
 	if entry == nil {
 		entry = &relay{}
@@ -120,15 +138,11 @@ func (p *Pool) updateRelay(now machine.Time, listing *Listing, elapsed time.Dura
 	}
 	entry.candidate, entry.listedAt = listing.Candidate, now
 	entry.debt.decay(elapsed)
-	classes := wire.ClassPair{entry.candidate.FindEndpoint(wire.IPv4).Reachability, entry.candidate.FindEndpoint(wire.IPv6).Reachability}
 	for need := range needCount {
 		entry.credits[need].refill(listing.getOffersPerSecond(need), elapsed, creditDuration)
 		entry.credits[need] = min(entry.credits[need], maxCredit)
-		group := &p.tickets[need][classes[wire.IPv4]][classes[wire.IPv6]]
-		for range int(entry.credits[need]) {
-			*group = append(*group, entry)
-		}
 	}
+	return entry, entry.credits
 }
 
 // request describes the relays that one session may get.

@@ -23,8 +23,6 @@ const (
 	minCellRelayCount, minCellRatio = 56, 0.5
 	// maxCapacityRatio bounds a cell's mean relay capacity relative to the fleet's.
 	maxCapacityRatio = 2
-	// maxUnprovenGroupCount is the number of unproven relays of one prefix that count as supply. Anyone can register more.
-	maxUnprovenGroupCount = 8
 )
 
 // cellTotals sums the summaries of active cells.
@@ -156,20 +154,4 @@ func (f *fleetView) updateBalances(now machine.Time) {
 		c.target *= c.regionPool.getRatio()
 	}
 	f.updateCorrections(now)
-}
-
-// countSupply returns the number of relays that count for balancing.
-func (r *Registry) countSupply(now machine.Time) (count int) {
-	unprovenCounts := map[addressGroup]int{}
-	for _, relay := range r.relays {
-		if r.countByGroup[relay.group] > maxUnprovenGroupCount && !relay.State.GetSnapshot(now).Proven {
-			if unprovenCounts[relay.group]++; unprovenCounts[relay.group] > maxUnprovenGroupCount {
-				continue
-			}
-		}
-		if relay.isConfirmed {
-			count++
-		}
-	}
-	return count
 }

@@ -19,7 +19,6 @@ import (
 	"lirra.example/lirra/internal/gateway/egress"
 	"lirra.example/lirra/internal/gateway/egress/dns"
 	"lirra.example/lirra/internal/identity"
-	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/relay"
 	"lirra.example/lirra/internal/sender/client"
@@ -107,9 +106,10 @@ func StartChangeableNetwork(t testing.TB) (invitation string, changeManifest fun
 		// One cell of public relays needs neither balancing nor introductions.
 		HandleCells: func([]discovery.CellSummary) {}, HandleIntroductions: func([]discovery.Introduction) {},
 		BuildTable: func() (discovery.CellTable, bool) {
-			var table discovery.CellTable
-			isRunning := loop.Call(func(now machine.Time) { table = node.BuildTable(now) })
-			return table, isRunning
+			if !loop.Call(node.CaptureTable) {
+				return discovery.CellTable{}, false
+			}
+			return node.FinishTable(), true
 		},
 	}
 	var running sync.WaitGroup
