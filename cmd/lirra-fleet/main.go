@@ -17,6 +17,7 @@ import (
 
 	"lirra.example/lirra/internal/app/cli"
 	"lirra.example/lirra/internal/app/cmdline"
+	"lirra.example/lirra/internal/testing/fleet/origin"
 	"lirra.example/lirra/internal/testing/fleet/policy"
 	"lirra.example/lirra/internal/testing/fleet/runner"
 	"lirra.example/lirra/internal/testing/fleet/worker"
@@ -46,6 +47,11 @@ func executeCommand() (exitStatus int) {
 		Use: runner.WorkerCommand, Hidden: true, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return worker.Run(command.Context(), os.Stdin, os.Stdout)
+		},
+	}, &cobra.Command{
+		Use: runner.OriginProxyCommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return origin.RunProxy(command.Context(), os.Stdin, os.Stdout)
 		},
 	})
 	if err := root.ExecuteContext(ctx); err != nil {

@@ -175,6 +175,9 @@ func (r *machineRun) startUsageSampling(ctx context.Context) (stop func()) {
 
 func (r *machineRun) sampleProcesses(sampler *counterSampler, seconds float64) {
 	sampler.sampleProcess(seconds, os.Getpid(), checker.UsageRunner, checker.UsageRunner)
+	for _, proxy := range r.originProxies {
+		sampler.sampleProcess(seconds, proxy.command.Process.Pid, checker.UsageRunner, checker.UsageRunner)
+	}
 	for _, w := range r.workers {
 		sampler.sampleProcess(seconds, w.command.Process.Pid, checker.UsageWorkerUser, checker.UsageWorkerSystem)
 	}

@@ -2,14 +2,14 @@ package runner
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/netip"
+	"os/exec"
 	"slices"
 	"time"
 
-	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/testing/fleet/origin"
 	"lirra.example/lirra/internal/testing/fleet/scenario"
 )
@@ -17,8 +17,8 @@ import (
 // originProxyPrefix holds one address for each worker machine.
 const originProxyPrefix = "127.252.0.0/16"
 
-// originProxyShutdownDelay lets the workers end their flows at drain_end_s before the proxy resets them.
-const originProxyShutdownDelay = 2 * time.Second
+// OriginProxyCommand is the argument with which lirra-fleet executes itself as an origin proxy.
+const OriginProxyCommand = "origin-proxy"
 
 // getOriginProxyAddress returns where each gateway machine accepts the flows of one
 // worker. The worker's origin listens at the same port of its own machine.
@@ -34,48 +34,75 @@ func (r *machineRun) validateOriginProxy() error {
 	for _, gateway := range r.layout.gateways {
 		gatewayCounts[gateway.hostIndex]++
 	}
-	// The proxy holds two descriptors per flow.
+	// A proxy holds two descriptors per flow.
 	flowCount := int(r.scenario.Population.ExpectedOpenFlowCount) * slices.Max(gatewayCounts) / len(r.layout.gateways)
-	if flowCount > scenario.FlowsPerGateway/2 {
-		return fmt.Errorf("--origin-proxy supports %d open flows per gateway machine, but %d are expected", scenario.FlowsPerGateway/2, flowCount)
+	if maxCount := r.WorkerCount * scenario.FlowsPerGateway / 2; flowCount > maxCount {
+		return fmt.Errorf("--origin-proxy with %d workers supports %d open flows per gateway machine, but %d are expected", r.WorkerCount, maxCount, flowCount)
 	}
 	return nil
 }
 
-// startOriginProxy runs the proxy, if this machine needs one, until stop is called.
+// originProxyProcess serves the workers with one index on all machines. One process for all
+// would run out of descriptors before its gateway does.
+type originProxyProcess struct {
+	command *exec.Cmd
+	results *json.Decoder
+}
+
+// startOriginProxies runs the proxies, if this machine needs them, until stop is called.
 // After a complete run, stop waits up to origin.ReportTimeout for the reports in transit.
-func (r *machineRun) startOriginProxy(ctx context.Context) (stop func(), err error) {
+func (r *machineRun) startOriginProxies(ctx context.Context) (stop func(), err error) {
 	if !r.UsesOriginProxy || !slices.ContainsFunc(r.layout.gateways, func(gateway nodePlacement) bool { return gateway.hostIndex == r.HostIndex }) {
 		return func() {}, nil
 	}
-	loop, err := netio.NewLoop(netio.LoopConfig{})
-	if err != nil {
-		return nil, err
-	}
-	proxy := origin.NewProxy(loop)
-	for _, hostIndex := range r.layout.listWorkerHosts() {
-		for workerIndex := range r.WorkerCount {
-			address := r.getOriginProxyAddress(hostIndex, workerIndex)
-			if _, err := proxy.ForwardPort(address, netip.AddrPortFrom(r.layout.hosts[hostIndex].Address, address.Port())); err != nil {
-				loop.Close()
-				return nil, fmt.Errorf("start the origin proxy: %w", err)
-			}
-		}
-	}
 	ctx, cancel := context.WithCancel(ctx)
 	endTime := r.StartTime.Add(scenario.ConvertSeconds(r.scenario.Run.DrainEndS))
-	loop.Schedule(time.Until(endTime)+originProxyShutdownDelay, func(now machine.Time) { proxy.Shutdown(now, cancel) })
-	loop.Schedule(time.Until(endTime)+origin.ReportTimeout+originProxyShutdownDelay, func(machine.Time) { cancel() })
-	loopResult := make(chan error)
-	go func() { loopResult <- loop.Run(ctx) }()
-	return func() {
-		if time.Now().Before(endTime) {
+	stop = func() {
+		defer cancel()
+		isComplete := !time.Now().Before(endTime)
+		if !isComplete {
 			cancel()
 		}
-		loopError := <-loopResult
-		if err := errors.Join(loopError, proxy.CheckDials(netio.Now().Add(time.Until(endTime)-originProxyShutdownDelay))); err != nil {
-			r.recorder.RecordInvalid("the origin proxy failed: " + err.Error())
+		for _, proxy := range r.originProxies {
+			result, err := proxy.readResult()
+			if err = errors.Join(err, proxy.command.Wait()); err != nil && isComplete {
+				r.recorder.RecordInvalid("the origin proxy failed: " + err.Error())
+			}
+			r.recorder.AddDiagnostic("fleet.origin_proxy_dial_failure_count", float64(result.DialFailureCount))
 		}
-		r.recorder.AddDiagnostic("fleet.origin_proxy_dial_failure_count", float64(proxy.DialFailureCount))
-	}, nil
+	}
+	for workerIndex := range r.WorkerCount {
+		assignment := origin.ProxyAssignment{ServerAddresses: map[netip.AddrPort]netip.AddrPort{}, EndTime: endTime}
+		for _, hostIndex := range r.layout.listWorkerHosts() {
+			address := r.getOriginProxyAddress(hostIndex, workerIndex)
+			assignment.ServerAddresses[address] = netip.AddrPortFrom(r.layout.hosts[hostIndex].Address, address.Port())
+		}
+		if err := r.startOriginProxy(ctx, assignment, r.getLogPath(fmt.Sprintf("origin-proxy-%d.log", workerIndex))); err != nil {
+			stop()
+			return nil, fmt.Errorf("start the origin proxy: %w", err)
+		}
+	}
+	return stop, nil
+}
+
+// startOriginProxy returns once the process listens.
+func (r *machineRun) startOriginProxy(ctx context.Context, assignment origin.ProxyAssignment, logPath string) error {
+	command, input, results, err := startOwnCommand(ctx, OriginProxyCommand, logPath)
+	if err != nil {
+		return err
+	}
+	proxy := originProxyProcess{command, results}
+	r.originProxies = append(r.originProxies, proxy)
+	if err := input.Encode(assignment); err != nil {
+		return err
+	}
+	_, err = proxy.readResult()
+	return err
+}
+
+func (p originProxyProcess) readResult() (result origin.ProxyResult, err error) {
+	if err = p.results.Decode(&result); err == nil && result.Error != "" {
+		err = errors.New(result.Error)
+	}
+	return result, err
 }

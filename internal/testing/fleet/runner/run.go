@@ -72,11 +72,12 @@ type machineRun struct {
 	recorder *checker.Recorder
 	timeline []timedAction
 
-	operator *operatorNodes
-	workers  []*workerProcess
-	messages chan workerMessage
-	rankings map[int][]*worker.Ranking
-	outputs  []*checker.Output
+	operator      *operatorNodes
+	workers       []*workerProcess
+	originProxies []originProxyProcess
+	messages      chan workerMessage
+	rankings      map[int][]*worker.Ranking
+	outputs       []*checker.Output
 }
 
 // Run executes this machine's part of a scenario on real sockets and returns the exit status.
@@ -195,11 +196,11 @@ func (r *machineRun) runProcesses(ctx context.Context) error {
 	if err := os.MkdirAll(r.getLogPath(""), 0o755); err != nil {
 		return err
 	}
-	stopOriginProxy, err := r.startOriginProxy(ctx)
+	stopOriginProxies, err := r.startOriginProxies(ctx)
 	if err != nil {
 		return err
 	}
-	defer stopOriginProxy()
+	defer stopOriginProxies()
 	r.operator = &operatorNodes{run: r}
 	defer r.operator.stopNodes()
 	if err := r.operator.startNodes(ctx); err != nil {

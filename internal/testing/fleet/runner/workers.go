@@ -41,18 +41,18 @@ func getSocketLimit(sharesAddress bool, workerCount int) int {
 	return min(descriptorsPerWorker, population.SharedPorts.Count*4/5/workerCount)
 }
 
-// startWorker starts a worker that is killed when ctx ends.
-func startWorker(ctx context.Context, assignment *worker.Assignment, logPath string, messages chan<- workerMessage) (*workerProcess, error) {
+// startOwnCommand executes this program with one argument, and kills it when ctx ends.
+func startOwnCommand(ctx context.Context, name, logPath string) (*exec.Cmd, *json.Encoder, *json.Decoder, error) {
 	executable, err := os.Executable()
 	if err != nil {
-		return nil, err
+		return nil, nil, nil, err
 	}
 	logFile, err := os.Create(logPath)
 	if err != nil {
-		return nil, err
+		return nil, nil, nil, err
 	}
 	defer func() { _ = logFile.Close() }()
-	command := exec.CommandContext(ctx, executable, WorkerCommand)
+	command := exec.CommandContext(ctx, executable, name)
 	// One processor runs the event loop, and the others the garbage collector and the directory clients.
 	// At a larger GOGC, garbage dominates the resident memory and its growth (journal/sender-memory.md).
 	command.Env = append([]string{"GOMAXPROCS=3", "GOGC=50"}, os.Environ()...)
@@ -60,13 +60,22 @@ func startWorker(ctx context.Context, assignment *worker.Assignment, logPath str
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
 	if err := errors.Join(inputErr, outputErr); err != nil {
-		return nil, err
+		return nil, nil, nil, err
 	}
 	if err := command.Start(); err != nil {
-		return nil, fmt.Errorf("start a worker: %w", err)
+		return nil, nil, nil, fmt.Errorf("start the %s process: %w", name, err)
 	}
-	w := &workerProcess{command: command, encoder: json.NewEncoder(input), exited: make(chan struct{})}
-	go w.readReports(ctx, json.NewDecoder(output), logPath, messages)
+	return command, json.NewEncoder(input), json.NewDecoder(output), nil
+}
+
+// startWorker starts a worker that is killed when ctx ends.
+func startWorker(ctx context.Context, assignment *worker.Assignment, logPath string, messages chan<- workerMessage) (*workerProcess, error) {
+	command, input, reports, err := startOwnCommand(ctx, WorkerCommand, logPath)
+	if err != nil {
+		return nil, err
+	}
+	w := &workerProcess{command: command, encoder: input, exited: make(chan struct{})}
+	go w.readReports(ctx, reports, logPath, messages)
 	return w, w.encoder.Encode(assignment)
 }
 
