@@ -38,9 +38,11 @@ type Attachment struct {
 // attachedUser is what all paths of one credential through one relay share, so that they count as one user.
 type attachedUser struct {
 	*User
-	// activeSlot is the activitySlot of the latest data. The relay's mutex guards its changes, and pathCount.
+	// activeSlot is the activitySlot of the latest data. The relay's mutex guards its changes, and the other fields.
 	activeSlot atomic.Int64
-	pathCount  int
+	// deliveredAt is the time of the last loss report of a path that worked, and confirmedCount that of the path of the last report.
+	deliveredAt               machine.Time
+	pathCount, confirmedCount int32
 }
 
 func (u *attachedUser) getActiveSlot() activitySlot { return activitySlot(u.activeSlot.Load()) }
@@ -120,10 +122,9 @@ func (a *Attachment) ReportOutcomes(now machine.Time) {
 	if a.Outcomes.ConfirmedCount+a.Outcomes.LostCount < lossSamplePackets || now.Sub(a.reportedAt) < lossSampleInterval {
 		return
 	}
-	if a.Outcomes.LostCount == 0 || !a.WasSilent(now) {
-		a.reportLoss(now, a.user.ID, a.Outcomes)
+	if a.addConfirmedPackets(a.Outcomes.ConfirmedCount); a.Outcomes.LostCount == 0 || !a.WasSilent(now) {
+		a.reportLoss(now)
 	}
-	a.addConfirmedPackets(a.Outcomes.ConfirmedCount)
 	a.reportedAt, a.Outcomes = now, Outcomes{}
 }
 

@@ -23,7 +23,8 @@ func TestLossLowersRateUnlessMostRelaysShareIt(t *testing.T) {
 					outcomes.LostCount = 10
 				}
 				relay.Charge(now, initialRate.GetByteCount(UpdateInterval))
-				relay.reportLoss(now, wire.UserID(step%8), outcomes)
+				attachment := Attachment{Relay: relay, user: &attachedUser{User: &User{ID: wire.UserID(step % 8)}}, Outcomes: outcomes}
+				attachment.reportLoss(now)
 			}
 			cell.Update(now)
 		}

@@ -28,40 +28,49 @@ var failureReportLimit = machine.RateLimit{PerSecond: 1.0 / 120, Burst: 2}
 type User struct {
 	ID wire.UserID
 
-	mutex   sync.Mutex
-	reports machine.TokenBucket
+	mutex                sync.Mutex
+	reports, failedPaths machine.TokenBucket
 }
 
-func (u *User) takeFailureReport(now machine.Time) bool {
+func (u *User) takeToken(now machine.Time, bucket *machine.TokenBucket, limit machine.RateLimit) bool {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	return u.reports.Take(now, failureReportLimit, 1)
+	return bucket.Take(now, limit, 1)
 }
 
 type failureHistory struct {
 	// confirmingUsers has one bit set, by hash, for each user who confirmed data.
 	confirmingUsers uint64
-	reports         userReports[struct{}]
-	exclusionCount  int
+	// reports holds the number of packets that each reporter had confirmed.
+	reports        userReports[int32]
+	exclusionCount int
 }
 
 // ReportFailure records that the relay failed user while other relays delivered, unless a pause or a delay explains it.
-// The cell's congestion explains it only for a relay through which packets reach the gateway.
 func (r *Relay) ReportFailure(now machine.Time, user *User) {
-	if r.wasPaused(now) || r.cell.isCongested(now) && r.attachmentCount.Load() > 0 {
-		return
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.excuseFailure(now) || !user.takeFailureReport(now) {
+	if r.isFailureExplained(now) {
 		return
 	}
+	if r.addFailedUser(now, user); !user.takeToken(now, &user.reports, failureReportLimit) {
+		return
+	}
+	var confirmedCount int32
+	if attached := r.attachedUsers[user]; attached != nil {
+		confirmedCount = attached.confirmedCount
+	}
 	r.failures.reports.removeExpired(now, failureReportLifetime)
-	r.failures.reports.add(now, user.ID, struct{}{}, maxReporterCount)
+	r.failures.reports.add(now, user.ID, confirmedCount, maxReporterCount)
 	requiredCount := min(max(int(r.attachmentCount.Load())/attachmentsPerReporter, minReporterCount), maxReporterCount)
-	if len(r.failures.reports) >= requiredCount {
+	if r.countUncontradictedReports(now) >= requiredCount {
 		r.exclude(now)
 	}
+}
+
+// isFailureExplained counts the cell's congestion only for a relay through which packets reach the gateway.
+func (r *Relay) isFailureExplained(now machine.Time) bool {
+	return r.wasPaused(now) || r.cell.isCongested(now) && r.attachmentCount.Load() > 0 || r.excuseFailure(now)
 }
 
 func (r *Relay) exclude(now machine.Time) {

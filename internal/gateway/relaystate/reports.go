@@ -23,6 +23,10 @@ func (r *userReports[T]) add(now machine.Time, user wire.UserID, value T, maxCou
 	*r = append(slices.Delete(others, 0, max(len(others)+1-maxCount, 0)), userReport[T]{value, user, now})
 }
 
+func (r *userReports[T]) hasUser(user wire.UserID) bool {
+	return slices.ContainsFunc(*r, func(report userReport[T]) bool { return report.user == user })
+}
+
 // getSince returns the reports from start on.
 func (r *userReports[T]) getSince(start machine.Time) userReports[T] {
 	recent := *r

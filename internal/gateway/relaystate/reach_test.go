@@ -1,0 +1,95 @@
+package relaystate_test
+
+import (
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/gateway/relaystate"
+	"lirra.example/lirra/internal/wire"
+)
+
+func TestOnlyAWitnessWithMoreDataPreventsAnExclusion(t *testing.T) {
+	for _, test := range []struct {
+		name                          string
+		reporterCount, witnessCount   int32
+		witnessAge                    time.Duration
+		isWitnessDetached, isExcluded bool
+	}{
+		{name: "a filter by size", witnessCount: 4},
+		{name: "a filter by volume", reporterCount: 14, witnessCount: 40},
+		{name: "heavy users", reporterCount: 5000, witnessCount: 5000},
+		{name: "a relay that drops after a volume", reporterCount: 80, witnessCount: 70, isExcluded: true},
+		{name: "an old witness", witnessCount: 40, witnessAge: 20 * time.Second, isExcluded: true},
+		{name: "a witness that has left", witnessCount: 40, isWitnessDetached: true, isExcluded: true},
+	} {
+		c := newTestCell(4*wire.Mbit, 9)
+		c.runFor(10*time.Second, func() {})
+		c.reportOutcomes(0, relaystate.Outcomes{ConfirmedCount: test.witnessCount})
+		if c.runFor(test.witnessAge, func() {}); test.isWitnessDetached {
+			c.attachments[0].Detach()
+		}
+		for index := 1; index < len(c.users); index++ {
+			c.reportOutcomes(index, relaystate.Outcomes{ConfirmedCount: test.reporterCount})
+			c.attachments[index].Detach()
+			c.relays[0].ReportFailure(c.now, c.users[index])
+		}
+		if isExcluded := c.relays[0].GetSnapshot(c.now).Excluded; isExcluded != test.isExcluded {
+			t.Errorf("%s: Excluded = %t, expected %t", test.name, isExcluded, test.isExcluded)
+		}
+	}
+}
+
+func TestTotalLossOfSomeUsersDoesNotSlowARelayThatDelivers(t *testing.T) {
+	c := newTestCell(4*wire.Mbit, 9)
+	initialRate := c.relays[0].Pacer.GetRate()
+	c.runFor(30*time.Second, func() {
+		c.reportOutcomes(0, relaystate.Outcomes{ConfirmedCount: 20})
+		for index := 1; index < len(c.users); index++ {
+			c.reportOutcomes(index, relaystate.Outcomes{ConfirmedCount: 1, LostCount: 8})
+		}
+	})
+	if rate, loss := c.relays[0].Pacer.GetRate(), c.relays[0].GetLossFraction(); rate < initialRate || loss > 0 {
+		t.Errorf("rate = %d and loss = %v, expected at least %d and 0", rate, loss, initialRate)
+	}
+}
+
+func TestUnreachedPathsLowerTheWeightOnlyIfTheyOutnumberTheAttachedUsers(t *testing.T) {
+	for _, test := range []struct {
+		attachedCount, failedCount int
+		minRatio, maxRatio         float32
+	}{{0, 2, 1, 1}, {0, 5, 0, 0.01}, {20, 20, 1, 1}, {5, 30, 0, 0.01}} {
+		c := newTestCell(4*wire.Mbit, test.attachedCount)
+		c.runFor(10*time.Second, func() {})
+		initial := c.relays[0].GetSnapshot(c.now)
+		for index := range 10 * test.failedCount {
+			c.relays[0].ReportUnreachedPath(c.now, &relaystate.User{ID: wire.UserID(100 + index%test.failedCount)})
+		}
+		if snapshot := c.relays[0].GetSnapshot(c.now); snapshot.Excluded || snapshot.Weight <= test.minRatio*initial.Weight*0.99 || snapshot.Weight > test.maxRatio*initial.Weight {
+			t.Errorf("%+v: the relay is %+v, and was %+v", test, snapshot, initial)
+		}
+		if c.runFor(4*time.Minute, func() {}); c.relays[0].GetSnapshot(c.now).Weight < initial.Weight*0.99 {
+			t.Errorf("%+v: the weight has not recovered after 4 minutes", test)
+		}
+	}
+}
+
+func TestThreeUsersLowerTheWeightsOfFewRelays(t *testing.T) {
+	c := newTestCell(4*wire.Mbit, 3)
+	for range 200 {
+		c.relays = append(c.relays, c.AddRelay(c.now, 4*wire.Mbit))
+	}
+	c.runFor(10*time.Second, func() {})
+	loweredCount := 0
+	for _, relay := range c.relays {
+		initial := relay.GetSnapshot(c.now)
+		for _, user := range c.users {
+			relay.ReportUnreachedPath(c.now, user)
+		}
+		if relay.GetSnapshot(c.now).Weight < initial.Weight {
+			loweredCount++
+		}
+	}
+	if loweredCount == 0 || loweredCount > 24 {
+		t.Errorf("the weights of %d relays have fallen, expected 1 to 24", loweredCount)
+	}
+}
