@@ -90,7 +90,7 @@ func Start(config Config) (*Relay, error) {
 	ports := nat.NewPortSet(masks, masks)
 	ports.ReturnsToFirstPort = true
 	wrapper := fallback.NewRelayWrapper(ports)
-	if _, err := loop.ListenTCP(config.ListenAddress, wrapper.AcceptConnection); err != nil {
+	if err := r.listenTCP(ctx); err != nil {
 		config.Logger.Warn("users whose network blocks UDP cannot use this relay", "error", err)
 	}
 	r.core, r.wrapper = relay.New(wrapper, r.buildCoreConfig(ctx)), wrapper

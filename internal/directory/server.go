@@ -24,6 +24,7 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/netio/tlssocket"
 )
 
 const (
@@ -94,6 +95,10 @@ func Listen(config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create TLS certificate: %w", err)
 	}
+	browserCertificate, err := tlssocket.NewCertificate(config.Key.Signing)
+	if err != nil {
+		return nil, err
+	}
 	if server.contacts, err = newContactService(config.Key.Signing); err != nil {
 		return nil, fmt.Errorf("derive the key for contacts: %w", err)
 	}
@@ -105,7 +110,7 @@ func Listen(config Config) (*Server, error) {
 		return nil, err
 	}
 	server.tlsConfig = &tls.Config{
-		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.Key.Signing}},
+		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: config.Key.Signing}, browserCertificate},
 		MinVersion:   tls.VersionTLS13, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 	config.Store.Subscribe(server.cells.removeUnlistedCells)

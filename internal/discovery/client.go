@@ -27,6 +27,9 @@ func GetDownloadSpread(known *identity.Manifest) time.Duration {
 
 // Client implements Directory over HTTPS. It holds no connection or goroutine between requests.
 type Client struct {
+	// Handshake is optional.
+	Handshake HandshakeFunc
+
 	ctx           context.Context
 	host          machine.Host
 	store         *identity.ManifestStore
@@ -49,6 +52,7 @@ func (c *Client) post(path string, body []byte) ([]byte, error) {
 	refusalCount := 0
 	return hedgeRequest(c.ctx, rand.Perm(len(directories)), func(ctx context.Context, index int) ([]byte, error) {
 		replica := NewReplica(directories[index], c.authorization, c.dial)
+		replica.handshake = c.Handshake
 		replica.transport.DisableKeepAlives = true // The replica then closes the connection in the response's last segment.
 		defer replica.Close()
 		content, err := replica.Call(ctx, http.MethodPost, path, body)

@@ -14,9 +14,20 @@ const addressAttemptDelay = 250 * time.Millisecond
 // DialFunc opens a TCP connection to a directory, as net.Dialer.DialContext does.
 type DialFunc func(ctx context.Context, network, address string) (net.Conn, error)
 
-// dialAddresses returns the first connection to one of addresses. It dials the next
-// address after a failure or after addressAttemptDelay, and keeps the earlier attempts.
+// DialAttempt is one way to open a connection.
+type DialAttempt func(ctx context.Context) (net.Conn, error)
+
+// dialAddresses returns the first connection to one of addresses.
 func dialAddresses(ctx context.Context, dial DialFunc, addresses []netip.AddrPort) (net.Conn, error) {
+	var attempts []DialAttempt
+	for _, address := range addresses {
+		attempts = append(attempts, func(ctx context.Context) (net.Conn, error) { return dial(ctx, "tcp", address.String()) })
+	}
+	return RaceDials(ctx, attempts)
+}
+
+// RaceDials returns the first connection. It starts the next attempt after a failure or after addressAttemptDelay, and keeps the earlier ones.
+func RaceDials(ctx context.Context, attempts []DialAttempt) (net.Conn, error) {
 	type dialResult struct {
 		connection net.Conn
 		err        error
@@ -24,11 +35,11 @@ func dialAddresses(ctx context.Context, dial DialFunc, addresses []netip.AddrPor
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	results, last := make(chan dialResult), dialResult{err: errors.New("directory has no address")}
-	for pendingCount := 0; last.err != nil && len(addresses)+pendingCount > 0; {
+	for pendingCount := 0; last.err != nil && len(attempts)+pendingCount > 0; {
 		var nextAttempt <-chan time.Time
-		if len(addresses) > 0 {
-			go func(address netip.AddrPort) {
-				connection, err := dial(ctx, "tcp", address.String())
+		if len(attempts) > 0 {
+			go func(dial DialAttempt) {
+				connection, err := dial(ctx)
 				select {
 				case results <- dialResult{connection, err}:
 				case <-ctx.Done():
@@ -36,8 +47,8 @@ func dialAddresses(ctx context.Context, dial DialFunc, addresses []netip.AddrPor
 						_ = connection.Close() // It has carried no data.
 					}
 				}
-			}(addresses[0])
-			addresses, pendingCount, nextAttempt = addresses[1:], pendingCount+1, time.After(addressAttemptDelay)
+			}(attempts[0])
+			attempts, pendingCount, nextAttempt = attempts[1:], pendingCount+1, time.After(addressAttemptDelay)
 		}
 		select {
 		case last = <-results:

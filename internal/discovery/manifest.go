@@ -77,8 +77,9 @@ type ManifestFetcher struct {
 	OperatorKey ed25519.PrivateKey
 	// HasReplicator means that a Replicator polls the directories of Store. It then decides on their conflicting manifests.
 	HasReplicator bool
-	// Dial is optional.
-	Dial DialFunc
+	// Dial and Handshake are optional.
+	Dial      DialFunc
+	Handshake HandshakeFunc
 }
 
 // Fetch updates Store from the first directory that answers and is not known to be outdated. It asks
@@ -121,6 +122,7 @@ func (f ManifestFetcher) fetchFrom(ctx context.Context, directory identity.Direc
 		authorization = BuildOperatorAuthorization(f.OperatorKey, directory.SigningKey)
 	}
 	replica := NewReplica(directory, authorization, f.Dial)
+	replica.handshake = f.Handshake
 	defer replica.Close()
 	switch signed, err := replica.downloadManifest(ctx, knownRevision); {
 	case err != nil:

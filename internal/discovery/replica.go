@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -52,8 +53,13 @@ func IsHandshakeRefusal(err error) bool {
 	return found && operation.Op == "remote error" && operation.Err.Error() == internalError.Error()
 }
 
+// HandshakeFunc runs a TLS handshake on socket, which fails unless verify accepts the server's certificate.
+type HandshakeFunc func(ctx context.Context, socket net.Conn, verify func(*x509.Certificate) error) (net.Conn, error)
+
 // Replica is an HTTPS client for one directory, pinned to that directory's key.
 type Replica struct {
+	// handshake is nil for that of crypto/tls.
+	handshake     HandshakeFunc
 	transport     *http.Transport
 	authorization string
 	// revision is that of the directory's manifest at its last response.
@@ -69,11 +75,14 @@ func NewReplica(entry identity.DirectoryEntry, authorization string, dial DialFu
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
-	config := NewPinnedTLSConfig(entry.SigningKey)
-	if entry.SigningKey == nil && authorization == "" {
-		config.VerifyConnection = nil
+	verify := func(certificate *x509.Certificate) error {
+		if entry.SigningKey == nil && authorization == "" {
+			return nil
+		}
+		return verifyCertificate(entry.SigningKey, certificate)
 	}
-	return &Replica{authorization: authorization, transport: &http.Transport{
+	r := &Replica{authorization: authorization}
+	r.transport = &http.Transport{
 		DisableCompression: true,
 		DialTLSContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			ctx = ctx.Value(callContextKey{}).(context.Context)
@@ -81,29 +90,45 @@ func NewReplica(entry identity.DirectoryEntry, authorization string, dial DialFu
 			if err != nil {
 				return nil, err
 			}
-			stream := tls.Client(socket, config)
-			if err := stream.HandshakeContext(ctx); err != nil {
+			stream, err := r.runHandshake(ctx, socket, verify)
+			if err != nil {
 				_ = socket.Close() // A canceled handshake has closed it.
 				return nil, err
 			}
 			return stream, nil
 		},
-	}}
+	}
+	return r
+}
+
+func (r *Replica) runHandshake(ctx context.Context, socket net.Conn, verify func(*x509.Certificate) error) (net.Conn, error) {
+	if r.handshake != nil {
+		return r.handshake(ctx, socket, verify)
+	}
+	stream := tls.Client(socket, newTLSConfig(verify))
+	return stream, stream.HandshakeContext(ctx)
+}
+
+// verifyCertificate accepts a certificate for key, or one that key has signed. A browser's ClientHello admits only the second kind.
+func verifyCertificate(key ed25519.PublicKey, certificate *x509.Certificate) error {
+	if key.Equal(certificate.PublicKey) || len(key) == ed25519.PublicKeySize && ed25519.Verify(key, certificate.RawTBSCertificate, certificate.Signature) {
+		return nil
+	}
+	return errUnexpectedKey
 }
 
 // NewPinnedTLSConfig returns a client configuration that accepts only a server that holds key.
 func NewPinnedTLSConfig(key ed25519.PublicKey) *tls.Config {
+	return newTLSConfig(func(certificate *x509.Certificate) error { return verifyCertificate(key, certificate) })
+}
+
+func newTLSConfig(verify func(*x509.Certificate) error) *tls.Config {
 	return &tls.Config{
 		// P-256 has the security level of X25519 at two thirds of its cost in crypto/ecdh, which has a base point table only for P-256.
 		MinVersion: tls.VersionTLS13, CurvePreferences: []tls.CurveID{tls.CurveP256},
 		// VerifyConnection replaces the chain verification with the manifest's key.
 		InsecureSkipVerify: true,
-		VerifyConnection: func(state tls.ConnectionState) error {
-			if !key.Equal(state.PeerCertificates[0].PublicKey) {
-				return errUnexpectedKey
-			}
-			return nil
-		},
+		VerifyConnection:   func(state tls.ConnectionState) error { return verify(state.PeerCertificates[0]) },
 	}
 }
 

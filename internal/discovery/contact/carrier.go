@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -26,7 +25,7 @@ var zonePattern = regexp.MustCompile(`^([a-z0-9]([a-z0-9-]*[a-z0-9])?\.)+[a-z][a
 
 // carrier transports one sealed request to a directory, and returns the sealed response.
 type carrier interface {
-	exchangeMessages(ctx context.Context, dialer *net.Dialer, request []byte) ([]byte, error)
+	exchangeMessages(ctx context.Context, client *Client, request []byte) ([]byte, error)
 }
 
 func parseCarrier(text string) (carrier, error) {
@@ -68,13 +67,13 @@ func ListZones(carriers []string) (zones []string) {
 // httpsCarrier is the URL of a front that passes a POST on to a directory's discovery.ContactPath.
 type httpsCarrier string
 
-func (c httpsCarrier) exchangeMessages(ctx context.Context, dialer *net.Dialer, sealed []byte) ([]byte, error) {
+func (c httpsCarrier) exchangeMessages(ctx context.Context, client *Client, sealed []byte) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, string(c), bytes.NewReader(sealed))
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/octet-stream")
-	response, err := (&http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true, DisableCompression: true}).RoundTrip(request)
+	response, err := client.Fronts.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}

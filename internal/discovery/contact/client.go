@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"slices"
 	"time"
 
@@ -28,7 +29,9 @@ type Client struct {
 	// Store may be empty, and receives any newer manifest.
 	Store      *identity.ManifestStore
 	Invitation identity.Invitation
-	Dialer     net.Dialer
+	// Dialer has the resolver of the DNS carriers, and Fronts makes the requests to the HTTPS carriers.
+	Dialer net.Dialer
+	Fronts http.RoundTripper
 }
 
 // route is one carrier and the key of the directory to which it leads.
@@ -117,7 +120,7 @@ func (c *Client) LookUpCandidates(ctx context.Context, lookup discovery.LookupRe
 func (c *Client) sendRequest(ctx context.Context, r route, request Request) (discovery.LookupResponse, error) {
 	sealed, responses, err := sealRequest(r.directory, request)
 	if err == nil {
-		sealed, err = r.exchangeMessages(ctx, &c.Dialer, sealed)
+		sealed, err = r.exchangeMessages(ctx, c, sealed)
 	}
 	var response Response
 	if err == nil {

@@ -156,14 +156,14 @@ func TestDNSCarrierTransportsMessagesOfAnySize(t *testing.T) {
 	for _, sizes := range cases {
 		expectedRequest.Store(drawBytes(sizes[0]))
 		response.Store(drawBytes(sizes[1]))
-		if received, err := dnsCarrier(longestZone).exchangeMessages(ctx, dialer, *expectedRequest.Load()); err != nil || !bytes.Equal(received, *response.Load()) {
+		if received, err := dnsCarrier(longestZone).exchangeMessages(ctx, &Client{Dialer: *dialer}, *expectedRequest.Load()); err != nil || !bytes.Equal(received, *response.Load()) {
 			t.Errorf("sizes %v: received %d bytes, %v", sizes, len(received), err)
 		}
 	}
 	if int(requestCount.Load()) != len(cases) {
 		t.Errorf("%d requests were answered, expected %d", requestCount.Load(), len(cases))
 	}
-	if _, err := dnsCarrier("other.example").exchangeMessages(ctx, dialer, []byte{1}); err == nil || errors.Is(err, context.Canceled) {
+	if _, err := dnsCarrier("other.example").exchangeMessages(ctx, &Client{Dialer: *dialer}, []byte{1}); err == nil || errors.Is(err, context.Canceled) {
 		t.Errorf("another zone got %v, expected a refusal", err)
 	}
 }

@@ -19,7 +19,8 @@ const maxParallelQueryCount = 20
 // dnsCarrier is a zone that is delegated to a directory's DNSServer. The user's own resolver carries the queries.
 type dnsCarrier string
 
-func (c dnsCarrier) exchangeMessages(ctx context.Context, dialer *net.Dialer, request []byte) ([]byte, error) {
+func (c dnsCarrier) exchangeMessages(ctx context.Context, client *Client, request []byte) ([]byte, error) {
+	dialer := &client.Dialer
 	var exchange exchangeID
 	_, _ = rand.Read(exchange[:]) // It never fails.
 	var uploads, downloads []dnsQuery

@@ -2,8 +2,8 @@
 // blocked. Its wrappers sit between a state machine and its host, so neither the
 // sender nor the relay knows which protocol carried a datagram.
 //
-// A relay accepts TCP connections at the ip:port of its UDP socket. Each
-// direction is a sequence of frames: a big-endian 16-bit length, then one datagram.
+// A relay accepts TCP connections at the ip:port of its UDP socket. Inside their TLS (package
+// tlssocket), each direction is a sequence of frames: a big-endian 16-bit length, then one datagram.
 package fallback
 
 import (

@@ -41,7 +41,7 @@ func (t *requestTimer) countRequest(now machine.Time) {
 
 func (t *requestTimer) isExpired() bool { return t.duration > activationDelay }
 
-// Dialer opens TCP connections. *netio.Loop implements it.
+// Dialer opens connections to relays. *browsertls.RelayDialer implements it.
 type Dialer interface {
 	DialTCP(address netip.AddrPort, source netip.Addr, timeout time.Duration, done func(now machine.Time, socket machine.Socket, err error)) (cancel func())
 }
@@ -74,6 +74,9 @@ func NewSenderWrapper(host machine.Host, dialer Dialer, logger *slog.Logger) *Se
 	w.carrier = carrier{Host: host, recordInput: w.recordInput}
 	return w
 }
+
+// SkipActivationDelay dials each relay from its first request on, until one answers over UDP. It suits a start on a network that is known to filter.
+func (w *SenderWrapper) SkipActivationDelay() { w.unanswered = expiredTimer }
 
 // IsUDPBlocked implements machine.FallbackHost.
 func (w *SenderWrapper) IsUDPBlocked() bool { return w.isReported }

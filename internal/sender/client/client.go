@@ -22,6 +22,7 @@ import (
 	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/nat"
 	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/netio/browsertls"
 	"lirra.example/lirra/internal/netio/fallback"
 	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/wire"
@@ -37,6 +38,8 @@ type Config struct {
 	Routes        []sender.Route
 	Region        string
 	FastOpen      sender.FastOpen
+	// ProxyPort is the port of the sender's own proxy, or zero. HTTPS_PROXY may name it.
+	ProxyPort uint16
 	// RetriesManifest lets Start succeed if the first download of the manifest fails. Flows are refused until a later one succeeds.
 	RetriesManifest bool
 	// ProtectSocket, unless nil, exempts each of the sender's own sockets from a tunnel.
@@ -97,8 +100,9 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 	}
 	nat64 := &netio.NAT64{Dialer: config.newDialer()}
 	logger := logqueue.WrapLogger(config.Logger)
-	contacts := newContactRunner(config, store, invitation, logger)
-	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: contacts.observeDials(nat64.DialContext)}
+	dialer := browsertls.NewDialer(nat64, config.ProxyPort)
+	contacts := newContactRunner(config, store, invitation, dialer, logger)
+	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: contacts.observeDials(dialer.Dial), Handshake: dialer.RunHandshake}
 	lifetime, stop := context.WithCancel(context.Background())
 	client := &Client{stop: stop, done: make(chan struct{})}
 	defer func() {
@@ -124,10 +128,11 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 		loop.Close()
 		return nil, err
 	}
+	directory := discovery.NewClient(lifetime, endpoint, store, invitation.Credential, fetcher.Dial)
+	directory.Handshake = fetcher.Handshake
 	senderConfig := sender.Config{
 		Credential: invitation.Credential, Manifest: cmp.Or(store.Get(), &identity.Manifest{}), Routes: config.Routes, Region: config.Region, FastOpen: config.FastOpen,
-		Logger:    logger,
-		Directory: discovery.NewClient(lifetime, endpoint, store, invitation.Credential, fetcher.Dial),
+		Logger: logger, Directory: directory,
 	}
 	entryFile := newEntryRelayFile(config.StateDirectory, senderConfig.Logger)
 	senderConfig.EntryRelays = entryFile.loadRelays()
@@ -141,7 +146,11 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 	senderConfig.RequestContact = contacts.requestContact
 	senderConfig.Masks = mask.NewSenderLayer(endpoint, [32]byte{})
 	senderConfig.Ports = nat.NewPortSet(senderConfig.Masks, senderConfig.Masks)
-	wrapper := fallback.NewSenderWrapper(senderConfig.Ports, loop, senderConfig.Logger)
+	relayDialer := &browsertls.RelayDialer{Dialer: dialer, Context: lifetime, Loop: loop, GetKey: senderConfig.Masks.GetRelayKey}
+	wrapper := fallback.NewSenderWrapper(senderConfig.Ports, relayDialer, senderConfig.Logger)
+	if contacts.isFirstStartBlocked.Load() {
+		wrapper.SkipActivationDelay()
+	}
 	client.Opener = &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: logger}
 	client.store, client.expiryTime = store, invitation.Credential.Certificate.ExpiryTime.Time()
 	client.manifestError, client.fetcher = manifestError, fetcher

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -30,15 +31,17 @@ type contactRunner struct {
 	logger *slog.Logger
 	// hasConnected is set once a TCP connection to a directory has been established.
 	hasConnected atomic.Bool
-	requests     chan discovery.LookupRequest
-	responses    chan discovery.LookupResponse
+	// isFirstStartBlocked is set once a first start has turned to the carriers.
+	isFirstStartBlocked atomic.Bool
+	requests            chan discovery.LookupRequest
+	responses           chan discovery.LookupResponse
 	// firstError receives the result of a first start's first contact.
 	firstError chan error
 }
 
-func newContactRunner(config Config, store *identity.ManifestStore, invitation identity.Invitation, logger *slog.Logger) *contactRunner {
+func newContactRunner(config Config, store *identity.ManifestStore, invitation identity.Invitation, fronts http.RoundTripper, logger *slog.Logger) *contactRunner {
 	return &contactRunner{
-		Client: contact.Client{Store: store, Invitation: invitation, Dialer: config.newDialer()}, logger: logger,
+		Client: contact.Client{Store: store, Invitation: invitation, Dialer: config.newDialer(), Fronts: fronts}, logger: logger,
 		requests: make(chan discovery.LookupRequest), responses: make(chan discovery.LookupResponse, 1), firstError: make(chan error, 1),
 	}
 }
@@ -65,6 +68,7 @@ func (r *contactRunner) requestContact(request discovery.LookupRequest) {
 // runContacts repeats a contact until there is a manifest, and then serves the sender's requests until ctx ends.
 func (r *contactRunner) runContacts(ctx context.Context) {
 	if r.Store.Get() == nil && r.HasCarriers() && sleep(ctx, firstContactDelay) && (!r.hasConnected.Load() || sleep(ctx, connectedContactDelay)) {
+		r.isFirstStartBlocked.Store(r.Store.Get() == nil)
 		for interval := minContactInterval; r.Store.Get() == nil; interval = min(2*interval, maxContactInterval) {
 			err := r.makeContact(ctx, sender.BuildContactRequest())
 			if interval == minContactInterval {
