@@ -53,12 +53,9 @@ func (r *Relay) ReportFailure(now machine.Time, user *User) {
 	if r.isFailureExplained(now) {
 		return
 	}
-	if r.addFailedUser(now, user); !user.takeToken(now, &user.reports, failureReportLimit) {
+	confirmedCount := r.addFailedUser(now, user)
+	if !user.takeToken(now, &user.reports, failureReportLimit) {
 		return
-	}
-	var confirmedCount int32
-	if attached := r.attachedUsers[user]; attached != nil {
-		confirmedCount = attached.confirmedCount
 	}
 	r.failures.reports.removeExpired(now, failureReportLifetime)
 	r.failures.reports.add(now, user.ID, confirmedCount, maxReporterCount)

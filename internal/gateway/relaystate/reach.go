@@ -1,6 +1,7 @@
 package relaystate
 
 import (
+	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -31,17 +32,38 @@ func (r *Relay) ReportUnreachedPath(now machine.Time, user *User) {
 	}
 }
 
-func (r *Relay) addFailedUser(now machine.Time, user *User) {
-	if user.takeToken(now, &user.failedPaths, failedPathLimit) {
-		r.failedUsers.add(now, user.ID, struct{}{}, maxFailedUserCount)
+// addFailedUser returns the number of packets that user has confirmed on its last path.
+func (r *Relay) addFailedUser(now machine.Time, user *User) (confirmedCount int32) {
+	if attached := r.attachedUsers[user]; attached != nil {
+		confirmedCount = attached.confirmedCount
 	}
+	if user.takeToken(now, &user.failedPaths, failedPathLimit) {
+		r.failedUsers.add(now, user.ID, confirmedCount, maxFailedUserCount)
+		r.updateReach(now)
+	}
+	return confirmedCount
 }
 
-// getReach returns the factor of the relay's capacity. It is 1 while the attached users outnumber the failed ones, and two users
-// cannot lower it. Beyond that it falls steeply, because a relay that forwards nothing also looks idle.
-func (r *Relay) getReach() float64 {
-	ratio := min((float64(r.attachmentCount.Load())+0.5)/float64(max(len(r.failedUsers)-(minReporterCount-1), 0)), 1)
-	return ratio * ratio * ratio
+// updateReach compares the failed users with the attached ones that have confirmed as many packets as the median of those.
+// While they are fewer, or only two, reach is 1. Beyond that it falls steeply, because a relay that forwards nothing also looks idle.
+func (r *Relay) updateReach(now machine.Time) {
+	r.failedUsers.removeExpired(now, failedUserLifetime)
+	if r.reach = 1; len(r.failedUsers) < minReporterCount {
+		return
+	}
+	counts := make([]int32, 0, maxFailedUserCount)
+	for _, failed := range r.failedUsers {
+		counts = append(counts, failed.value)
+	}
+	slices.Sort(counts)
+	servedCount := 0.5
+	for _, user := range r.attachedUsers {
+		if user.pathCount > 0 && user.confirmedCount >= counts[len(counts)/2] {
+			servedCount++
+		}
+	}
+	ratio := min(servedCount/float64(len(counts)-(minReporterCount-1)), 1)
+	r.reach = ratio * ratio * ratio
 }
 
 // countUncontradictedReports returns the number of failure reports that have no witness. A witness must have confirmed more

@@ -93,3 +93,23 @@ func TestThreeUsersLowerTheWeightsOfFewRelays(t *testing.T) {
 		t.Errorf("the weights of %d relays have fallen, expected 1 to 24", loweredCount)
 	}
 }
+
+func TestLightUsersDoNotOffsetTheFailuresOfHeavyOnes(t *testing.T) {
+	for confirmedCount, isLowered := range map[int32]bool{20: true, 100: false} {
+		c := newTestCell(4*wire.Mbit, 30)
+		c.runFor(10*time.Second, func() {})
+		c.reportOutcomes(0, relaystate.Outcomes{ConfirmedCount: 1000}) // This witness prevents an exclusion.
+		for index := 10; index < len(c.users); index++ {
+			c.reportOutcomes(index, relaystate.Outcomes{ConfirmedCount: confirmedCount})
+		}
+		initial := c.relays[0].GetSnapshot(c.now)
+		for index := 1; index < 10; index++ {
+			c.reportOutcomes(index, relaystate.Outcomes{ConfirmedCount: 80})
+			c.attachments[index].Detach()
+			c.relays[0].ReportFailure(c.now, c.users[index])
+		}
+		if snapshot := c.relays[0].GetSnapshot(c.now); snapshot.Excluded || snapshot.Capacity < initial.Capacity != isLowered {
+			t.Errorf("with users of %d packets, the relay is %+v, and was %+v", confirmedCount, snapshot, initial)
+		}
+	}
+}
