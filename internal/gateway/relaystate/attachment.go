@@ -122,7 +122,7 @@ func (a *Attachment) ReportOutcomes(now machine.Time) {
 	if a.Outcomes.ConfirmedCount+a.Outcomes.LostCount < lossSamplePackets || now.Sub(a.reportedAt) < lossSampleInterval {
 		return
 	}
-	if a.addConfirmedPackets(a.Outcomes.ConfirmedCount); a.Outcomes.LostCount == 0 || !a.WasSilent(now) {
+	if a.addConfirmedPackets(now, a.Outcomes.ConfirmedCount); a.Outcomes.LostCount == 0 || !a.WasSilent(now) {
 		a.reportLoss(now)
 	}
 	a.reportedAt, a.Outcomes = now, Outcomes{}

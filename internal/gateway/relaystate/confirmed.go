@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -25,7 +26,7 @@ func (a *Attachment) GetProvenPacketCount() int {
 // HasConfirmedData reports whether the relay has delivered a data packet on this path.
 func (a *Attachment) HasConfirmedData() bool { return a.confirmedCount+a.Outcomes.ConfirmedCount > 0 }
 
-func (a *Attachment) addConfirmedPackets(packetCount int32) {
+func (a *Attachment) addConfirmedPackets(now machine.Time, packetCount int32) {
 	a.confirmedCount = min(a.confirmedCount+packetCount, maxConfirmedCount)
 	if a.confirmedCount <= a.provenPacketCount.Load() {
 		return
@@ -34,7 +35,7 @@ func (a *Attachment) addConfirmedPackets(packetCount int32) {
 	defer a.mutex.Unlock()
 	totals := a.largestTotals[:]
 	index := max(slices.IndexFunc(totals, func(total confirmedTotal) bool { return total.user == a.user.ID }), 0)
-	if a.confirmedCount > totals[index].packetCount {
+	if a.confirmedCount > totals[index].packetCount && now >= a.unprovenUntil {
 		totals[index] = confirmedTotal{a.user.ID, a.confirmedCount}
 		slices.SortFunc(totals, func(x, y confirmedTotal) int { return cmp.Compare(x.packetCount, y.packetCount) })
 		a.provenPacketCount.Store(totals[0].packetCount)

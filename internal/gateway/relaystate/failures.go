@@ -62,6 +62,10 @@ func (r *Relay) ReportFailure(now machine.Time, user *User) {
 	requiredCount := min(max(int(r.attachmentCount.Load())/attachmentsPerReporter, minReporterCount), maxReporterCount)
 	if r.countUncontradictedReports(now) >= requiredCount {
 		r.exclude(now)
+	} else if len(r.failures.reports) >= requiredCount {
+		// The witnesses may collude with the relay, so it loses what deliveries have earned it: large first windows and frequent offers.
+		r.unprovenUntil, r.largestTotals = now.Add(initialExclusion), [minReporterCount]confirmedTotal{}
+		r.provenPacketCount.Store(0)
 	}
 }
 

@@ -113,3 +113,26 @@ func TestLightUsersDoNotOffsetTheFailuresOfHeavyOnes(t *testing.T) {
 		}
 	}
 }
+
+func TestContradictedReportsSuspendTheProofOfDelivery(t *testing.T) {
+	c := newTestCell(4*wire.Mbit, 7)
+	confirmPackets := func() {
+		for index := range 3 {
+			c.reportOutcomes(index, relaystate.Outcomes{ConfirmedCount: 100})
+		}
+	}
+	expectProof := func(event string, isProven bool) {
+		if count := c.attachments[6].GetProvenPacketCount(); count > 0 != isProven {
+			t.Errorf("%s, a new path has %d proven packets", event, count)
+		}
+	}
+	c.runFor(10*time.Second, confirmPackets)
+	expectProof("before the reports", true)
+	for _, user := range c.users[3:6] {
+		c.relays[0].ReportFailure(c.now, user)
+	}
+	c.runFor(30*time.Second, confirmPackets)
+	expectProof("30 s after the reports", false)
+	c.runFor(time.Minute, confirmPackets)
+	expectProof("90 s after the reports", true)
+}
