@@ -67,6 +67,7 @@ const (
 	ReasonDraining           = wire.ReasonDraining
 	ReasonStalled            = wire.ReasonStalled
 	ReasonGatewayUnreachable = wire.ReasonGatewayUnreachable
+	ReasonRestarted          = wire.ReasonRestarted
 	ReasonSessionLost        = wire.ReasonSessionLost
 	ReasonUnauthorized       = wire.ReasonUnauthorized
 	ReasonVersionMismatch    = wire.ReasonVersionMismatch

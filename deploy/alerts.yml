@@ -14,6 +14,11 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} is not ready; /readyz has the cause."
+      - alert: LirraGatewayCrashed
+        expr: increase(lirra_gateway_crashes_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The serving process of {{ $labels.instance }} has crashed and was replaced; its log has the cause."
       - alert: LirraCellHasFewRelays
         expr: lirra_gateway_relays - lirra_gateway_excluded_relays < 8
         for: 10m

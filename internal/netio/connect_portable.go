@@ -22,7 +22,7 @@ func (l *Loop) postConn(conn *net.TCPConn, deliver func(machine.Socket, error)) 
 }
 
 // startConnect calls finish on the loop when the connection is established or has failed.
-func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish func(machine.Socket, error)) (abort func(), err error) {
+func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, _ RecordSocketFunc, finish func(machine.Socket, error)) (abort func(), err error) {
 	if l.poller.isClosed() {
 		return nil, net.ErrClosed
 	}

@@ -19,6 +19,7 @@ type connectAttempt struct {
 	loop       *Loop
 	address    netip.AddrPort
 	source     netip.Addr
+	record     RecordSocketFunc
 	finish     func(machine.Socket, error)
 	windowSize int
 	// socket is nil until the connect call has returned.
@@ -27,8 +28,8 @@ type connectAttempt struct {
 }
 
 // startConnect calls finish on the loop when the connection is established or has failed.
-func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, finish func(machine.Socket, error)) (abort func(), err error) {
-	attempt := &connectAttempt{loop: l, address: address, source: source, finish: finish, windowSize: l.poller.windowBudget.getFirstWindow()}
+func (l *Loop) startConnect(address netip.AddrPort, source netip.Addr, record RecordSocketFunc, finish func(machine.Socket, error)) (abort func(), err error) {
+	attempt := &connectAttempt{loop: l, address: address, source: source, record: record, finish: finish, windowSize: l.poller.windowBudget.getFirstWindow()}
 	if l.poller.ports == (portRange{}) {
 		return attempt.abort, attempt.enqueue()
 	}
@@ -46,6 +47,9 @@ func (a *connectAttempt) openConnectingSocket() (int, error) {
 		// Selecting the port at connect lets connections to different destinations share it.
 		_ = setOption(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, int32(1))
 		err = convertErrno("bind", callWithAddress(unix.SYS_BIND, fd, family, netip.AddrPortFrom(a.source, 0)))
+	}
+	if err == nil {
+		err = makeInheritable(fd, a.record)
 	}
 	if err == nil {
 		err = a.loop.poller.ports.connectSocket(fd, family, a.address)

@@ -49,9 +49,14 @@ func (l *Loop) AdoptTCP(conn *net.TCPConn) (machine.Socket, error) {
 // It calls done once, later, on the loop. After a positive timeout the error is
 // os.ErrDeadlineExceeded. No error contains an address. Calling cancel on the
 // loop before done abandons the attempt, and done is then not called.
-func (l *Loop) DialTCP(address netip.AddrPort, source netip.Addr, timeout time.Duration,
-	done func(now machine.Time, socket machine.Socket, err error),
-) (cancel func()) {
+func (l *Loop) DialTCP(address netip.AddrPort, source netip.Addr, timeout time.Duration, done DialFunc) (cancel func()) {
+	return l.dialTCP(address, source, timeout, nil, done)
+}
+
+// DialFunc receives the result of a dial.
+type DialFunc = func(now machine.Time, socket machine.Socket, err error)
+
+func (l *Loop) dialTCP(address netip.AddrPort, source netip.Addr, timeout time.Duration, record RecordSocketFunc, done DialFunc) (cancel func()) {
 	dial := &tcpDial{loop: l, done: done}
 	address = l.config.NAT64.translateDestination(address)
 	if address, source = unmapAddress(address), source.Unmap(); source.IsUnspecified() {
@@ -64,7 +69,7 @@ func (l *Loop) DialTCP(address netip.AddrPort, source netip.Addr, timeout time.D
 	case source.IsValid() && source.Is4() != address.Addr().Is4():
 		err = os.NewSyscallError("bind", syscall.EAFNOSUPPORT)
 	default:
-		dial.abort, err = l.startConnect(address, source, dial.finish)
+		dial.abort, err = l.startConnect(address, source, record, dial.finish)
 	}
 	if err != nil {
 		l.Post(func(machine.Time) { dial.finish(nil, err) })
@@ -81,7 +86,7 @@ type tcpDial struct {
 	timer timer
 	// abort releases the connecting socket, if there is one.
 	abort func()
-	done  func(now machine.Time, socket machine.Socket, err error)
+	done  DialFunc
 }
 
 func (d *tcpDial) finish(socket machine.Socket, err error) {

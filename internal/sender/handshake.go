@@ -81,6 +81,7 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 		c.session.GetFlows().RequestOpenCredits(now)
 	}
 	c.session.SetInitialRTT(rtt)
+	c.resumeFlows(now, outcome.Keys.Send.DeriveAssociation())
 	c.window.SetSession(now, c.session)
 	sender.config.Logger.Info("session established", "gateway", c.gateway.Name)
 	return true

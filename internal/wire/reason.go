@@ -28,6 +28,8 @@ const (
 	ReasonResolverFailed
 	// ReasonGatewayFull refuses an open that another gateway has room for. Applications get ReasonOverloaded instead.
 	ReasonGatewayFull
+	// ReasonRestarted ends a session whose TCP flows the gateway's next process holds.
+	ReasonRestarted
 )
 
 func (r Reason) String() string {
@@ -35,5 +37,5 @@ func (r Reason) String() string {
 		"host unreachable", "network unreachable", "name not resolved", "connect timeout",
 		"denied by the egress policy", "overloaded", "user limit reached", "gateway draining", "stalled",
 		"gateway unreachable", "session lost", "credential rejected", "protocol version mismatch",
-		"protocol violation", "shutdown", "name server failure", "gateway full")
+		"protocol violation", "shutdown", "name server failure", "gateway full", "gateway restarted")
 }

@@ -37,11 +37,15 @@ func newGatewayCommand(p *cmdline.Program, handler gateway.MessageHandler) *cobr
 		Long: `Run a gateway, which connects users' flows to origins.
 
 SIGTERM or SIGINT starts a drain: users move to other gateways, and open flows get
---drain-timeout to finish. A second signal exits at once.`,
+--drain-timeout to finish. A second signal exits at once.
+
+On Linux, TCP flows survive a crash of the serving process and "lirra gateway upgrade".`,
 		Example: "  lirra gateway key\n  lirra gateway --manifest manifest.json",
 	}
 	settings := &daemon.GatewayConfig{HandleUnknownMessage: handler}
-	command.AddCommand(newFlowsCommand(bindOperatorNode(p, command, settings, &settings.ManifestSource)))
+	node := bindOperatorNode(p, command, settings, &settings.ManifestSource)
+	superviseGateway(p, command, node, settings)
+	command.AddCommand(newFlowsCommand(node), newUpgradeCommand(node))
 	flags, limits := command.Flags(), &settings.Limits
 	flags.Var(config.NewCount(&settings.LoopCount, 0, 0, daemon.MaxLoopCount), "loops", "number of event loops (default: one per core, at most 4)")
 	flags.Var(config.NewCount(&settings.ProbePort, 0, 0, math.MaxUint16), "probe-port", "UDP `PORT` that tests relays' NATs (default: a changing port, which also detects a closed NAT that still has its old entries)")

@@ -14,11 +14,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"lirra.example/lirra/internal/app/lifecycle"
+	"lirra.example/lirra/internal/app/supervisor"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/gateway/egress"
 	"lirra.example/lirra/internal/gateway/egress/dns"
 	"lirra.example/lirra/internal/gateway/flowlog"
+	"lirra.example/lirra/internal/gateway/hold"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/nat"
@@ -55,6 +57,8 @@ type GatewayConfig struct {
 	Limits                         gateway.Limits
 	SeparateAddresses, PooledState bool
 	HandleUnknownMessage           gateway.MessageHandler
+	// Inheritance is nil unless a supervisor has started the process.
+	Inheritance *supervisor.Inheritance
 }
 
 // GetRole implements RoleConfig.
@@ -67,6 +71,7 @@ type gatewayService struct {
 	address    netip.AddrPort
 	entry      identity.GatewayEntry
 	flowLog    *flowlog.Log
+	table      *hold.Table
 	loops      []*netio.Loop
 	gateway    *gateway.Gateway
 	dialers    []*egress.Dialer
@@ -143,7 +148,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 	}
 
 	config := gateway.Config{
-		ID: s.entry.ID, Key: s.key, Manifest: s.store.Get(), Limits: s.config.Limits, Logger: s.logger,
+		ID: s.entry.ID, Key: s.key, Manifest: s.store.Get(), Limits: s.config.Limits, Logger: s.logger, Table: s.table,
 		ProbeHost: probeEndpoint, ReadWallClock: time.Now, Forwarder: discovery.NewForwarder(s.store, nil),
 		SeparateAddresses: s.config.SeparateAddresses, DisablePooledState: !s.config.PooledState, AwaitsDirectory: true,
 		HandleUnknownMessage: s.config.HandleUnknownMessage,
@@ -238,6 +243,10 @@ func (s *gatewayService) fillStatus(status *lifecycle.Status) {
 	}
 	status.Details = snapshot
 	status.AddWarning(s.flowLog.GetError())
+	if s.table != nil {
+		snapshot.CrashCount = s.config.Inheritance.CrashCount
+		status.AddWarning(s.table.GetError())
+	}
 	status.AddWarning(s.store.GetStorageError())
 	switch pushError := s.pushError.Load(); {
 	case manifest.FindGateway(s.entry.ID) == nil:

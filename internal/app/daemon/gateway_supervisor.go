@@ -2,13 +2,16 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"math"
 	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/app/lifecycle"
+	"lirra.example/lirra/internal/app/supervisor"
 	"lirra.example/lirra/internal/gateway/flowlog"
+	"lirra.example/lirra/internal/gateway/hold"
 	"lirra.example/lirra/internal/identity"
 )
 
@@ -21,6 +24,7 @@ type gatewaySupervisor struct {
 	config  *GatewayConfig
 	node    lifecycle.NodeConfig
 	flowLog *flowlog.Log
+	table   *hold.Table
 	current atomic.Pointer[gatewayService]
 	// updates receives a value after each change of the manifest.
 	updates chan struct{}
@@ -34,8 +38,12 @@ func (c *GatewayConfig) StartService(ctx context.Context, node lifecycle.NodeCon
 	}
 	s := &gatewaySupervisor{operatorIdentity: self, config: c, node: node, updates: make(chan struct{}, 1)}
 	s.flowLog = flowlog.New(filepath.Join(node.StateDirectory, FlowLogDirectoryName), c.FlowLogBytes, s.getFlowLogRetention)
+	s.table = s.openTable()
 	if err := s.startGateway(*s.findEntry()); err != nil {
 		return nil, err
+	}
+	if c.Inheritance != nil {
+		c.Inheritance.ReportStart()
 	}
 	s.store.Subscribe(func(manifest *identity.Manifest) {
 		s.current.Load().applyManifest()
@@ -75,7 +83,7 @@ func (s *gatewaySupervisor) findEntry() *identity.GatewayEntry {
 }
 
 func (s *gatewaySupervisor) startGateway(entry identity.GatewayEntry) error {
-	started := &gatewayService{operatorIdentity: s.operatorIdentity, config: *s.config, entry: entry, flowLog: s.flowLog}
+	started := &gatewayService{operatorIdentity: s.operatorIdentity, config: *s.config, entry: entry, flowLog: s.flowLog, table: s.table}
 	if err := started.start(selectListenAddress(s.node.ListenAddress, entry.Addresses)); err != nil {
 		return err
 	}
@@ -88,6 +96,10 @@ func (s *gatewaySupervisor) run(ctx context.Context) error {
 	for {
 		running := s.current.Load()
 		isReplaced := s.serveEntry(ctx, running)
+		if isUpgrade(ctx) {
+			running.announceRestart()
+			return nil
+		}
 		if err := running.close(); err != nil || !isReplaced {
 			return err
 		}
@@ -102,12 +114,16 @@ func (s *gatewaySupervisor) run(ctx context.Context) error {
 	}
 }
 
-// serveEntry returns when running has drained or failed, and reports whether a change of its entry is the reason.
+func isUpgrade(ctx context.Context) bool { return errors.Is(context.Cause(ctx), supervisor.ErrUpgrade) }
+
+// serveEntry returns for an upgrade or when running has drained or failed, and reports whether a change of its entry is the reason.
 func (s *gatewaySupervisor) serveEntry(ctx context.Context, running *gatewayService) bool {
 	for drainStart := (<-chan time.Time)(nil); ; {
 		select {
 		case <-ctx.Done():
-			running.drainFlows(running.lifetime, func() bool { return false })
+			if !isUpgrade(ctx) {
+				running.drainFlows(running.lifetime, func() bool { return false })
+			}
 			return false
 		case <-running.lifetime.Done():
 			return false

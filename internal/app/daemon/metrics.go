@@ -34,6 +34,7 @@ func collectTransport(s admin.Samples, counters transport.Counters) {
 	s.AddCounter("finished_flows", counters.FinishedFlows, "Flows that ended cleanly.")
 	s.AddCounter("refused_flows", counters.RefusedFlows, "Flows that failed before an origin accepted them.")
 	s.AddCounter("broken_flows", counters.BrokenFlows, "Flows that the network ended after their open, or that lost bytes of an application which did not abort. A refusal that loses bytes counts here too.")
+	s.AddCounter("resumed_flows", counters.ResumedFlows, "Flows that continued after a crash or an upgrade of their gateway.")
 	s.AddCounter("reset_flows", counters.ResetFlows, "Other accepted flows that the application or the origin reset.")
 }
 
@@ -63,6 +64,7 @@ func (s *SenderStatus) CollectMetrics(samples admin.Samples) {
 // CollectMetrics implements lifecycle.Details.
 func (s *GatewayStatus) CollectMetrics(samples admin.Samples) {
 	samples.AddGauge("manifest_serial", int64(s.ManifestSerial), manifestSerialHelp)
+	samples.AddCounter("crashes", uint64(s.CrashCount), "Crashes of the serving process since the main process started.")
 	samples.AddGauge("sessions", int64(s.SessionCount), "Open sessions.")
 	samples.AddGauge("flows", int64(s.FlowCount), "Open flows.")
 	samples.AddGauge("max_flows", int64(s.MaxFlowCount), "Flow limit, after lowering it to fit the descriptor limit.")

@@ -35,6 +35,8 @@ type GatewayStatus struct {
 	MaxFlowCount   int                   `json:"max_flow_count"`
 	Cell           discovery.CellSummary `json:"cell"`
 	Loops          []netio.Counters      `json:"loops"`
+	// CrashCount is that of lifecycle.Supervision.
+	CrashCount int `json:"crash_count"`
 }
 
 // DirectoryStatus is the status of a directory.

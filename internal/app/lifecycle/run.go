@@ -43,6 +43,9 @@ type NodeConfig struct {
 	AdminHostNames []string
 	Version        string
 	Logger         *slog.Logger
+	// MainPID and Supervision are set if a supervisor has started the process.
+	MainPID     int
+	Supervision Supervision
 }
 
 // RoleConfig holds the parameters of one role.
@@ -80,7 +83,7 @@ func Run(ctx context.Context, node NodeConfig, role RoleConfig) error {
 		node.Logger.Warn("cannot record that the stored manifest may be published", "error", err)
 	}
 	addressPath := filepath.Join(node.StateDirectory, processFileName)
-	processFileError := writeProcessFile(addressPath, server.GetAddress())
+	processFileError := writeProcessFile(addressPath, node, server.GetAddress())
 	if processFileError != nil {
 		node.Logger.Warn("`lirra status` may find this node only with --admin", "error", processFileError)
 	}

@@ -10,7 +10,7 @@ import (
 func TestProcessFileIsValidOnlyWhileItsNodeHoldsTheLock(t *testing.T) {
 	directory, address := t.TempDir(), netip.MustParseAddrPort("127.0.0.1:7481")
 	lock, err := LockStateDirectory(directory)
-	if err := errors.Join(err, writeProcessFile(filepath.Join(directory, processFileName), address)); err != nil {
+	if err := errors.Join(err, writeProcessFile(filepath.Join(directory, processFileName), NodeConfig{}, address)); err != nil {
 		t.Fatal(err)
 	}
 	if info, err := ReadProcessInfo(directory); err != nil || info.AdminAddress != address {

@@ -1,6 +1,7 @@
 package lifecycle
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -56,10 +57,19 @@ type ProcessInfo struct {
 	AdminAddress  netip.AddrPort `json:"admin"`
 	// RecordsPublications is false for release eb34efd, which does not update published.json.
 	RecordsPublications bool `json:"records_publications"`
+	Supervision
 }
 
-func writeProcessFile(path string, adminAddress netip.AddrPort) error {
-	content, err := json.Marshal(ProcessInfo{processFileVersion, os.Getpid(), adminAddress, true})
+// Supervision describes a gateway, whose main process only supervises the serving one.
+type Supervision struct {
+	ServingPID     int    `json:"serving_pid,omitempty"`
+	UpgradeAddress string `json:"upgrade_address,omitempty"`
+	// CrashCount is the number of serving processes that have crashed since the start of the main one.
+	CrashCount int `json:"crash_count,omitempty"`
+}
+
+func writeProcessFile(path string, node NodeConfig, adminAddress netip.AddrPort) error {
+	content, err := json.Marshal(ProcessInfo{processFileVersion, cmp.Or(node.MainPID, os.Getpid()), adminAddress, true, node.Supervision})
 	if err != nil {
 		return err
 	}

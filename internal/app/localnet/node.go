@@ -46,6 +46,8 @@ type Node struct {
 type process struct {
 	command      *exec.Cmd
 	adminAddress atomic.Pointer[netip.AddrPort]
+	// injectedCrashCount counts the calls of Node.Crash.
+	injectedCrashCount atomic.Int64
 	// exitError is valid once exited is closed.
 	exited    chan struct{}
 	exitError error
@@ -69,19 +71,23 @@ func (n *Node) Start(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
-	err = n.waitUntil(ctx, func() error {
+	if err = n.waitForAdminPort(ctx, started, -1); err != nil {
+		n.Kill()
+	}
+	return err
+}
+
+// waitForAdminPort ignores the port of the serving process previousPID.
+func (n *Node) waitForAdminPort(ctx context.Context, started *process, previousPID int) error {
+	return n.waitUntil(ctx, func() error {
 		info, err := lifecycle.ReadProcessInfo(n.StateDirectory)
-		if err != nil || info.PID != started.command.Process.Pid {
+		if err != nil || info.PID != started.command.Process.Pid || info.ServingPID == previousPID {
 			return errors.New("the admin port is not bound")
 		}
 		started.adminAddress.Store(&info.AdminAddress)
 		_, err = n.GetStatus(ctx)
 		return err
 	})
-	if err != nil {
-		n.Kill()
-	}
-	return err
 }
 
 func (n *Node) spawnProcess() (*process, error) {
@@ -192,14 +198,6 @@ func (n *Node) GetExitError() error {
 	}
 	output, _ := os.ReadFile(n.LogPath) // The exit status is useful without the log.
 	return fmt.Errorf("%s: %w; %s ends with:\n%s", n.Name, current.exitError, n.LogPath, bytes.TrimSpace(output[max(0, len(output)-logTailSize):]))
-}
-
-func (n *Node) sendSignal(signal os.Signal) error {
-	current := n.current.Load()
-	if !current.isRunning() {
-		return fmt.Errorf("%s is not running", n.Name)
-	}
-	return current.command.Process.Signal(signal)
 }
 
 // Kill sends SIGKILL, if the node is running, and waits for its exit.

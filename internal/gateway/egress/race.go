@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/gateway/flowlog"
+	"lirra.example/lirra/internal/gateway/hold"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -17,7 +18,7 @@ const (
 	attemptDelay = 250 * time.Millisecond
 	// resolutionDelay is the wait for the preferred family once the other has resolved.
 	resolutionDelay = 50 * time.Millisecond
-	maxAttemptCount = 8
+	maxAttemptCount = hold.MaxAttemptCount
 )
 
 // connectRace tries the addresses of one target as they resolve, and keeps the first connection.
@@ -30,6 +31,9 @@ type connectRace struct {
 	done       doneFunc
 	addresses  []netip.Addr
 	lastFamily wire.Family
+	// record is nil unless the flow outlives the process. A previous one has started the attempts to inheritedAddresses.
+	record             *hold.Flow
+	inheritedAddresses []netip.Addr
 	// resolutionReason is reported only if no attempt has started.
 	resolutionReason, connectReason wire.Reason
 	isNameError                     bool
@@ -41,12 +45,13 @@ type connectRace struct {
 	cancelDelay func()
 }
 
-func (d *Dialer) startConnectRace(user wire.UserID, target wire.Target, done doneFunc) {
+func (d *Dialer) startConnectRace(user wire.UserID, target wire.Target, done doneFunc) *connectRace {
 	race := &connectRace{dialer: d, user: user, host: target.Host, port: target.Port, done: done, lastFamily: families[1]}
 	race.cancels = append(race.cancels, d.loop.Schedule(d.config.Timeout, race.handleTimeout))
 	d.resolveHost(user, target, func(result resolution) {
 		d.loop.Post(func(now machine.Time) { race.handleResolution(now, result) })
 	})
+	return race
 }
 
 func (r *connectRace) handleResolution(now machine.Time, result resolution) {
@@ -57,13 +62,13 @@ func (r *connectRace) handleResolution(now machine.Time, result resolution) {
 	if len(allowed) == 0 {
 		r.resolutionReason = selectReason(r.resolutionReason, cmp.Or(result.reason, wire.ReasonEgressDenied))
 	}
-	r.addresses = append(r.addresses, allowed...)
+	r.addresses = append(r.addresses, slices.DeleteFunc(allowed, func(address netip.Addr) bool { return slices.Contains(r.inheritedAddresses, address.Unmap()) })...)
 	r.isNameError = r.isNameError || result.isNameError
 	r.resolvedCount++
 	if r.startedCount == 0 {
 		r.stopDelay()
 	}
-	if r.resolvedCount == 1 && result.family != families[0] {
+	if r.startedCount == 0 && r.resolvedCount == 1 && result.family != families[0] {
 		r.startDelay(resolutionDelay)
 	}
 	r.advance(now)
@@ -83,18 +88,30 @@ func (r *connectRace) startAttempt() {
 	index := max(slices.IndexFunc(r.addresses, func(address netip.Addr) bool { return wire.GetFamily(address) != r.lastFamily }), 0)
 	address := r.addresses[index].Unmap()
 	r.addresses, r.lastFamily = slices.Delete(r.addresses, index, index+1), wire.GetFamily(address)
-	r.startedCount++
 	source, _ := r.dialer.config.Sources.selectSource(r.user, r.lastFamily)
 	destination := netip.AddrPortFrom(address, r.port)
 	r.dialer.config.FlowLog.Add(flowlog.Record{User: r.user, Network: "tcp", Destination: destination, Source: source})
-	r.cancels = append(r.cancels, r.dialer.connect(destination, source, 0, func(now machine.Time, socket machine.Socket, err error) {
-		if err != nil {
-			r.handleFailure(now, err)
-		} else {
-			r.handleConnection(now, socket, destination)
-		}
+	if r.record != nil {
+		r.addAttempt(r.connectHeld(destination, source))
+		return
+	}
+	r.addAttempt(r.dialer.connect(destination, source, 0, func(now machine.Time, socket machine.Socket, err error) {
+		r.handleAttempt(now, socket, destination, err)
 	}))
+}
+
+func (r *connectRace) addAttempt(cancel func()) {
+	r.startedCount++
+	r.cancels = append(r.cancels, cancel)
 	r.startDelay(attemptDelay)
+}
+
+func (r *connectRace) handleAttempt(now machine.Time, socket machine.Socket, destination netip.AddrPort, err error) {
+	if err != nil {
+		r.handleFailure(now, err)
+	} else {
+		r.handleConnection(now, socket, destination)
+	}
 }
 
 func (r *connectRace) startDelay(delay time.Duration) {

@@ -29,7 +29,7 @@ var errTooFewCores = errors.New("too few cores")
 
 // getPID fails if node has exited, because PID 0 would select this process or its group.
 func getPID(node *localnet.Node) (int, error) {
-	if pid := node.GetPID(); pid != 0 {
+	if pid := node.GetServingPID(); pid != 0 {
 		return pid, nil
 	}
 	return 0, fmt.Errorf("%s is not running", node.Name)
@@ -61,7 +61,7 @@ func readCPUTime(node *localnet.Node) (time.Duration, error) {
 }
 
 func readRSSBytes(node *localnet.Node) (float64, error) {
-	process, err := procfs.NewProc(node.GetPID())
+	process, err := procfs.NewProc(node.GetServingPID())
 	if err != nil {
 		return 0, fmt.Errorf("read the memory of %s: %w", node.Name, err)
 	}

@@ -12,6 +12,8 @@ type Counters struct {
 	BrokenFlows    uint64 `json:"broken_flows"`
 	// ResetFlows counts the opened flows that ended with a reset and are not broken.
 	ResetFlows uint64 `json:"reset_flows"`
+	// ResumedFlows counts the flows that continued after a restart of their gateway.
+	ResumedFlows uint64 `json:"resumed_flows"`
 }
 
 // Add adds other to c.
@@ -22,6 +24,7 @@ func (c *Counters) Add(other Counters) {
 	c.RefusedFlows += other.RefusedFlows
 	c.BrokenFlows += other.BrokenFlows
 	c.ResetFlows += other.ResetFlows
+	c.ResumedFlows += other.ResumedFlows
 }
 
 // countResult counts a refusal that loses bytes as both refused and broken.

@@ -25,6 +25,9 @@ func (f *Flow) writeFin(now machine.Time) {
 	if f.table.traits.withholdsFin && (f.waitForUpload(now) || f.waitForReader()) {
 		return
 	}
+	if journal := f.GetJournal(); journal != nil {
+		journal.RecordFinalOffset(receive.finalOffset)
+	}
 	if f.socket.CloseWrite() != nil {
 		f.handleSocketError(now)
 		return

@@ -33,6 +33,8 @@ type Flow struct {
 	receive receiveSide
 	// datagrams is nil for a stream.
 	datagrams *datagramState
+	// resumption is set for a sender's TCP flow, and for a gateway's resumed one.
+	resumption *resumption
 	// progressAt is the time of the last progress, or at which bytes became pending.
 	progressAt machine.Time
 	// endedAt is set from a FIN or a reset until the peer confirms endVersion of the state.
@@ -105,6 +107,7 @@ func (f *Flow) Fail(now machine.Time, reason wire.Reason) {
 	if f.table == nil {
 		f.reportClosed(now, f.buildResult())
 	} else {
+		f.recordEnd(reason)
 		f.setUnadmitted(f.table.traits.acceptsFlows)
 		f.requestProcessing()
 	}
@@ -195,10 +198,11 @@ func (f *Flow) processEvents(now machine.Time) {
 // finalize frees the flow's buffers and socket. The session keeps the flow until the peer knows its end.
 func (f *Flow) finalize(now machine.Time) {
 	unannouncedSince, result := f.GetUnannouncedSince(now), f.buildResult()
+	f.recordEnd(f.reason)
 	f.releaseSendSide()
 	f.releaseReceiveSide()
 	switch {
-	case f.isResetByPeer || f.table.session.GetCloseReason() != wire.ReasonNone:
+	case f.isResetByPeer || f.table.session.GetCloseReason() != wire.ReasonNone && (!f.send.isResuming || !f.table.isSuspended()):
 		f.confirmedVersion = f.stateVersion
 	case f.reason != wire.ReasonNone:
 		f.target = nil

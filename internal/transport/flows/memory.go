@@ -35,6 +35,8 @@ const (
 	// Above readAheadShare of send buffers, flows take turns with small reads, up to readTurnShare.
 	readAheadShare memoryShare = 16
 	readTurnShare              = fullShare
+	// Up to retentionShare, a sender keeps confirmed bytes for a resumption.
+	retentionShare memoryShare = 12
 
 	// Above these shares of receive buffers, a flow whose reader is blocked pauses its peer,
 	// then suspends it, then discards data.
@@ -159,7 +161,8 @@ func (f *Flow) acquireReadLimit() int {
 	if room := table.getSendRoom(readAheadShare); room >= stream.ChunkSize && table.memoryQueue.IsEmpty() {
 		return min(demand, room)
 	}
-	if f.send.heldBytes == 0 {
+	f.send.buffer.Discard(table.memory.pool, f.send.buffer.GetStart())
+	if f.updateHeldBytes(); f.send.heldBytes == 0 {
 		table.memoryQueue.Push(f)
 	}
 	return 0

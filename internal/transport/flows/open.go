@@ -20,6 +20,9 @@ func NewFlow(now machine.Time, target wire.Target, observer Observer, counters *
 	flow.target, flow.observer, flow.deadline = &openRequest{Target: target, counters: counters}, observer, now.Add(OpenTimeout)
 	flow.setNetwork(target.Network)
 	flow.send.pauseFlags = wire.FlowPaused
+	if target.Network == wire.NetworkTCP {
+		flow.resumption = &resumption{target: &flow.target.Target}
+	}
 	return flow
 }
 
@@ -69,7 +72,9 @@ func (f *Flow) startSending() {
 // markAccepted records, at the sender, evidence that the origin has accepted.
 func (f *Flow) markAccepted() {
 	if !f.isAccepted && !f.table.traits.acceptsFlows {
-		f.isAccepted = true
+		if f.isAccepted = true; f.resumption != nil {
+			f.resumption.target = nil
+		}
 		f.confirmState(1)
 		f.requestProcessing()
 	}
@@ -107,7 +112,7 @@ func (t *Table) HandleOpen(now machine.Time, open wire.Open) bool {
 		return false
 	}
 	if flow := t.findOrCreateFlow(now, open.Flow); flow != nil && t.traits.acceptsFlows && !flow.hasOpenArrived {
-		flow.hasOpenArrived, flow.hasOpenCredit = true, open.HasCredit && t.credits.take()
+		flow.hasOpenArrived, flow.hasOpenCredit = true, flow.hasOpenCredit || open.HasCredit && t.credits.take()
 		flow.setNetwork(open.Target.Network)
 		flow.setUnadmitted(false)
 		t.session.AcceptOpen(now, flow, open.Target)

@@ -51,7 +51,7 @@ func (t *Table) AppendProgressRequests(now machine.Time, frames []byte, first wi
 			continue
 		}
 		age := now.Sub(flow.progressAt)
-		if round.MaxAge = max(round.MaxAge, age); flow.target != nil {
+		if round.MaxAge = max(round.MaxAge, age); flow.target != nil || flow.send.isResuming {
 			if age > rtt {
 				flow.repeatState(now) // An unconfirmed open has the same deadline as data.
 			}

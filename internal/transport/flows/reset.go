@@ -49,7 +49,7 @@ func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
 	if f.isResetByPeer {
 		return
 	}
-	f.isResetByPeer, f.target = true, nil
+	f.isResetByPeer, f.target, f.send.isResuming = true, nil, false
 	if reason == wire.ReasonOverloaded && !f.table.traits.acceptsFlows {
 		f.table.refusedAt = now
 	}
@@ -59,6 +59,7 @@ func (f *Flow) handlePeerReset(now machine.Time, reason wire.Reason) {
 		f.Fail(now, reason)
 		return
 	}
+	f.recordEnd(reason)
 	f.pendingReset, f.deadline, receive.waitingSince = reason, max(now.Add(resetWriteTimeout), f.getDrainDeadline(now)), 0
 	f.releaseSendSide()
 	f.schedulePoll(now, finishPollDelay)
@@ -78,7 +79,7 @@ func (f *Flow) advanceReset(now machine.Time) {
 		f.ReadSocket(now)
 		// Unless the application certainly aborted, the result must tell whether its bytes arrived.
 		isComplete := f.send.isExhausted && (!f.mayHaveUnreadInput() || f.isDeliveredExceptAlert())
-		isFlushed = f.target == nil && !f.send.hasPendingBytes() && (isComplete || !f.send.hasCredit())
+		isFlushed = f.target == nil && !f.send.isResuming && !f.send.hasPendingBytes() && (isComplete || !f.send.hasCredit())
 	}
 	if isFlushed || now >= f.deadline {
 		f.Fail(now, f.pendingReset)

@@ -11,7 +11,7 @@ import (
 // HasPacketToSend reports whether new bytes, a resend or a repair symbol wait for a path.
 func (f *Flow) HasPacketToSend() bool {
 	send := &f.send
-	return !send.isSuspended() && (send.nextOffset < send.getSendableEnd() || !send.resend.IsEmpty() || send.repair.symbols != nil)
+	return !send.isSuspended() && !send.isResuming && (send.nextOffset < send.getSendableEnd() || !send.resend.IsEmpty() || send.repair.symbols != nil)
 }
 
 // IsQueued reports whether the flow is in a Queue of the scheduler.

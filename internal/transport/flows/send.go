@@ -43,6 +43,8 @@ type sendSide struct {
 	isExhausted                   bool
 	isReadable, isPeerClosed      bool
 	isFinished, isFinishDelivered bool
+	// isResuming is set at a sender from a restart of its gateway until it knows where the upload continues.
+	isResuming bool
 }
 
 func (s *sendSide) getSendableEnd() wire.Offset { return min(s.buffer.GetEnd(), s.creditOffset) }
@@ -159,10 +161,9 @@ func (f *Flow) Confirm(now, sendTime machine.Time, data stream.Range) {
 	}
 	send.resend.Remove(stream.Range{End: data.End})
 	send.nextOffset = max(send.nextOffset, data.End)
-	send.buffer.Release(f.table.memory.pool, data.End)
+	f.releaseConfirmed(data.End)
 	f.confirmIfDrained()
 	f.recordProgress(now, sendTime)
-	f.updateHeldBytes()
 	if f.getReadDemand() > 0 || f.pendingReset != wire.ReasonNone || f.isOrphaned() {
 		f.requestProcessing()
 	}
@@ -192,6 +193,7 @@ func (f *Flow) applyPeerProgress(now machine.Time, state wire.FlowState) bool {
 	if state.DeliveredOffset > send.deliveredOffset {
 		f.getCounters().DeliveredBytes += uint64(state.DeliveredOffset - send.deliveredOffset)
 		send.deliveredOffset = state.DeliveredOffset
+		f.releaseConfirmed(send.buffer.GetStart())
 	}
 	send.isFinishDelivered = send.isFinishDelivered || isFinishDelivered
 	if state.CreditOffset > send.creditOffset {

@@ -21,6 +21,8 @@ type Session interface {
 	AdmitFlow(now machine.Time) bool
 	// AcceptOpen receives each of a gateway's flows once.
 	AcceptOpen(now machine.Time, flow *Flow, target wire.Target)
+	// TakeHeldFlow returns the flow of a previous process that request names, at most once. flow continues it.
+	TakeHeldFlow(now machine.Time, flow *Flow, request wire.Resume) HeldFlow
 
 	// QueueData gives flow turns for as long as HasPacketToSend holds.
 	QueueData(now machine.Time, flow *Flow)

@@ -47,6 +47,14 @@ func (f *Flow) recordProgress(now, sendTime machine.Time) {
 // getStallDeadline returns when the flow breaks unless it progresses. Bytes
 // beyond the peer's credit wait for a slow reader and are not pending.
 func (f *Flow) getStallDeadline() machine.Time {
+	if f.send.isResuming && f.isLive() {
+		// No watermark covers the flow.
+		return min(f.getTransferDeadline(), f.resumption.waitStart.Add(WatermarkTimeout))
+	}
+	return f.getTransferDeadline()
+}
+
+func (f *Flow) getTransferDeadline() machine.Time {
 	deadline := machine.Never
 	if f.receive.waitingSince != 0 {
 		deadline = f.receive.waitingSince.Add(ReceiveStallTimeout)

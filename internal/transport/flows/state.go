@@ -26,7 +26,7 @@ type SentState struct {
 func (t *Table) AppendState(packet []byte, roomBytes int, isCapacityScarce bool) (_ []byte, _ SentState, isUrgent bool) {
 	flow := t.controlQueue.GetHead()
 	if flow == nil || flow.target != nil && roomBytes < MaxFrameSize ||
-		roomBytes < maxStateSize && len(flow.appendControlFrame(make([]byte, 0, maxStateSize))) > roomBytes {
+		(roomBytes < maxStateSize || flow.hasResumeFrame()) && len(flow.appendControlFrame(make([]byte, 0, maxStateSize))) > roomBytes {
 		return packet, SentState{}, false
 	}
 	t.controlQueue.Pop()
@@ -88,12 +88,19 @@ func (f *Flow) confirmState(version uint32) {
 }
 
 func (f *Flow) appendControlFrame(packet []byte) []byte {
+	if f.hasResumeFrame() {
+		packet = f.appendResume(packet)
+	}
 	if f.target != nil {
 		f.startSending() // The final offset must include the early data.
 		if packet = (wire.Open{Flow: f.id, Target: f.target.Target, HasCredit: f.hasOpenCredit}).Append(packet); !f.send.isFinished {
 			return packet
 		}
 	}
+	return f.appendAnnouncement(f.buildState().Append(packet))
+}
+
+func (f *Flow) buildState() wire.FlowState {
 	state := wire.FlowState{
 		Flow: f.id, Flags: f.receive.pauseFlags, Reason: f.reason,
 		DeliveredOffset: f.receive.deliveredOffset, CreditOffset: f.receive.creditOffset,
@@ -108,7 +115,7 @@ func (f *Flow) appendControlFrame(packet []byte) []byte {
 	if f.receive.isFinishDelivered {
 		state.Flags |= wire.FlowFinishDelivered
 	}
-	return f.appendAnnouncement(state.Append(packet))
+	return state
 }
 
 func (f *Flow) handleState(now machine.Time, state wire.FlowState) {

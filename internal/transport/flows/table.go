@@ -45,6 +45,8 @@ type Table struct {
 	unadmittedCount int32
 	// extraWindowBytes is the growth of all receive windows beyond their initial size.
 	extraWindowBytes int32
+	// isAbandoned stops all processing of a gateway's flows.
+	isAbandoned bool
 }
 
 // NewTable returns a table without flows. It must not be copied once it has one.
@@ -59,6 +61,9 @@ func NewTable(session Session, traits *Traits, memory *Memory, counters *Counter
 
 // Advance runs the flows' expired timers, and moves data between their sockets and buffers.
 func (t *Table) Advance(now machine.Time) {
+	if t.isAbandoned {
+		return
+	}
 	if now >= t.stallAt {
 		t.breakStalledFlows(now)
 	}
@@ -76,10 +81,16 @@ func (t *Table) GetDeadline(now machine.Time) machine.Time {
 	return min(t.pollAt, t.stallAt)
 }
 
-// FailAll breaks every flow with reason at the next Advance.
+// FailAll breaks every flow with reason at the next Advance. A sender suspends those that outlive wire.ReasonRestarted.
 func (t *Table) FailAll(now machine.Time, reason wire.Reason) {
 	for _, flow := range t.flows {
-		flow.Fail(now, reason)
+		switch {
+		case t.isAbandoned, reason == wire.ReasonRestarted && t.isSuspended() && flow.suspend(now):
+		case flow.isClosed:
+			flow.releaseJournal()
+		default:
+			flow.Fail(now, reason)
+		}
 	}
 }
 
@@ -117,6 +128,7 @@ func (t *Table) removeFlow(flow *Flow) {
 		t.flows = slices.Delete(t.flows, index, index+1)
 	}
 	flow.setUnadmitted(false)
+	flow.releaseJournal()
 }
 
 func (f *Flow) setUnadmitted(isUnadmitted bool) {

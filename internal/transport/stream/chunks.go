@@ -12,8 +12,10 @@ const minRingLength = 8
 // chunk numbered offset/ChunkSize is at that number modulo len(ring).
 type chunkTable struct {
 	// ring has a power-of-two length, and is nil while chunkCount is zero.
-	ring       []*chunk
-	start      wire.Offset
+	ring  []*chunk
+	start wire.Offset
+	// store, unless nil, supplies the memory instead of the Pool.
+	store      Store
 	chunkCount int32
 	// isClosed is set once a ReceiveBuffer accepts no more bytes.
 	isClosed bool
@@ -39,7 +41,7 @@ func (t *chunkTable) getSlice(offset, end wire.Offset) []byte {
 // reserveSlice is getSlice for a chunk that may not exist yet.
 func (t *chunkTable) reserveSlice(pool *Pool, offset, end wire.Offset) []byte {
 	if slot := t.reserveSlot(pool, offset/ChunkSize); *slot == nil {
-		*slot = pool.chunks.allocate()
+		*slot = t.allocateChunk(pool, offset)
 		t.chunkCount++
 	}
 	return t.getSlice(offset, end)
@@ -116,7 +118,7 @@ func (t *chunkTable) truncate(pool *Pool, end, reservedEnd wire.Offset) {
 func (t *chunkTable) freeChunks(pool *Pool, firstNumber, endNumber wire.Offset) {
 	for number := endNumber; number > firstNumber && t.chunkCount > 0; number-- {
 		if slot := t.getSlot(number - 1); *slot != nil {
-			pool.chunks.free(*slot)
+			t.freeChunk(pool, *slot)
 			*slot = nil
 			t.chunkCount--
 		}

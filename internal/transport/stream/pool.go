@@ -15,7 +15,7 @@ const (
 
 type chunk [ChunkSize]byte
 
-// smallBuffer starts with the first unreleased byte of its SendBuffer.
+// smallBuffer starts at SendBuffer.smallStart. Its bytes never move, because a process may end at any instruction.
 type smallBuffer [SmallBufferSize]byte
 
 // freeList is a LIFO cache, so the most recently used memory is reused first.

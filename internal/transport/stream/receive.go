@@ -138,6 +138,13 @@ func (b *ReceiveBuffer) Release(pool *Pool, upTo wire.Offset) {
 	}
 }
 
+// DiscardOutOfOrder forgets the bytes beyond the contiguous end, and all repair symbols.
+func (b *ReceiveBuffer) DiscardOutOfOrder(pool *Pool) {
+	b.discardBlocks(pool, ^wire.Offset(0))
+	b.table.truncate(pool, b.contiguousEnd, b.highestEnd)
+	b.outOfOrder, b.highestEnd = RangeSet{}, b.contiguousEnd
+}
+
 // Clear frees all memory. The offsets stay readable; later calls of Insert,
 // InsertRepair and Drain do nothing.
 func (b *ReceiveBuffer) Clear(pool *Pool) {

@@ -10,14 +10,16 @@ import (
 // SendBuffer holds the unconfirmed bytes [GetStart(), GetEnd()) of one direction
 // of a flow. The zero value is empty, and an empty buffer holds no memory.
 type SendBuffer struct {
-	table chunkTable
-	end   wire.Offset
+	// The bytes from table.start to start are retained for Rewind.
+	table      chunkTable
+	start, end wire.Offset
 	// small, unless nil, holds all bytes instead of table.
-	small *smallBuffer
+	small      *smallBuffer
+	smallStart wire.Offset
 }
 
 // GetStart returns the offset of the first byte that has not been released.
-func (b *SendBuffer) GetStart() wire.Offset { return b.table.start }
+func (b *SendBuffer) GetStart() wire.Offset { return b.start }
 
 // GetEnd returns the number of bytes appended so far.
 func (b *SendBuffer) GetEnd() wire.Offset { return b.end }
@@ -46,14 +48,16 @@ func (b *SendBuffer) Fill(pool *Pool, limit int, socket machine.Socket) (int, er
 	}
 	vector, offset, end := pool.vector, b.end, start+wire.Offset(limit)
 	if b.small != nil {
-		vector, offset = append(vector, b.small[offset-b.table.start:end-b.table.start]), end
+		vector, offset = append(vector, b.small[offset-b.smallStart:end-b.smallStart]), end
 	}
 	for offset < end && len(vector) < maxVectorLength-1 {
 		slice := b.table.reserveSlice(pool, offset, end)
 		vector, offset = append(vector, slice), offset+wire.Offset(len(slice))
 	}
-	vector = append(vector, b.table.lookahead[:])
+	lookahead := b.reserveLookahead(offset)
+	vector = append(vector, lookahead)
 	count, err := socket.Read(vector)
+	b.table.lookahead[0] = lookahead[0]
 	pool.recycleVector(vector)
 	b.end += wire.Offset(max(count, 0))
 	b.end, b.table.hasLookahead = min(b.end, offset), b.end > offset
@@ -76,18 +80,34 @@ func (b *SendBuffer) CopyTo(destination []byte, offset wire.Offset) {
 	if b.small == nil {
 		b.table.read(destination, offset)
 	} else if len(destination) > 0 {
-		copy(destination, b.small[offset-b.table.start:])
+		copy(destination, b.small[offset-b.smallStart:])
 	}
 }
 
 // Release discards the bytes below upTo, which is clamped to the buffer.
 func (b *SendBuffer) Release(pool *Pool, upTo wire.Offset) {
-	if upTo >= b.end {
+	b.Advance(upTo)
+	b.Discard(pool, upTo)
+}
+
+// Advance is Release that retains the bytes until Discard.
+func (b *SendBuffer) Advance(upTo wire.Offset) { b.start = max(b.start, min(upTo, b.end)) }
+
+// Discard frees the retained bytes below upTo.
+func (b *SendBuffer) Discard(pool *Pool, upTo wire.Offset) {
+	if upTo = min(upTo, b.start); upTo == b.end {
 		b.freeSmallBuffer(pool)
-	} else if b.small != nil && upTo > b.table.start {
-		copy(b.small[:], b.small[upTo-b.table.start:])
 	}
-	b.table.release(pool, min(upTo, b.end), b.end)
+	b.table.release(pool, upTo, b.end)
+}
+
+// Rewind moves the start to offset in either direction, and reports whether the buffer has all bytes from there on.
+func (b *SendBuffer) Rewind(offset wire.Offset) bool {
+	if offset < b.table.start || offset > b.end {
+		return false
+	}
+	b.start = offset
+	return true
 }
 
 // Clear discards every byte. GetStart then equals GetEnd, which is unchanged.
@@ -104,7 +124,7 @@ func (b *SendBuffer) GetHeldBytes() int {
 // Append adds data after the last byte.
 func (b *SendBuffer) Append(pool *Pool, data []byte) {
 	if b.ensureRoom(pool, len(data)); b.small != nil {
-		copy(b.small[b.end-b.table.start:], data)
+		copy(b.small[b.end-b.smallStart:], data)
 	} else {
 		b.table.write(pool, b.end, data)
 	}
@@ -117,21 +137,14 @@ func (b *SendBuffer) AcquireSmallBuffer(pool *Pool) int {
 	if b.end > b.table.start {
 		return 0
 	}
-	b.small = pool.smallBuffers.allocate()
+	b.allocateSmallBuffer(pool)
 	return SmallBufferSize
 }
 
 // ensureRoom moves the bytes to chunks unless addedSize further ones fit the small buffer.
 func (b *SendBuffer) ensureRoom(pool *Pool, addedSize int) {
-	if size := int(b.end - b.table.start); b.small != nil && size+addedSize > SmallBufferSize {
-		b.table.write(pool, b.table.start, b.small[:size])
+	if size := int(b.end - b.smallStart); b.small != nil && size+addedSize > SmallBufferSize {
+		b.table.write(pool, b.table.start, b.small[b.table.start-b.smallStart:size])
 		b.freeSmallBuffer(pool)
-	}
-}
-
-func (b *SendBuffer) freeSmallBuffer(pool *Pool) {
-	if b.small != nil {
-		pool.smallBuffers.free(b.small)
-		b.small = nil
 	}
 }

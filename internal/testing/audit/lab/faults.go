@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"lirra.example/lirra/internal/app/lifecycle"
 	"lirra.example/lirra/internal/testing/audit"
 )
 
@@ -51,10 +52,18 @@ func (l *lab) planFaultDuring(action audit.Action, inner step, nodes ...*node) s
 }
 
 func signalNodes(nodes []*node, signal syscall.Signal) error {
-	return applyToNodes(nodes, func(n *node) error { return n.process.Process.Signal(signal) })
+	return applyToNodes(nodes, func(n *node) error {
+		if info, err := lifecycle.ReadProcessInfo(n.getStateDirectory()); err == nil && info.ServingPID != 0 {
+			return syscall.Kill(info.ServingPID, signal)
+		}
+		return n.process.Process.Signal(signal)
+	})
 }
 
 func (n *node) killProcess() error {
+	if info, err := lifecycle.ReadProcessInfo(n.getStateDirectory()); err == nil && info.CrashCount > 0 {
+		return errors.Join(fmt.Errorf("the serving process of %s has crashed %d times", n.getName(), info.CrashCount), stopProcess(n.process, syscall.SIGKILL))
+	}
 	if err := stopProcess(n.process, syscall.SIGKILL); n.process.ProcessState.Exited() {
 		return errors.Join(fmt.Errorf("%s exited before SIGKILL", n.getName()), err)
 	}

@@ -34,7 +34,7 @@ func IsPermanent(event *scenario.Event) bool {
 	case scenario.ActionPauseRelays, scenario.ActionPauseGateways, scenario.ActionRestartUsers, scenario.ActionChangeUserAddress:
 		return false
 	default:
-		return event.DurationS == 0
+		return event.DurationS == 0 && !scenario.IsRestartAction(event.Action)
 	}
 }
 

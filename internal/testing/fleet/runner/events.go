@@ -99,6 +99,10 @@ func changeEventCounts(ctx context.Context, nodes []*operatorNode, action string
 		case scenario.ActionPauseGateways:
 			node.pauseCount += delta
 			node.applyPause()
+		case scenario.ActionCrashGateways, scenario.ActionUpgradeGateways:
+			if delta > 0 {
+				group.Go(func() error { return node.applyRestart(ctx, action) })
+			}
 		default:
 			node.killCount += delta
 			group.Go(func() error { return node.applyKill(ctx) })

@@ -107,7 +107,7 @@ func (c *counterSampler) newGatewaySampler(node *operatorNode) func(ctx context.
 	return func(ctx context.Context, seconds float64) {
 		ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 		defer cancel()
-		pid := node.GetPID()
+		pid := node.GetServingPID()
 		if status, err := node.GetStatus(ctx); err != nil || status.Gateway == nil {
 			downS += seconds - previousS
 		} else {
@@ -183,7 +183,7 @@ func (r *machineRun) sampleProcesses(sampler *counterSampler, seconds float64) {
 	}
 	for _, node := range r.operator.nodes {
 		if node.Role == localnet.RoleGateway {
-			sampler.sampleProcess(seconds, node.GetPID(), checker.UsageGatewayUser, checker.UsageGatewaySystem)
+			sampler.sampleProcess(seconds, node.GetServingPID(), checker.UsageGatewayUser, checker.UsageGatewaySystem)
 		} else {
 			sampler.sampleProcess(seconds, node.GetPID(), checker.UsageDirectory, checker.UsageDirectory)
 		}

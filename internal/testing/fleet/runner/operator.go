@@ -183,7 +183,7 @@ func (o *operatorNodes) stopNodes() {
 func (o *operatorNodes) listPIDs() []int {
 	var pids []int
 	for _, node := range o.nodes {
-		if pid := node.GetPID(); pid != 0 {
+		if pid := node.GetServingPID(); pid != 0 {
 			pids = append(pids, pid)
 		}
 	}
@@ -193,7 +193,7 @@ func (o *operatorNodes) listPIDs() []int {
 // reportCrashes leaves the run valid, because a crash is a fault of the system under test.
 func (o *operatorNodes) reportCrashes(seconds float64) {
 	for _, node := range o.nodes {
-		if node.killCount == 0 && !node.isCrashReported && node.GetPID() == 0 {
+		if node.killCount == 0 && !node.isCrashReported && (node.GetPID() == 0 || node.HasCrashed()) {
 			node.isCrashReported = true
 			o.run.recorder.RecordCrash(seconds, fmt.Sprintf("%s has:\n%s", node.LogPath, readFailureLog(node.LogPath)))
 			o.run.printMessage("warning: %s exited before second %.0f without an event: %v", node.Name, seconds, node.GetExitError())

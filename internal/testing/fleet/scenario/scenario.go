@@ -250,6 +250,8 @@ const (
 	ActionChangeUserAddress    = "change_user_address"
 	ActionRestartUsers         = "restart_users"
 	ActionKillGateways         = "kill_gateways"
+	ActionCrashGateways        = "crash_gateways"
+	ActionUpgradeGateways      = "upgrade_gateways"
 	ActionKillDirectories      = "kill_directories"
 	ActionPauseGateways        = "pause_gateways"
 	ActionPartitionGateways    = "partition_gateways"
@@ -260,7 +262,7 @@ const (
 // Event is a scheduled fault or change of load.
 type Event struct {
 	AtS       float64 `key:"at_s"`
-	Action    string  `key:"action" enum:",kill_relays,scale_relay_rate,scale_arrival_rate,pause_relays,block_directory,change_user_address,restart_users,kill_gateways,kill_directories,pause_gateways,partition_gateways"`
+	Action    string  `key:"action" enum:",kill_relays,scale_relay_rate,scale_arrival_rate,pause_relays,block_directory,change_user_address,restart_users,kill_gateways,crash_gateways,upgrade_gateways,kill_directories,pause_gateways,partition_gateways"`
 	Target    string  `key:"target" default:"all"`
 	Selection string  `key:"selection" enum:"all,random,top_forwarded_bytes"`
 	Share     float64 `key:"share" default:"1" max:"1"`
@@ -293,7 +295,12 @@ const (
 
 // IsGatewayAction reports whether an event's action applies to gateways.
 func IsGatewayAction(action string) bool {
-	return action == ActionKillGateways || action == ActionPauseGateways || action == ActionPartitionGateways
+	return action == ActionKillGateways || action == ActionPauseGateways || action == ActionPartitionGateways || IsRestartAction(action)
+}
+
+// IsRestartAction reports whether an event replaces the serving processes of gateways, which keep their flows. It has no duration.
+func IsRestartAction(action string) bool {
+	return action == ActionCrashGateways || action == ActionUpgradeGateways
 }
 
 // ConvertSeconds converts seconds to a duration, saturating at about 30 years.

@@ -121,6 +121,12 @@ func (f *fleet) setFault(event *scenario.Event, index int, isActive bool) {
 		gateways[index].Process.Kill()
 	case event.Action == scenario.ActionKillGateways:
 		gateways[index].Start()
+	case event.Action == scenario.ActionCrashGateways && isActive:
+		f.recordGateway(gateways[index])
+		gateways[index].Crash(deployment.RestartDelay)
+	case event.Action == scenario.ActionUpgradeGateways && isActive:
+		f.recordGateway(gateways[index])
+		gateways[index].Upgrade(deployment.RestartDelay)
 	case event.Action == scenario.ActionPauseGateways && isActive:
 		gateways[index].Process.Pause(scenario.ConvertSeconds(event.DurationS))
 	case event.Action == scenario.ActionPartitionGateways:

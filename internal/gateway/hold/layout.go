@@ -1,0 +1,163 @@
+package hold
+
+import (
+	"math/bits"
+	"sync/atomic"
+	"unsafe"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/stream"
+	"lirra.example/lirra/internal/wire"
+)
+
+// This file is the format of the shared memory. Any change of a type or of a field's meaning needs a new layoutID.
+// The process can end between any two stores, so a structure's first field is stored last and cleared first.
+
+// layoutID also tells 32-bit from 64-bit programs.
+const layoutID = 0x4c52_484f_4c44_0100 | bits.UintSize
+
+// SegmentSize is the unit in which a table grows, in bytes.
+const SegmentSize = 2 << 20
+
+// Segment starts with a segmentHeader, and has slots of one kind from slotsOffset on.
+type Segment [SegmentSize / 8]uint64
+
+const slotsOffset = 64
+
+type segmentKind uint32
+
+const (
+	sessionKind segmentKind = iota + 1
+	flowKind
+	chunkKind
+	smallBufferKind
+)
+
+type segmentHeader struct {
+	layout atomic.Uint64
+	kind   segmentKind
+	// slotCount is the number of slots that have been initialized.
+	slotCount atomic.Uint32
+}
+
+// tableHeader is the content of segment 0.
+type tableHeader struct {
+	layout       atomic.Uint64
+	segmentCount atomic.Uint64
+	// manifestMark is zero, or one more than the version of the manifest with which the last process served.
+	manifestMark atomic.Uint64
+	lastSerial   uint64
+}
+
+// The states of a record. They are far apart, so that damage is unlikely to turn one into another.
+const (
+	stateFree       uint32 = 0x6672_6565
+	stateConnecting uint32 = 0x9b1d_c3a7
+	stateOpen       uint32 = 0x35e8_7c19
+	stateEnded      uint32 = 0xc847_12de
+)
+
+// recordHeader starts the record of a session or a flow. A session's key has its ID as Flow.
+type recordHeader struct {
+	state    atomic.Uint32
+	checksum uint32
+	// serial is unique in the table, and never zero.
+	serial uint64
+	key    recordKey
+	// detachedAt is zero, or the start of the first process that has inherited the record and found no session for it.
+	detachedAt machine.Time
+}
+
+type recordKey struct {
+	user wire.UserID
+	wire.FlowKey
+}
+
+func (h *recordHeader) computeChecksum() uint32 {
+	var sum uint64
+	for _, value := range [...]uint64{h.serial, uint64(h.key.user), uint64(h.key.Association), uint64(h.key.Flow)} {
+		sum = bits.RotateLeft64(sum^value, 31) * 0x9e37_79b9_7f4a_7c15
+	}
+	return uint32(sum >> 32)
+}
+
+func (h *recordHeader) isValid() bool {
+	switch h.state.Load() {
+	case stateFree:
+		return true
+	case stateConnecting, stateOpen, stateEnded:
+		return h.checksum == h.computeChecksum()
+	default:
+		return false
+	}
+}
+
+// MaxAttemptCount is the most connects of one flow that run at once.
+const MaxAttemptCount = 8
+
+type flowRecord struct {
+	recordHeader
+	// finalMark is zero, or one more than the upload's final offset.
+	finalMark atomic.Uint64
+	// lookaheadMark is zero, or one more than the offset of the byte that the last read may have put into lookahead.
+	lookaheadMark atomic.Uint64
+	lookahead     [1]byte
+	// attempts identifies the sockets in stateConnecting, and cookie the one that has connected.
+	attempts [MaxAttemptCount]atomic.Uint64
+	cookie   Cookie
+	ending   ending
+	origin   origin
+}
+
+// ending is the part of a wire.FlowState that remains in stateEnded.
+type ending struct {
+	deliveredOffset, finalOffset wire.Offset
+	flags                        wire.FlowFlags
+	reason                       wire.Reason
+}
+
+// origin is valid in stateOpen only.
+type origin struct {
+	address    [16]byte
+	port       uint16
+	hostLength uint8
+	host       [255]byte
+}
+
+// bufferTag precedes the bytes of a download. The memory of a free buffer may be released, which makes it zero.
+type bufferTag struct {
+	// owner is the serial of a flow, or zero.
+	owner atomic.Uint64
+	// start is the first valid offset. The bytes before it are left over from another flow, possibly another user's.
+	start wire.Offset
+	// check is owner XOR start.
+	check uint64
+	_     [40]byte
+}
+
+type buffer[Data any] struct {
+	bufferTag
+	data Data
+}
+
+type (
+	chunkData       = [stream.ChunkSize]byte
+	smallBufferData = [stream.SmallBufferSize]byte
+	chunk           = buffer[chunkData]
+	smallBuffer     = buffer[smallBufferData]
+)
+
+// findBuffer returns the buffer that contains data.
+func findBuffer[Data any](data *Data) *buffer[Data] {
+	return (*buffer[Data])(unsafe.Add(unsafe.Pointer(data), -int(unsafe.Sizeof(bufferTag{}))))
+}
+
+func (s *Segment) getHeader() *segmentHeader { return (*segmentHeader)(unsafe.Pointer(s)) }
+
+func (s *Segment) getTableHeader() *tableHeader { return (*tableHeader)(unsafe.Pointer(s)) }
+
+// getSlots returns all slots of segment, initialized or not.
+func getSlots[Slot any](segment *Segment) []Slot {
+	first := (*Slot)(unsafe.Add(unsafe.Pointer(segment), slotsOffset))
+	return unsafe.Slice(first, (SegmentSize-slotsOffset)/unsafe.Sizeof(*first))
+}

@@ -1,0 +1,120 @@
+package systemtest
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/gateway"
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/deployment"
+	"lirra.example/lirra/internal/wire"
+)
+
+// systemCallSteps are the points at which a simulated gateway can crash.
+var systemCallSteps = []string{
+	"before socket", "after socket", "before connect", "after connect", "after the handshake", "before the adoption",
+	"before read", "after read", "before write", "after write", "before shutdown", "after shutdown",
+	"before ioctl", "before close", "after close", "before reset", "after reset", "before send", "after send",
+}
+
+// newRestartNetwork returns one gateway's network with a connected user.
+func newRestartNetwork(t *testing.T, config networkConfig) (*network, *deployment.Gateway, *userNode) {
+	config.shardCount = 1 + int(config.seed%3)
+	n := newNetwork(t, config)
+	n.usesFastOpen = n.drawChance(0.3)
+	n.addMixedRelays(24)
+	user := n.addUser(n.drawLink(4*wire.Mbit, 20*wire.Mbit))
+	n.waitUntil(maxStall, "the first session", user.isConnected)
+	return n, n.deployment.Gateways[0], user
+}
+
+// scheduleRandomFlow opens a flow with FINs, resets and slow readers in both directions.
+func (u *userNode) scheduleRandomFlow(delay time.Duration) {
+	n := u.network
+	n.world.Schedule(delay, func(machine.Time) {
+		if n.usesFastOpen || n.drawChance(0.5) {
+			u.openEarlyFlow(n.drawPlan())
+		} else {
+			u.openFlow(n.drawPlan())
+		}
+	})
+}
+
+// crashAtStep makes the gateway crash once it has passed step skippedCount times. The result counts the crashes.
+func (n *network) crashAtStep(g *deployment.Gateway, step string, skippedCount int, crashCount *int) {
+	g.OnSystemCall = func(name string) {
+		if name != step {
+			return
+		}
+		if skippedCount--; skippedCount < 0 {
+			n.logEvent("crash %s", step)
+			*crashCount++
+			g.OnSystemCall = nil
+			g.Crash(deployment.RestartDelay)
+		}
+	}
+}
+
+// The network's checks allow no failure without a cause in the flow's script, and only one connect per flow.
+func TestFlowsSurviveACrashAtEveryStep(t *testing.T) {
+	runSeeds(t, 10*len(systemCallSteps), func(t *testing.T, seed uint64) {
+		config := networkConfig{seed: seed}
+		if seed%4 == 0 {
+			// The downloads then use small buffers too.
+			config.limits = gateway.Limits{MemoryBytes: 512 << 10}
+		}
+		n, g, user := newRestartNetwork(t, config)
+		step, crashCount := systemCallSteps[seed%uint64(len(systemCallSteps))], 0
+		user.openIdleFlow()
+		for round := 0; crashCount < 3; round++ {
+			n.require(round < 40, "only %d crashes %s", crashCount, step)
+			for range 4 {
+				user.scheduleRandomFlow(drawBetween(n, 0, time.Second))
+			}
+			user.openFlow(flowPlan{client: script{staysOpen: true}, origin: script{writeBytes: 1000, resetDelay: time.Second}})
+			n.world.RunFor(drawBetween(n, 0, time.Second))
+			if step == "before the adoption" {
+				g.Crash(deployment.RestartDelay)
+			}
+			n.crashAtStep(g, step, drawOne(n, 0, 0, 1, 3, 20), &crashCount)
+			n.world.RunFor(3 * time.Second)
+			g.OnSystemCall = nil
+			n.world.RunFor(5 * time.Second)
+		}
+		n.flows[0].expectEcho()
+		n.flows[0].handle.Abort(user.process.Now())
+		user.allowFailures(0)
+		n.waitUntil(3*time.Minute, "the end of all flows", n.areFlowsEnded)
+		n.expectNoLeak()
+	})
+}
+
+func TestRandomFlowsSurviveCrashesAndUpgrades(t *testing.T) {
+	runSeeds(t, 100, func(t *testing.T, seed uint64) {
+		const interval = 5 * time.Second
+		n, g, user := newRestartNetwork(t, networkConfig{seed: seed})
+		for index := range 3 {
+			delay, restart := time.Duration(index+1)*interval+drawBetween(n, 0, time.Second), drawOne(n, g.Crash, g.Upgrade)
+			n.world.Schedule(delay, func(machine.Time) { restart(drawBetween(n, 0, time.Second)) })
+			for range 6 {
+				user.scheduleRandomFlow(delay - drawBetween(n, -time.Second, drawOne(n, 300*time.Millisecond, 2*time.Second)))
+			}
+		}
+		n.world.RunFor(4 * interval)
+		n.waitUntil(3*time.Minute, "the end of all flows", n.areFlowsEnded)
+		n.expectNoLeak()
+	})
+}
+
+func TestIdleFlowSurvivesAnUpgradeAtLongRoundTrips(t *testing.T) {
+	for _, rtt := range []time.Duration{200 * time.Millisecond, time.Second} {
+		t.Run(fmt.Sprint(rtt), func(t *testing.T) {
+			runIdleFlowTest(t, 8, rtt, func(n *network, idle *flow) {
+				idle.gateway.Upgrade(deployment.RestartDelay)
+				n.world.RunFor(2 * maxStall)
+				idle.expectEcho()
+			})
+		})
+	}
+}
