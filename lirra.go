@@ -40,8 +40,11 @@ type Config struct {
 	Logger *slog.Logger
 }
 
-// Route sends the connections to Domain and its subdomains through the gateways of Region.
+// Route sends the connections to Domain and its subdomains through the gateways of Region. Domain may also be an address or a range.
 type Route = sender.Route
+
+// DirectRegion is the Route.Region of connections that leave from this machine's own address.
+const DirectRegion = sender.DirectRegion
 
 // Dialer is one user's sender. It is safe for concurrent use. Its connections
 // share one session and relay window per gateway, so a program needs only one.

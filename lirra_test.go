@@ -24,7 +24,7 @@ import (
 )
 
 func startDialer(t *testing.T, config lirra.Config) *lirra.Dialer {
-	config.Invitation = clienttest.StartNetwork(t)
+	config.Invitation, config.Routes = clienttest.StartNetwork(t), append(config.Routes, clienttest.ListRoutes(t)...)
 	dialer := clienttest.RequireValue(lirra.NewDialer(t.Context(), config))
 	t.Cleanup(func() { _ = dialer.Close() })
 	return dialer

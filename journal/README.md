@@ -90,6 +90,7 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Operators and clients
 
+- [Direct routes](direct-routes.md)
 - [The Windows build under Wine, and volunteers without a terminal](windows.md)
 - [The signed set of records: built, not merged](signed-set.md)
 - [An omitted data cap keeps the stored one](stored-data-cap.md)

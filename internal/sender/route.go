@@ -1,9 +1,11 @@
 package sender
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/netip"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -16,8 +18,16 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// Route sends the flows for a domain and its subdomains to the gateways of a region.
-type Route struct{ Domain, Region string }
+// Route sends the flows for a domain and its subdomains, an address or an address range to the gateways of a region.
+type Route struct {
+	Domain string `json:"domain"`
+	Region string `json:"region"`
+}
+
+// DirectRegion is the Route.Region of the flows that bypass the network. A Sender does not carry them: package client does.
+const DirectRegion = "direct"
+
+const ipv4MappedPrefixLength = 96
 
 // browserProfile converts names as the URL standard does, which permits underscores and hyphens anywhere.
 var browserProfile = idna.New(idna.MapForLookup(), idna.StrictDomainName(false), idna.CheckHyphens(false))
@@ -47,14 +57,29 @@ func normalizeHost(host string) (normalized string, isAddress bool) {
 	return host, false
 }
 
-// NormalizeRoute returns route in the form that FindRoute compares, or an error if it can match no host.
+// normalizeDestination returns the same string for all spellings of a domain, an address or an address range.
+func normalizeDestination(text string) (string, error) {
+	if prefix, err := netip.ParsePrefix(text); err == nil && prefix != prefix.Masked() {
+		return "", fmt.Errorf("the range %s of a route has bits beyond its length: did you mean %s?", text, prefix.Masked())
+	} else if err == nil && prefix.Addr().Is4In6() {
+		return netip.PrefixFrom(prefix.Addr().Unmap(), prefix.Bits()-ipv4MappedPrefixLength).String(), nil
+	} else if err == nil {
+		return prefix.String(), nil
+	}
+	domain, isAddress := normalizeHost(strings.TrimPrefix(text, "*."))
+	if isName := domain != "" && !strings.Contains(domain, "..") && strings.Trim(domain, "abcdefghijklmnopqrstuvwxyz0123456789-_.") == ""; !isAddress && !isName {
+		return "", fmt.Errorf("the domain %q of a route is neither a DNS name, an IP address nor a range such as 192.0.2.0/24", text)
+	}
+	return domain, nil
+}
+
+// NormalizeRoute returns route in the form that a RouteTable compares, or an error if it can match no host.
 func NormalizeRoute(route Route) (Route, error) {
-	domain, isAddress := normalizeHost(strings.TrimPrefix(strings.TrimSpace(route.Domain), "*."))
-	isName := domain != "" && !strings.Contains(domain, "..") && strings.Trim(domain, "abcdefghijklmnopqrstuvwxyz0123456789-_.") == ""
+	domain, err := normalizeDestination(strings.TrimSpace(route.Domain))
 	region := strings.ToLower(strings.TrimSpace(route.Region))
 	switch {
-	case !isAddress && !isName:
-		return Route{}, fmt.Errorf("the domain %q of a route is neither a DNS name nor an IP address", route.Domain)
+	case err != nil:
+		return Route{}, err
 	case region == "":
 		return Route{}, errors.New("the region of a route is empty")
 	case strings.Contains(region, "=") && strings.ContainsAny(region, " \t\r\n;"):
@@ -69,7 +94,7 @@ func ParseRoute(text string) (Route, error) {
 	domain, region, _ := strings.Cut(text, "=")
 	route, err := NormalizeRoute(Route{domain, region})
 	if err != nil {
-		return route, fmt.Errorf("%w; expected DOMAIN=REGION, such as example.com=eu", err)
+		return route, fmt.Errorf("%w; expected DOMAIN=REGION, such as example.com=eu or 192.0.2.0/24=direct", err)
 	}
 	return route, nil
 }
@@ -89,19 +114,56 @@ func NormalizeRoutes(routes []Route) (normalized []Route, err error) {
 	return normalized, nil
 }
 
-// FindRoute returns the region of the longest of the normalized routes that matches host, or "".
-func FindRoute(routes []Route, host string) (region string) {
-	if len(routes) == 0 {
+// RouteTable finds the route of a host in a time that does not depend on the number of routes.
+type RouteTable struct {
+	// regions is keyed by the normalized Route.Domain.
+	regions map[string]string
+	// prefixLengths holds the lengths of the ranges, in descending order.
+	prefixLengths []int
+}
+
+// NewRouteTable takes normalized routes.
+func NewRouteTable(routes []Route) (table RouteTable) {
+	table.regions = make(map[string]string, len(routes))
+	for _, route := range routes {
+		table.regions[route.Domain] = route.Region
+		if prefix, err := netip.ParsePrefix(route.Domain); err == nil && !slices.Contains(table.prefixLengths, prefix.Bits()) {
+			table.prefixLengths = append(table.prefixLengths, prefix.Bits())
+		}
+	}
+	slices.SortFunc(table.prefixLengths, func(a, b int) int { return b - a })
+	return table
+}
+
+// FindRegion returns the region of the longest route that matches host, or "".
+func (t RouteTable) FindRegion(host string) string {
+	return cmp.Or(t.findDomain(host), t.findRange(host))
+}
+
+// findDomain ignores the ranges.
+func (t RouteTable) findDomain(host string) (region string) {
+	if len(t.regions) == 0 || strings.Contains(host, "/") {
+		return ""
+	}
+	host, isAddress := normalizeHost(host)
+	for region = t.regions[host]; region == "" && !isAddress && host != ""; region = t.regions[host] {
+		_, host, _ = strings.Cut(host, ".")
+	}
+	return region
+}
+
+func (t RouteTable) findRange(host string) (region string) {
+	if len(t.prefixLengths) == 0 {
 		return ""
 	}
 	host, _ = normalizeHost(host)
-	var best Route
-	for _, route := range routes {
-		if len(route.Domain) > len(best.Domain) && wire.IsInDomain(host, route.Domain) {
-			best = route
+	address, err := netip.ParseAddr(host)
+	for index := 0; err == nil && region == "" && index < len(t.prefixLengths); index++ {
+		if prefix, err := address.Prefix(t.prefixLengths[index]); err == nil {
+			region = t.regions[prefix.String()]
 		}
 	}
-	return best.Region
+	return region
 }
 
 // routedAddresses holds the regions of the addresses to which routed names have resolved.
@@ -119,12 +181,12 @@ type addressRoute struct {
 func (s *Sender) FindRegion(host string) string {
 	s.routedAddresses.mutex.Lock()
 	defer s.routedAddresses.mutex.Unlock()
-	region := FindRoute(s.config.Routes, host)
+	region := s.routes.findDomain(host)
 	if region == "" && s.routedAddresses.regions != nil {
 		route, _ := s.routedAddresses.regions.Get(host)
 		region = route.region
 	}
-	return region
+	return cmp.Or(region, s.routes.findRange(host))
 }
 
 // RecordAddress extends the route of name, if it has one, to address. Applications keep addresses beyond their ttl,
@@ -138,7 +200,7 @@ func (s *Sender) RecordAddress(now machine.Time, name string, address netip.Addr
 		s.routedAddresses.regions = lru.New[string, addressRoute](maxAddressCount)
 	}
 	previous, found := s.routedAddresses.regions.Get(address.String())
-	if region := FindRoute(s.config.Routes, name); region != "" {
+	if region := s.routes.findDomain(name); region != "" && region != DirectRegion {
 		s.routedAddresses.regions.Put(address.String(), addressRoute{region, max(previous.expiresAt, now.Add(max(ttl, minTTL)))})
 	} else if found && now >= previous.expiresAt {
 		s.routedAddresses.regions.Put(address.String(), addressRoute{})

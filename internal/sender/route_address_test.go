@@ -9,7 +9,7 @@ import (
 )
 
 func TestRouteOfAnAddressEndsWhenAnotherNameGetsItAfterTheTTL(t *testing.T) {
-	s, address := &Sender{config: Config{Routes: []Route{{"routed.test", "us"}}}}, netip.MustParseAddr("192.0.2.1")
+	s, address := &Sender{routes: NewRouteTable([]Route{{"routed.test", "us"}})}, netip.MustParseAddr("192.0.2.1")
 	for _, step := range []struct {
 		time           time.Duration
 		name, expected string

@@ -18,7 +18,7 @@ const (
 	lookupErrorPrefix  = "no relay delivers, and the directory lookup failed: "
 )
 
-// Status is a snapshot of a sender. Only BrokenFlows names origins, so it must not be logged or stored.
+// Status is a snapshot of a sender. Only Routes and BrokenFlows name origins, so it must not be logged or stored.
 type Status struct {
 	// Connected reports whether a relay is delivering to the gateway that gets new flows.
 	Connected bool `json:"connected"`
@@ -32,6 +32,7 @@ type Status struct {
 	// Advice tells the user whether to wait or to act on LastError.
 	Advice       string              `json:"advice,omitempty"`
 	Destinations []DestinationStatus `json:"destinations"`
+	Routes       []Route             `json:"routes,omitempty"`
 	BrokenFlows  []BrokenFlow        `json:"broken_flows"`
 	Counters     Counters            `json:"counters"`
 }
@@ -85,7 +86,7 @@ func (s *Sender) GetUnservedOpenCount() uint64 { return s.unservedOpenCount }
 
 // GetStatus returns a snapshot of the sender.
 func (s *Sender) GetStatus(now machine.Time) Status {
-	status := Status{Reachability: s.nat.GetReachability().String(), BrokenFlows: slices.Clone(s.brokenFlows), Counters: s.counters}
+	status := Status{Reachability: s.nat.GetReachability().String(), BrokenFlows: slices.Clone(s.brokenFlows), Counters: s.counters, Routes: s.config.Routes}
 	for _, connection := range s.connections {
 		relays, evictions := connection.window.GetStatus(now)
 		status.Destinations = append(status.Destinations, DestinationStatus{

@@ -32,7 +32,7 @@ const (
 
 func addClientFlags(flags *pflag.FlagSet, settings *daemon.SenderConfig) {
 	flags.StringVar(&settings.Invitation, "invitation", "", "the secret invitation `STRING`; LIRRA_INVITATION keeps it out of the process list")
-	flags.Var(config.NewList(&settings.Routes, "DOMAIN=REGION", sender.ParseRoute), "route", "send a domain and its subdomains to a region's gateways; repeatable")
+	flags.Var(config.NewList(&settings.Routes, "DOMAIN=REGION", sender.ParseRoute), "route", "send a domain or an address range to a region's gateways, or with the region 'direct' around Lirra; repeatable")
 	flags.StringVar(&settings.Region, "region", "", "`NAME` of the region whose gateways carry the flows that match no --route (default: the nearest)")
 	flags.Var(cmdline.NewAddressValue(&settings.UDPAddress, "[::]:0"), "udp-listen", "local UDP address for relays")
 }

@@ -71,6 +71,12 @@ func addSender(t cmdline.Table, status *daemon.SenderStatus) {
 	for _, destination := range status.Destinations {
 		addDestination(t, destination)
 	}
+	if len(status.Routes) > 0 {
+		t.AddHeader("ROUTE", "REGION")
+	}
+	for _, route := range status.Routes {
+		t.AddRow(route.Domain, route.Region)
+	}
 	if len(status.BrokenFlows) > 0 {
 		t.AddHeader("FLOW BROKEN AT", "SITE", "BYTES RECEIVED", "UPLOAD BYTES DELIVERED", "REASON")
 	}

@@ -49,12 +49,19 @@ func (c *SenderConfig) ConnectStreams(ctx context.Context, node lifecycle.NodeCo
 	}
 	// The sender needs a gateway only in the region of target.
 	own := *c
-	own.Routes, own.Region = nil, cmp.Or(sender.FindRoute(routes, target.Host), c.Region)
-	started, err := own.startClient(ctx, node, client.Config{})
+	region := sender.NewRouteTable(routes).FindRegion(target.Host)
+	isDirect := region == sender.DirectRegion
+	if !isDirect {
+		own.Routes, own.Region = nil, cmp.Or(region, c.Region)
+	}
+	started, err := own.startClient(ctx, node, client.Config{RetriesManifest: isDirect})
 	if err != nil {
 		return err
 	}
-	if err = started.WaitUntilConnected(ctx); err == nil {
+	if !isDirect {
+		err = started.WaitUntilConnected(ctx)
+	}
+	if err == nil {
 		err = proxy.RelayStreams(ctx, started.Opener, target, input, output)
 	}
 	return errors.Join(err, started.Close())

@@ -84,7 +84,7 @@ func (s *senderService) start(ctx context.Context, node lifecycle.NodeConfig, co
 		if s.tunnel, err = system.OpenTunnel(node.Logger); err != nil {
 			return fmt.Errorf("--tun: %w", err)
 		}
-		clientConfig.ProtectSocket, clientConfig.SelectResolver = system.ProtectSocket, system.SelectDirectResolver
+		clientConfig.ProtectSocket, clientConfig.ListResolvers = system.ProtectSocket, system.ListDirectResolvers
 	}
 	if s.client, err = config.startClient(ctx, node, clientConfig); err != nil {
 		return err

@@ -64,7 +64,7 @@ func (d *Dialer) AdoptConnection(connection hold.Connection) (machine.Socket, wi
 	}
 	socket, err := d.loop.AdoptInheritedTCP(connection.Socket.(*netio.InheritedTCP), connection.State)
 	if err != nil {
-		return nil, classifySocketError(err)
+		return nil, wire.ClassifySocketError(err)
 	}
 	return d.trackSocket(socket, connection.Host, connection.Destination), wire.ReasonNone
 }

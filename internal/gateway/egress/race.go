@@ -140,7 +140,7 @@ func (r *connectRace) handleConnection(now machine.Time, socket machine.Socket, 
 
 func (r *connectRace) handleFailure(now machine.Time, err error) {
 	r.failedCount++
-	r.connectReason = selectReason(r.connectReason, classifySocketError(err))
+	r.connectReason = selectReason(r.connectReason, wire.ClassifySocketError(err))
 	r.stopDelay()
 	r.advance(now)
 }

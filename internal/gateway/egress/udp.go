@@ -91,7 +91,7 @@ func (a *association) openConn(source netip.Addr) wire.Reason {
 	}
 	conn, err := a.dialer.listenUDP(source)
 	if err != nil {
-		return classifySocketError(err)
+		return wire.ClassifySocketError(err)
 	}
 	a.conns[source] = conn
 	return wire.ReasonNone

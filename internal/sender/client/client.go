@@ -25,6 +25,7 @@ import (
 	"lirra.example/lirra/internal/netio/browsertls"
 	"lirra.example/lirra/internal/netio/fallback"
 	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/sender/direct"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -44,13 +45,13 @@ type Config struct {
 	RetriesManifest bool
 	// ProtectSocket, unless nil, exempts each of the sender's own sockets from a tunnel.
 	ProtectSocket func(fd uintptr) error
-	// SelectResolver, unless nil, maps the address of a configured DNS server to the one that a protected socket queries.
-	SelectResolver func(address string) string
+	// ListResolvers, unless nil, maps the address of a configured DNS server to those that a protected socket may query.
+	ListResolvers func(address string) []string
 	// Logger may be nil.
 	Logger *slog.Logger
 }
 
-// newDialer returns a dialer whose sockets, and whose query for the NAT64 prefix, bypass a tunnel.
+// newDialer returns a dialer whose sockets, and whose DNS queries, bypass a tunnel.
 func (c Config) newDialer() net.Dialer {
 	if c.ProtectSocket == nil {
 		return net.Dialer{}
@@ -59,11 +60,16 @@ func (c Config) newDialer() net.Dialer {
 		controlError := conn.Control(func(fd uintptr) { err = c.ProtectSocket(fd) })
 		return errors.Join(controlError, err)
 	}
-	dialResolver := func(ctx context.Context, network, address string) (net.Conn, error) {
-		if c.SelectResolver != nil {
-			address = c.SelectResolver(address)
+	dialResolver := func(ctx context.Context, network, address string) (conn net.Conn, err error) {
+		servers := []string{address}
+		if c.ListResolvers != nil {
+			servers = c.ListResolvers(address)
 		}
-		return (&net.Dialer{Control: protectConn}).DialContext(ctx, network, address)
+		err = errors.New("the machine's only name server is a local cache")
+		for index := 0; index < len(servers) && err != nil; index++ {
+			conn, err = (&net.Dialer{Control: protectConn}).DialContext(ctx, network, servers[index])
+		}
+		return conn, err
 	}
 	return net.Dialer{Control: protectConn, Resolver: &net.Resolver{PreferGo: true, Dial: dialResolver}}
 }
@@ -151,7 +157,7 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 	if contacts.isFirstStartBlocked.Load() {
 		wrapper.SkipActivationDelay()
 	}
-	client.Opener = &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), logger: logger}
+	client.Opener = &Opener{loop: loop, sender: sender.New(wrapper, senderConfig), direct: direct.NewDialer(loop, config.newDialer()), logger: logger}
 	client.store, client.expiryTime = store, invitation.Credential.Certificate.ExpiryTime.Time()
 	client.manifestError, client.fetcher = manifestError, fetcher
 	client.startRevision = senderConfig.Manifest.GetRevision()
@@ -238,6 +244,7 @@ func (c *Client) Done() <-chan struct{} { return c.done }
 // Close resets all flows and stops the sender. It returns the fatal error, if there was one.
 func (c *Client) Close() error {
 	c.loop.Post(c.sender.Close)
+	c.loop.Post(c.direct.Close)
 	c.stop()
 	c.running.Wait()
 	logqueue.FlushLogger(c.logger)

@@ -9,7 +9,6 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
-	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
@@ -32,7 +31,7 @@ type Conn struct {
 	hasWrittenEOF, hasOriginEOF, isAborted atomic.Bool
 
 	// These fields are accessed only on the loop.
-	flow       *sender.Flow
+	flow       flowHandle
 	socket     lingeringSocket
 	isAttached bool
 }
@@ -63,7 +62,7 @@ func (o *Opener) startConn(target wire.Target, options connOptions) *Conn {
 		_, _ = c.Write(options.earlyData) // A new pipe neither fails nor blocks.
 	}
 	isPosted := o.loop.Post(func(now machine.Time) {
-		c.flow = o.sender.OpenInRegion(now, options.region, encodeTarget(target), connObserver{c})
+		c.flow = o.openFlow(now, options.region, target, connObserver{c})
 		if !o.deliveries.addConn(c) {
 			c.flow.Fail(now, wire.ReasonShutdown)
 		} else if options.sendsEarly {

@@ -1,14 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"net"
 	"net/netip"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/sender"
+	"lirra.example/lirra/internal/sender/direct"
 	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
@@ -17,6 +20,7 @@ import (
 type Opener struct {
 	loop   *netio.Loop
 	sender *sender.Sender
+	direct *direct.Dialer
 	logger *slog.Logger
 	// deliveries is accessed only on the loop.
 	deliveries deliveryTracker
@@ -24,12 +28,26 @@ type Opener struct {
 
 // NewOpener returns an Opener for a sender on loop. Close the sender before stopping the loop.
 func NewOpener(loop *netio.Loop, sender *sender.Sender) *Opener {
-	return &Opener{loop: loop, sender: sender, logger: slog.New(slog.DiscardHandler)}
+	return &Opener{loop: loop, sender: sender, direct: direct.NewDialer(loop, net.Dialer{}), logger: slog.New(slog.DiscardHandler)}
 }
 
-// openFlow runs on the loop.
-func (o *Opener) openFlow(now machine.Time, target wire.Target, observer flows.Observer) *sender.Flow {
-	return o.sender.Open(now, encodeTarget(target), observer)
+// flowHandle is a *sender.Flow or a *direct.Flow.
+type flowHandle interface {
+	Attach(now machine.Time, socket machine.Socket)
+	SetEarlyData(data []byte)
+	AllowEarlyReply()
+	Abort(now machine.Time)
+	Fail(now machine.Time, reason wire.Reason)
+	GetDeliveredOffset() wire.Offset
+	IsFinishDelivered() bool
+}
+
+// openFlow runs on the loop. region, unless it is empty, replaces the route of target.
+func (o *Opener) openFlow(now machine.Time, region string, target wire.Target, observer flows.Observer) flowHandle {
+	if target = encodeTarget(target); target.Network != wire.NetworkDNS && cmp.Or(region, o.FindRegion(target.Host)) == sender.DirectRegion {
+		return o.direct.Open(target, observer)
+	}
+	return o.sender.OpenInRegion(now, region, target, observer)
 }
 
 // encodeTarget applies sender.EncodeHost, except to the name in a DNS query, which is exact.
@@ -72,7 +90,17 @@ func (o *Opener) Dial(ctx context.Context, target wire.Target) (*Conn, error) {
 func (o *Opener) HasRoutes() bool { return o.sender.HasRoutes() }
 
 // FindRegion returns the region for the flows to host, or "" for the default one.
-func (o *Opener) FindRegion(host string) string { return o.sender.FindRegion(host) }
+func (o *Opener) FindRegion(host string) string {
+	if o.HasRoutes() && direct.IsSynthetic(host) {
+		return sender.DirectRegion
+	}
+	return o.sender.FindRegion(host)
+}
+
+// AssignDirectAddress returns the address that stands for name, which has a direct route.
+func (o *Opener) AssignDirectAddress(name string) netip.Addr {
+	return o.direct.Names.AssignAddress(name)
+}
 
 // RecordAddress extends the route of name, if it has one, to the address in a DNS answer.
 func (o *Opener) RecordAddress(name string, address netip.Addr, ttl time.Duration) {

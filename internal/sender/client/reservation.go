@@ -6,7 +6,6 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
-	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
@@ -17,14 +16,14 @@ type Reservation struct {
 	handleOpened func()
 	handleClosed func(error)
 	// flow is accessed only on the loop.
-	flow *sender.Flow
+	flow flowHandle
 }
 
 // ReserveFlow opens a flow to target. It calls handleOpened if the origin accepts, and then handleClosed
 // with nil or a *FlowError. Neither may block. After handleOpened, the caller must call Attach or Abort.
 func (o *Opener) ReserveFlow(target wire.Target, handleOpened func(), handleClosed func(error)) *Reservation {
 	r := &Reservation{opener: o, handleOpened: handleOpened, handleClosed: handleClosed}
-	if !o.loop.Post(func(now machine.Time) { r.flow = o.openFlow(now, target, r) }) {
+	if !o.loop.Post(func(now machine.Time) { r.flow = o.openFlow(now, "", target, r) }) {
 		handleClosed(&FlowError{Reason: wire.ReasonShutdown})
 	}
 	return r

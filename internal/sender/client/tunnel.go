@@ -34,7 +34,8 @@ type Tunnel struct {
 func (o *Opener) OpenTunnel(tunnel Tunnel) {
 	o.adoptConn(tunnel.Conn, func(now machine.Time, socket machine.Socket) {
 		observer := &tunnelObserver{opener: o, encodeReply: tunnel.EncodeReply, release: tunnel.Release}
-		if flow := o.openFlow(now, tunnel.Target, observer); tunnel.EncodeReply == nil {
+		flow := o.openFlow(now, "", tunnel.Target, observer)
+		if observer.flow = flow; tunnel.EncodeReply == nil {
 			flow.Attach(now, socket)
 		} else {
 			observer.socket = socket
@@ -64,6 +65,7 @@ func (o *Opener) adoptConn(conn *net.TCPConn, handleSocket func(machine.Time, ma
 
 type tunnelObserver struct {
 	opener *Opener
+	flow   flowHandle
 	// socket is nil once the flow owns it.
 	socket      machine.Socket
 	encodeReply func(error) []byte
@@ -77,16 +79,16 @@ func (t *tunnelObserver) sendReply(outcome error) bool {
 	return err == nil && count == len(reply)
 }
 
-func (t *tunnelObserver) HandleFlowOpened(now machine.Time, flow *flows.Flow) {
+func (t *tunnelObserver) HandleFlowOpened(now machine.Time, _ *flows.Flow) {
 	if t.socket == nil {
 		return
 	}
 	socket, isReplied := t.socket, t.sendReply(nil)
-	flow.Attach(now, socket)
+	t.flow.Attach(now, socket)
 	if t.socket = nil; !isReplied {
 		// The flow itself handles a socket that has failed, and delivers the bytes before its FIN.
 		if _, err := socket.GetUnacknowledgedBytes(); err == nil {
-			flow.Fail(now, wire.ReasonConnectionReset)
+			t.flow.Fail(now, wire.ReasonConnectionReset)
 		}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/sender/tun/packet"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/dnsrecord"
@@ -25,6 +26,8 @@ const (
 	DNSPort = 53
 	// maxPendingQueryCount bounds the queries that wait for a lookup.
 	maxPendingQueryCount = 1024
+	// syntheticTTLSeconds is short, because a restart forgets the synthetic addresses.
+	syntheticTTLSeconds = 1
 )
 
 // SharedAddressSpace is the prefix of RFC 6598, which is private to a provider or an overlay network.
@@ -93,7 +96,7 @@ func (r *resolver) answerQuery(query *dns.Msg, maxSize int) []byte {
 	response := new(dns.Msg).SetRcode(query, dns.RcodeNotImplemented)
 	response.RecursionAvailable, response.Compress = true, true
 	if question := query.Question[0]; query.Opcode == dns.OpcodeQuery && question.Qclass == dns.ClassINET {
-		answer := r.queryGateway(question)
+		answer := r.resolveQuestion(question)
 		response.Rcode, response.Answer, response.Ns = answer.Rcode, answer.Answer, answer.Ns
 	}
 	if options := query.IsEdns0(); options != nil {
@@ -109,6 +112,22 @@ func (r *resolver) answerQuery(query *dns.Msg, maxSize int) []byte {
 		encoded, _ = response.Pack() // The question was decoded, so it can be encoded.
 	}
 	return encoded
+}
+
+// resolveQuestion answers for a name with a direct route itself, with no address but its synthetic one.
+func (r *resolver) resolveQuestion(question dns.Question) (response dns.Msg) {
+	if r.config.Opener.FindRegion(question.Name) != sender.DirectRegion {
+		return r.queryGateway(question)
+	}
+	switch question.Qtype {
+	case dns.TypeA:
+		header := dns.RR_Header{Name: question.Name, Rrtype: dns.TypeA, Class: dns.ClassINET, Ttl: syntheticTTLSeconds}
+		response.Answer = []dns.RR{&dns.A{Hdr: header, A: r.config.Opener.AssignDirectAddress(question.Name).AsSlice()}}
+	case dns.TypeAAAA, dns.TypeHTTPS, dns.TypeSVCB, dns.TypeCNAME, dns.TypeANY:
+	default:
+		response = r.queryGateway(question)
+	}
+	return response
 }
 
 // escapePattern matches an escape of a name's presentation format.

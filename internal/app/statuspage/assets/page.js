@@ -72,6 +72,8 @@ function describeSender({ sender, listen_address }) {
     },
     tables: [
       ...destinations.flatMap(createWindowTables),
+      ...createTable("Routes", ["Destination", "Leaves"], (sender.routes ?? []).map(({ domain, region }) =>
+        [domain, region === "direct" ? "directly, from this device's own address" : `in region ${region}`])),
       ...createEventTable("Broken flows", ["Site", "Arrived", "Reason"], sender.broken_flows, flow =>
         [flow.site, `${formatSize(flow.received_bytes)} down, ${formatSize(flow.delivered_offset)} up`, `${flow.reason}. ${flow.advice}`]),
     ],

@@ -123,7 +123,7 @@ func StartChangeableNetwork(t testing.TB) (invitation string, changeManifest fun
 
 // StartClient runs a network and one of its users until the test ends.
 func StartClient(t testing.TB) *client.Client {
-	started := RequireValue(client.Start(t.Context(), client.Config{Invitation: StartNetwork(t), ListenAddress: LoopbackAddress}))
+	started := RequireValue(client.Start(t.Context(), client.Config{Invitation: StartNetwork(t), Routes: ListRoutes(t), ListenAddress: LoopbackAddress}))
 	t.Cleanup(func() { RequireValue(0, started.Close()) })
 	return started
 }

@@ -45,17 +45,20 @@ func listSystemResolvers() []netip.Addr {
 	return servers
 }
 
-// SelectDirectResolver implements client.Config.SelectResolver. It replaces a local cache, whose own
-// query would enter the tunnel, with a server behind it. Only a host without IPv4 asks, so that has IPv6.
-func SelectDirectResolver(address string) string {
-	if server, err := netip.ParseAddrPort(address); err == nil && server.Addr().IsLoopback() {
-		for _, ip := range listZonedResolvers() {
-			if ip.Is6() && !ip.IsLoopback() {
-				return netip.AddrPortFrom(ip, server.Port()).String()
-			}
-		}
+// ListDirectResolvers implements client.Config.ListResolvers. It replaces a local cache, whose own
+// query would enter the tunnel, and the device's own server with the servers behind them.
+func ListDirectResolvers(address string) (servers []string) {
+	isLocal := func(ip netip.Addr) bool {
+		return ip.IsLoopback() || tun.IPv4Prefix.Contains(ip) || tun.IPv6Prefix.Contains(ip)
 	}
-	return address
+	configured, err := netip.ParseAddrPort(address)
+	if err != nil || !isLocal(configured.Addr()) {
+		return []string{address}
+	}
+	for _, ip := range slices.DeleteFunc(listZonedResolvers(), isLocal) {
+		servers = append(servers, netip.AddrPortFrom(ip, configured.Port()).String())
+	}
+	return servers
 }
 
 func isSystemResolver(ip netip.Addr) bool { return slices.Contains(listSystemResolvers(), ip) }

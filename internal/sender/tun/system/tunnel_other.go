@@ -30,8 +30,8 @@ func (*Tunnel) Close(bool) error { return errUnsupported }
 // ProtectSocket fails.
 func ProtectSocket(uintptr) error { return errUnsupported }
 
-// SelectDirectResolver returns address.
-func SelectDirectResolver(address string) string { return address }
+// ListDirectResolvers returns address.
+func ListDirectResolvers(address string) []string { return []string{address} }
 
 // RestoreNetwork fails.
 func RestoreNetwork() error { return errUnsupported }
