@@ -58,11 +58,12 @@ func TestInvitationsAreIssuedExpiredAndRevokedWhileTheRootKeyIsOffline(t *testin
 	flow := d.openEndlessFlow(d.startInvitedSender(invitation).host)
 	d.operator.runScript("lirra network remove-issuer sign-up")
 	d.origin.writeFile("outdated.json", d.operator.readFile(manifestPath))
-	d.origin.requireFailure("lirra network publish --manifest outdated.json", "lirra network pull")
+	d.origin.runScript("lirra network publish --manifest outdated.json") // It lacks the revocations, and needs no pull.
+	requireReset(t, flow)
 	d.operator.writeFile("published.json", online.readFile(manifestPath))
 	d.operator.runScript("lirra network pull --manifest published.json")
+	requireText(t, d.operator.runScript("lirra network show --json"), `"revoked_users":[`)
 	d.publishManifest()
-	requireReset(t, flow)
 }
 
 func TestOperatorFindsAndStopsAbuse(t *testing.T) {

@@ -1,48 +1,74 @@
-# The signed set of records: built, not merged
+# A grow-only set of signed records
 
-[prototypes/signed-set.diff](prototypes/signed-set.diff) replaces snapshots, forks and merges with a grow-only set of signed records. It applies to `0a51bd0`, and has its own design page, tests and journal entry.
-It changes stored formats without a way back, and nobody but its author has tried it, so it was not merged.
+## Problem
 
-| Target | Result |
+Each change signed a [whole policy](signed-documents.md), and a majority of the directories chose between two of them. About 2,000 lines recovered what such a vote discarded, and
+published bans and denials could still be lost (known-5, runbook-9). One revocation among 50,000 sent 562 kB to each gateway, one invitation among 1.5 million took
+7.4 s of CPU time, a replaced root key could still invite, and a lost root rotation stranded senders (runbook-7, chain-4).
+
+## Decisions
+
+[Publication](../docs/publication.md) has the result. The options marked as built were in a first version, which `281441b` has as a patch; the others were only reasoned about.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Replication | A union of signed records | Raft assumes intact disks and online writers. TUF has one writer and no merge |
+| The manifest | Whole manifests with a stamp per entry and field; everyone merges concurrent ones | The highest wins (built): a node with an outdated machine's file dropped added nodes everywhere. A record per entry: a sender would verify 1,200 signatures, and could not tell a withheld removal |
+| The revision | The number of commands | The highest serial does not grow with a concurrent change, and a sum of serials can fall |
+| A replaced root key's manifests | Nodes keep them until `pull` or a checkpoint; senders use one root key at a time | Senders merge them too: the thief could list a gateway after the rotation. Nodes refuse an incomplete rotation: they would miss the new key's revocations |
+| A sender's download | The difference to its last manifest, as bytes | Entries inside lookups: the sender's fallback, region and entry searches read the whole list. A difference of decoded entries: an older sender drops unknown fields, and the signature fails |
+| Finding the difference of records | Digests of prefixes in signing order | A cursor per connection: `publish` has no state. Order by serial: each change of an offline root machine would resend all later revocations |
+| A replaced key's records | Valid, but directories take new ones only from current keys | Void at the rotation: an offline root machine lacks published ones. Valid from anyone: the thief could go on revoking |
+| `publish --force` | A root-signed checkpoint, by epoch | A list of distrusted keys: voiding the list's signer would trust them again, so no node could delete anything |
+| A replaced root key's invitations | The rotation lists 12-byte digests | A cutoff date, which the thief backdates. Ending all of them, which locks every user out |
+| The next root key | Random; its file can repeat the rotation that made it | Derived from the used file (built): any copy of that yields all later keys |
+| The user list | bbolt | An append-only file still has to be read for each name. Sharded files lose the atomic bulk change |
+| `manifest.json` | One file, rewritten atomically | An append-only log saves the write, but needs recovery from torn tails, and operators copy this one file |
+
+A repeated rotation with only the used `next-root.key` cannot be accepted as a new successor: a thief of that file has exactly the same secrets.
+
+## Wrong guesses
+
+- The design study estimated 1,200 lines fewer. Without tests, the three packages have about 770 more. They have lost the fork code, and gained the readers of old snapshots,
+  the user database, the list of invitations, the merge of manifests and the senders' differences.
+- The first version let `publish` succeed although a checkpoint at the directory discarded its records. 25 of 1,500 random histories failed. `publish` now compares the directory's first epoch.
+- The checkpoint was only a record. A gateway that a thief had removed could fetch the forced rotation's manifest, but kept the removal. A ported test found it, and the manifest now has the checkpoint too.
+- A restored backup's `rotate-policy-key` gave a second key the same epoch, so the replaced key could still publish. The script of operator-4 found it, and the random histories did not.
+- bbolt cannot open a file whose first write is torn, so `users.db` gets its name only after that write.
+
+## Results
+
+| Step | CPU time of `revoke` after 50,000 single revocations |
 |---|---|
-| 10,000 random histories lose no published record | All pass, with TLS on loopback and files in memory, without torn writes. Some ran before the last refactoring |
-| A leaked root key cannot invite after `rotate-root` | Met. Recorded invitations stay valid |
-| One invitation among 1.5 million, under 0.1 s of CPU time | 0.02 s |
-| One revocation among 50,000 | 233 bytes, and 0.07 to 0.08 s. **0.13 to 0.17 s** if each has its own record |
-| Files of all three releases open | Met |
-| The three packages lose 1,000 lines | **They gain 136**: readers of old snapshots, `users.db` and the list of invitations replace the fork code |
-| A sender fetches only the entries that it needs | **Not built** |
+| First version | 0.17 to 0.18 s |
+| No hash per record, no second sort, a streamed write | 0.11 to 0.12 s |
+| Also a streamed read and preallocated lists | 0.07 to 0.09 s, and 0.09 to 0.10 s beside other tests on the same two cores |
 
-## To settle before merging
+About 40% of it is the kernel's, mostly for page faults. Turning the garbage collector off gained nothing measurable. The records added 33 kB to the OpenWrt relay;
+with a store that ignores them, it is 66 kB smaller than before. `users.db` has 752 MB for 1.5 million users, three times `users.json`.
 
-1. **A regression.** The highest manifest wins. A node that starts with an outdated machine's manifest, or two root machines that publish at once, can drop added nodes, issuers or addresses. A majority refuses that today.
-2. Any copy of `next-root.key`, even a used one, yields all later root keys. [runbook-6](bugs/runbook-6.md) had rejected that.
-3. Old gateways keep serving beside new directories, but get no policy and cannot restart.
-4. The histories' model was corrected once (`isDiscardable`), and ten test files were replaced without an audit of their scenarios. Both need an independent check.
-5. Not run: the system tests, the fleet's tests and the scripts of earlier finds. Try first a rolling upgrade from `de06272` with a stale `--manifest`, and SIGKILL during `invite`.
+Seeds 20,000 to 29,999 of `TestRandomHistoriesLoseNoPublishedChange` have 48 steps each, with their files on tmpfs. The histories stop nodes and replace their disks, but cut no write short.
 
-## Text for the pages that the patch does not change
+A rolling upgrade of three directories and three gateways from `de06272` left every node's state equal after each step. Each node was killed twice, all had a stale `--manifest`,
+and one an unpublished fork with a higher serial. 180 SIGKILLs of `invite` lost no user; 65 of them left both `users.json` and `users.db`.
 
-#### CHANGELOG, upgrade steps
-| Operators | Back up all state directories: an earlier release cannot read the converted `manifest.json` and `users.db`. End any fork that `lirra status` warns of, and let every node receive a `publish --force`. Then upgrade the directories, the gateways and every machine that runs `lirra network`, and publish nothing in between. An earlier gateway keeps serving beside upgraded directories, but receives no policy and cannot restart |
-| Operators | `users.db` replaces `users.json`: back it up, and let scripts read `lirra network show --json`. `changes.json` and `manifest.pulled.json` are no longer used |
-| Operators | `publish --force` now signs a record, so run it on the machine with the root key, also if that is offline. `--force --manifest FILE` is refused |
-| Operators | After `rotate-root`, only the replaced key's invitations that are on record on that machine stay valid. Destroy each used `next-root.key`: it yields all later root keys |
+## The replaced tests
 
-#### CHANGELOG, changed and fixed
-- Revocations, bans and denials are a set of signed records. Several machines can publish them without `pull`, and a change sends only itself.
-- A replaced root key can no longer invite.
-- `invite` and `revoke` no longer read the whole user list.
-- Fixed: published bans and denials could be lost with a disk or a restored backup. A lost root rotation left senders and relays unable to follow later manifests.
+The author of this change audited the ten deleted files of `internal/discovery`; the labels are model-labelled.
 
-#### README
-Docs table: | Publication | How an operator's change reaches the nodes and stays in force |
+| Deleted file | Its scenarios are now in | Dropped, and why |
+|---|---|---|
+| `forks_test.go`, `rotations_test.go`, `restored_majority_test.go` | `lost_disks_test.go`, `publication_test.go`, `concurrent_manifests_test.go` | That the loser of a race is forgotten, and that a fork is refused or warned of: both sides now apply. The limited history of hashes is gone |
+| `issuer_removal_test.go` | `concurrent_manifests_test.go`; the fixture of `de06272` | Four tests of changes that `eb34efd` signs beside newer nodes |
+| `root_forks_test.go` | The same, and `TestUsedKeysDoNotYieldTheNextRootKey` | That a sender gets no unpublished rotation, which was expected to fail. It now loses no gateway through one |
+| `retained_revocations_test.go` | `TestGatewayKeepsTheChangesOfSeveralRestores`, `TestSenderInAGatewaysStateDirectoryKeepsItsRecords` | Two tests of rollbacks and old directories |
+| `mixed_releases_test.go` | `TestEarlierReleaseIsToldToUpgrade`; the fixtures, with `forced_epoch` | The releases no longer exchange changes |
+| The three `random_*_test.go` | `random_histories_test.go` | That unpublished revocations end. Removals of directories and forced rotations after a leak have only fixed tests |
 
-#### docs/known-issues.md
-Delete the rows known-5, runbook-9, and the whole table "These need nodes that still run release `eb34efd`". Replace the row runbook-7, chain-4 with:
-| A node that starts with the manifest of an outdated machine, or two root machines that publish at once, can replace the published manifest. Added nodes and issuers, addresses and release notices are then lost until they are repeated; `lirra status` warns | runbook-5 |
-operator-7, operator-10, operator-21, restore-3 and procedure-8 stay.
+## Costs
 
-#### docs/configuration.md
-- `--manifest`: "Signed manifest file. The node adds its records, and ignores its manifest once it has a newer one"
-- `publish`: "`--force` (after a key rotation, discard the changes of the replaced keys that this state directory lacks; needs the root key; only from the command line)"
+- A change that reaches one node takes effect everywhere, also if its `publish` has failed or has never run.
+- A majority used to discard a lost root rotation that had reached only a minority. It now stays, so its new `next-root.key` must be saved before `publish`.
+- After `publish --force`, other machines' revocations that the root machine lacked have to be repeated. `changes.json` used to tell them from the thief's.
+- Manifests of earlier releases have no history, so the highest one wins. The upgrade begins with `pull` and `publish` for that reason.
+- A node's first download of records has no compression, and takes 193 bytes for each revocation with a record of its own.

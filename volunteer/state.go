@@ -66,7 +66,7 @@ func openStateDirectory(config *Config) (*stateDirectory, error) {
 // openManifestStore uses the stored network string if there is neither a configured one nor a valid manifest.
 func (s *stateDirectory) openManifestStore(config *Config) (err error) {
 	path := filepath.Join(config.StateDirectory, identity.ManifestFileName)
-	if s.manifests, err = s.network.OpenStore(path); config.Network != "" || err == nil && s.manifests.Get() != nil {
+	if s.manifests, err = s.network.OpenPublicStore(path); config.Network != "" || err == nil && s.manifests.Get() != nil {
 		return err
 	}
 	if s.settings.stored.Network == "" {
@@ -74,7 +74,7 @@ func (s *stateDirectory) openManifestStore(config *Config) (err error) {
 	} else if s.network, err = identity.ParseNetwork(s.settings.stored.Network); err != nil {
 		return fmt.Errorf("settings file %s: %w", s.settings.path, err)
 	}
-	s.manifests, err = s.network.OpenStore(path)
+	s.manifests, err = s.network.OpenPublicStore(path)
 	return err
 }
 

@@ -59,7 +59,6 @@ func (c *cluster) startReplica(index int, serial uint64, maxLookupRate int) {
 }
 
 func (c *cluster) startReplicaWithStore(index int, store *identity.ManifestStore, maxLookupRate int) {
-	store.SetNodeKey(identity.GetPublicKey(c.keys[index].Signing))
 	server := identitytest.RequireValue(directory.Listen(directory.Config{
 		Key: c.keys[index], Store: store, Address: c.Manifest.Directories[index].Addresses[0], MaxLookupRate: maxLookupRate,
 		MaxConnectionCount: c.maxConnectionCount,
@@ -79,7 +78,7 @@ func (c *cluster) startReplicaWithStore(index int, store *identity.ManifestStore
 func (c *cluster) uploadManifest(index int, signed []byte) error {
 	replica := discovery.NewReplica(c.Manifest.Directories[index], "", nil)
 	defer replica.Close()
-	_, err := replica.Call(c.t.Context(), http.MethodPut, discovery.ManifestPath, signed)
+	_, err := replica.Call(c.t.Context(), http.MethodPut, discovery.RecordsPath, signed)
 	return err
 }
 

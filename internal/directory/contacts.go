@@ -93,7 +93,7 @@ func (s *Server) buildContactResponse(manifest *identity.Manifest, request conta
 		return response, err
 	}
 	if s.contacts.markAnswered(request.ID); request.Revision < manifest.GetRevision() {
-		response.Manifest = s.manifests.downloads.Load().getPublic()
+		response.Manifest = s.manifests.getCompressedManifest()
 	}
 	response.Lookup, err = s.cells.AppendLookupResponse(nil, manifest, user, lookup, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	return response, err

@@ -36,18 +36,20 @@ func (s *Server) routeRequest(ctx context.Context, request *apiRequest, buffer [
 		return s.storeTable(request, buffer)
 	case method == http.MethodPost && path == discovery.ManifestPath:
 		return s.getNewerManifest(request)
-	case method == http.MethodPut && path == discovery.ManifestPath:
-		return nil, s.storeManifest(request)
+	case method == http.MethodPut && path == discovery.RecordsPath:
+		return s.storeRecords(request)
+	case method == http.MethodPost && path == discovery.RecordsPath:
+		return s.getMissingRecords(request)
 	case method == http.MethodPost && path == discovery.PortPath:
 		return nil, s.bindRequestedPort(ctx, request)
-	case method == http.MethodGet && path == discovery.VersionPath:
-		return s.getVersion()
+	case method == http.MethodGet && path == discovery.SummaryPath:
+		return s.getSummary(request)
 	case method == http.MethodPost && path == discovery.ReportPath:
 		return s.answerReportRequest(ctx, request)
 	case method == http.MethodPost && path == discovery.QueriesPath:
 		return s.pollQueries(ctx, request)
 	default:
-		return nil, &discovery.StatusError{Code: http.StatusNotFound, Message: "no endpoint has this method and path"}
+		return nil, &discovery.StatusError{Code: http.StatusNotFound, Message: "no endpoint has this method and path: the client may need an upgrade"}
 	}
 }
 

@@ -35,7 +35,7 @@ func (s *Server) bindRequestedPort(ctx context.Context, request *apiRequest) err
 		return err
 	}
 	candidate := identity.NewStaticManifestStore(s.config.Store.Get())
-	if err := candidate.Update(body); err != nil {
+	if err := candidate.Update(identity.StripPolicy(body)); err != nil {
 		return err
 	} else if !s.config.FollowsListedPort {
 		return errors.New("--listen fixes the directory's port: change it, and restart the directory")

@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"net"
+	"net/http"
 	"net/netip"
 	"path/filepath"
 	"sync"
@@ -50,7 +50,7 @@ func (c *cluster) startPolling(store *identity.ManifestStore, dial discovery.Dia
 }
 
 func (c *cluster) publishToMajority(signed []byte) error {
-	results, err := discovery.PublishToMajority(c.t.Context(), identitytest.RequireValue(identity.VerifyManifest(signed, nil)), signed, false)
+	_, results, err := discovery.PublishToMajority(c.t.Context(), identitytest.RequireValue(identity.OpenRecordSet(signed, nil)))
 	if err != nil {
 		return errors.Join(append(results, err)...)
 	}
@@ -72,47 +72,47 @@ func startThreeReplicas(t testing.TB) (*cluster, []byte) {
 	})
 	c.startReplica(2, currentSerial, 0)
 	c.Manifest.Directories[2].Addresses[0] = c.replicas[2].GetAddress()
-	signed := c.SignRevocation(c.SignManifest(currentSerial))
+	signed := c.SignRevocation(c.SignManifest(currentSerial + 1))
 	return c, identitytest.RequireValue(signed, c.publishToMajority(signed))
 }
 
-func TestPublishNeedsADurableMajorityAndRefusesForks(t *testing.T) {
+func TestPublishNeedsADurableMajorityAndUndoesNoManifestChange(t *testing.T) {
 	c, base := startThreeReplicas(t)
 	c.replicas[2].stop()
-	published, fork := c.SignRevocation(base, 7), c.SignRevocation(c.SignRevocation(base, 8), 9)
+	published := c.SignChange(base, func(manifest *identity.Manifest) { manifest.SenderRelease.Required = "v1.0.0" })
 	identitytest.RequireValue(0, c.publishToMajority(published))
 
 	// The third replica returns with an old disk that is no longer writable.
 	c.replicas[1].stop()
 	c.startReplicaWithStore(2, openStore(filepath.Join(t.TempDir(), "missing", identity.ManifestFileName), base), 0)
-	for _, signed := range [][]byte{fork, c.SignChange(fork, c.RotateRoot)} {
-		if err := c.publishToMajority(signed); !errors.Is(err, identity.ErrConflict) || identitytest.IsRevoked(c.replicas[2].store.Get(), 8) {
-			t.Errorf("the fork returned %v, expected a conflict before any upload", err)
+	fork := c.SignRevocation(base, 8)
+	if err := c.publishToMajority(c.SignChange(fork, c.RotateRoot)); !errors.Is(err, discovery.ErrConflict) || identitytest.IsRevoked(c.replicas[2].store.Get(), 8) {
+		t.Errorf("the rotation without the published change returned %v, expected a conflict before any upload", err)
+	}
+	for _, signed := range [][]byte{c.SignChange(base, func(*identity.Manifest) {}), c.SignChange(fork, func(*identity.Manifest) {})} {
+		if err := c.publishToMajority(signed); err == nil || c.replicas[0].store.Get().SenderRelease.Required != "v1.0.0" {
+			t.Errorf("the concurrent manifest returned %v with one durable copy, or has undone the published change", err)
 		}
 	}
 	if err := c.publishToMajority(c.SignRevocation(published, 10)); err == nil || !identitytest.IsRevoked(c.replicas[2].store.Get(), 10) {
 		t.Errorf("one durable copy of three returned %v, expected an error although both replicas apply the change", err)
 	}
-	if c.uploadManifest(0, identity.StripPolicy(c.SignChange(published, c.RotateRoot))) == nil {
-		t.Error("a replica accepted a manifest without its policy")
-	}
 }
 
-func TestOnlyAKeyRotationCanBeForced(t *testing.T) {
-	c, base := startThreeReplicas(t)
-	leaked := c.SignChange(base, func(manifest *identity.Manifest) { manifest.Policy.Serial = math.MaxUint32 })
-	identitytest.RequireValue(0, c.publishToMajority(leaked))
-	store := openStore("", leaked)
-	c.startReplicator(c.Gateways[0].Signing, store)
-	for keyIndex := range uint16(2) {
-		signed := c.SignChange(base, func(manifest *identity.Manifest) {
-			manifest.Serial, manifest.PolicyKeyIndex = manifest.Policy.Serial, keyIndex
-		})
-		if _, err := discovery.PublishToMajority(t.Context(), openStore("", signed).Get(), signed, true); (err == nil) != (keyIndex > 0) {
-			t.Errorf("policy key %d returned %v", keyIndex, err)
+func TestOnlyOperatorKeysReadRecords(t *testing.T) {
+	c, _ := startThreeReplicas(t)
+	entry := c.Manifest.Directories[0]
+	for authorization, isPermitted := range map[string]bool{
+		"": false, discovery.BuildUserAuthorization(c.IssueCredential(1)): false,
+		discovery.BuildOperatorAuthorization(c.DeriveKey("other"), entry.SigningKey):  false,
+		discovery.BuildOperatorAuthorization(c.Gateways[0].Signing, entry.SigningKey): true,
+	} {
+		replica := discovery.NewReplica(entry, authorization, nil)
+		if _, err := replica.Call(t.Context(), http.MethodPost, discovery.RecordsPath, []byte("{}")); (err == nil) != isPermitted {
+			t.Errorf("authorization %q returned %v, expected permission: %t", authorization, err, isPermitted)
 		}
+		replica.Close()
 	}
-	c.waitUntil("the gateway has the new policy key", func() bool { return store.Get().PolicyKeyIndex == 1 })
 }
 
 func TestOutdatedGatewayIsNotConfirmedByAnOutdatedMinority(t *testing.T) {
@@ -131,25 +131,17 @@ func TestOutdatedGatewayIsNotConfirmedByAnOutdatedMinority(t *testing.T) {
 	}
 }
 
-func TestNodesWithAForkFollowTheMajority(t *testing.T) {
+func TestRunningNodesConvergeOnTheUnionOfConcurrentChanges(t *testing.T) {
 	c, base := startThreeReplicas(t)
-	fork := c.SignRevocation(c.SignRevocation(base, 8), 9)
-	c.publishManifest(0, fork)
+	c.publishManifest(0, c.SignRevocation(base, 8))
 	identitytest.RequireValue(0, c.publishToMajority(c.SignRevocation(base, 7)))
-	state := identitytest.RequireValue(discovery.FetchDirectoryState(t.Context(), &c.Manifest, []ed25519.PrivateKey{c.DeriveKey("other"), c.Root.Signing}))
-	if !identitytest.IsRevoked(openStore("", state.Published).Get(), 7) || len(state.Forks) != 1 {
-		t.Errorf("FetchDirectoryState took the fork for the published manifest, or returned %d forks instead of 1", len(state.Forks))
-	}
-	store := openStore("", fork)
-	store.SetNodeKey(identity.GetPublicKey(c.Gateways[0].Signing))
+	store := openStore("", c.SignRevocation(base, 9))
 	if c.waitUntil("the confirmation", c.startReplicator(c.Gateways[0].Signing, store)); !identitytest.IsRevoked(store.Get(), 7) {
-		t.Error("the gateway was confirmed with the fork")
+		t.Error("the gateway was confirmed without the published revocation")
 	}
-	c.startReplicator(c.keys[0].Signing, c.replicas[0].store)
-	c.waitUntil("the replica has the majority's version and revocation", func() bool {
-		manifest := c.replicas[0].store.Get()
-		return manifest.GetVersion() == c.replicas[1].store.Get().GetVersion() && identitytest.IsRevoked(manifest, 7)
-	})
+	for _, replica := range c.replicas {
+		c.waitUntil("the replica has all revocations", func() bool { return len(replica.store.Get().Policy.Revocations) == 3 })
+	}
 }
 
 func TestSenderFollowsTheReplacementOfAllKeysBeforeItSendsItsCredential(t *testing.T) {
@@ -217,7 +209,6 @@ func (c meteredConnection) Read(buffer []byte) (int, error) {
 // publishLargeManifest publishes 1,200 dual-stack gateways and 50,000 revocations. It returns them and the size of a sender's download.
 func (c *cluster) publishLargeManifest(previous []byte) (signed []byte, downloadSize int64) {
 	signed = c.SignChange(c.signRandomRevocations(previous, 50_000), func(manifest *identity.Manifest) {
-		manifest.Serial = manifest.Policy.Serial
 		for index := len(manifest.Gateways); index < 1200; index++ {
 			key := identitytest.RequireValue(identity.GenerateNodeKey(c.Random))
 			manifest.Gateways = append(manifest.Gateways, identity.GatewayEntry{
@@ -287,7 +278,7 @@ func BenchmarkLargeManifestDownload(b *testing.B) {
 			}
 			b.ReportMetric(float64(link.byteCount.Load())/float64(downloadSize)/float64(b.N*senderCount), "copies/sender")
 			b.ReportMetric(float64(downloadSize), "B/sender")
-			b.ReportMetric(float64(len(discovery.CompressManifest(signed))), "B/gateway")
+			b.ReportMetric(float64(len(signed)), "B/gateway")
 		})
 	}
 }

@@ -48,13 +48,11 @@ func TestRevocationAppliesToOpenConnectionsAndCannotBeRolledBack(t *testing.T) {
 	expectStatus(t, "lookup", user.sendLookup(), http.StatusOK)
 	c.Manifest.Gateways = c.Manifest.Gateways[1:]
 	c.publishManifest(0, c.SignManifest(3, 7))
-	for _, signed := range [][]byte{oldManifest, identitytest.NewNetwork(2).SignManifest(9)} {
-		status, _ := user(http.MethodPut, discovery.ManifestPath, signed)
-		expectStatus(t, "old or foreign manifest", status, http.StatusBadRequest)
-	}
-	status, _ := user(http.MethodPut, discovery.ManifestPath, c.SignManifest(3))
-	expectStatus(t, "other manifest with the same serial", status, http.StatusConflict)
-	c.publishManifest(0, c.SignManifest(3, 7))
+	status, _ := user(http.MethodPut, discovery.RecordsPath, identitytest.NewNetwork(2).SignManifest(9))
+	expectStatus(t, "foreign manifest", status, http.StatusBadRequest)
+	// Neither an older manifest nor one without the revocation undoes a change.
+	c.publishManifest(0, oldManifest)
+	c.publishManifest(0, c.SignManifest(4))
 	expectStatus(t, "removed gateway", gateway.pushTable(), http.StatusForbidden)
 	expectStatus(t, "revoked user", user.sendLookup(), http.StatusForbidden)
 	expectStatus(t, "removed gateway's table", c.connectUser(8).sendLookup(), http.StatusNotFound)
@@ -96,11 +94,11 @@ func TestStalledManifestUploadsAreBoundedAndDoNotBlockGateways(t *testing.T) {
 		}
 		connection := identitytest.RequireValue(tls.Dial("tcp", entry.Addresses[0].String(), discovery.NewPinnedTLSConfig(entry.SigningKey)))
 		defer connection.Close()
-		fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: directory\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", discovery.ManifestPath, identity.MaxManifestSize)
+		fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: directory\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", discovery.RecordsPath, 16<<20)
 		code = identitytest.RequireValue(http.ReadResponse(bufio.NewReader(connection), nil)).StatusCode
 	}
 	c.Manifest.Gateways[0].Name = strings.Repeat("x", discovery.MaxRequestSize)
-	status, _ := c.connectReplica(0, discovery.BuildOperatorAuthorization(c.Gateways[0].Signing, entry.SigningKey))(http.MethodPut, discovery.ManifestPath, c.SignManifest(3))
+	status, _ := c.connectReplica(0, discovery.BuildOperatorAuthorization(c.Gateways[0].Signing, entry.SigningKey))(http.MethodPut, discovery.RecordsPath, c.SignManifest(3))
 	expectStatus(t, "gateway's upload", status, http.StatusOK)
 }
 

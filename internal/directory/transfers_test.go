@@ -10,7 +10,6 @@ import (
 	"testing"
 
 	"lirra.example/lirra/internal/discovery"
-	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
 )
 
@@ -31,9 +30,9 @@ func (c *cluster) stallTransfers(request string) (connections []*tls.Conn) {
 
 func TestStalledUploadsDoNotBlockARevocation(t *testing.T) {
 	c := startCluster(t, 0)
-	c.stallTransfers(fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: directory\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", discovery.ManifestPath, identity.MaxManifestSize))
+	c.stallTransfers(fmt.Sprintf("PUT %s HTTP/1.1\r\nHost: directory\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", discovery.RecordsPath, 16<<20))
 	signed := c.signRandomRevocations(c.SignManifest(currentSerial), 20_000)
-	if _, err := discovery.PublishToMajority(t.Context(), openStore("", signed).Get(), signed, false, c.DeriveKey("other"), c.Root.Signing); err != nil {
+	if _, _, err := discovery.PublishToMajority(t.Context(), openStore("", signed).GetRecords(), c.DeriveKey("other"), c.Root.Signing); err != nil {
 		t.Error(err)
 	}
 }

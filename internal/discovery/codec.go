@@ -15,7 +15,6 @@ const (
 	LookupPath        = "/v1/lookup"
 	IntroductionsPath = "/v1/introductions"
 	TablePath         = "/v1/table"
-	VersionPath       = "/v1/version"
 	ManifestPath      = "/v1/manifest"
 	ContactPath       = "/v1/contact"
 	PortPath          = "/v1/port"

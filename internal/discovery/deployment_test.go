@@ -4,12 +4,9 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
-	"net/http"
 	"net/netip"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"testing"
 
@@ -109,8 +106,10 @@ func (d *deployment) startNode(node *testNode, signed []byte) {
 		requireSuccess(d.t, node.store.Flush())
 	}
 	store := identitytest.RequireValue(identity.OpenManifestStore(filepath.Join(node.stateDirectory, identity.ManifestFileName), nil))
-	if store.SetNodeKey(identity.GetPublicKey(node.key.Signing)); signed != nil {
-		requireSuccess(d.t, store.Update(signed))
+	if signed != nil {
+		if err := store.Update(signed); !errors.Is(err, identity.ErrOutdatedManifest) {
+			requireSuccess(d.t, err)
+		}
 	}
 	node.store, node.replicator = store, discovery.NewReplicator(node.key.Signing, store, nil)
 	node.pollDirectory = node.replicator.NewPollFunc()
@@ -161,57 +160,38 @@ func (d *deployment) pollDirectories(node *testNode) {
 	}
 }
 
-// replicateManifests runs rounds in which each node polls each directory, until two in a row change no version.
+func (d *deployment) listSummaries() (summaries []identity.Summary) {
+	for _, node := range d.listNodes() {
+		summaries = append(summaries, node.store.GetRecords().GetSummary())
+	}
+	return summaries
+}
+
+// replicateManifests runs rounds in which each node polls each directory, until one changes nothing.
 func (d *deployment) replicateManifests() {
-	var history []string
-	for round := 0; round < 12 && (round < 3 || history[round-1] != history[round-3]); round++ {
-		var versions []identity.Version
+	for previous := []identity.Summary(nil); !slices.EqualFunc(previous, d.listSummaries(), identity.Summary.Equal); {
+		previous = d.listSummaries()
 		for _, node := range d.listNodes() {
 			d.pollDirectories(node)
-			versions = append(versions, node.store.Get().GetVersion())
 		}
-		history = append(history, fmt.Sprint(versions))
 	}
 }
 
-// hasConverged reports whether the gateway is confirmed, and all nodes store the manifest of machine without a warning.
-func (d *deployment) hasConverged(machine *operatorMachine) bool {
-	d.replicateManifests()
-	return d.gateway.isConfirmed() && !slices.ContainsFunc(d.listNodes(), func(node *testNode) bool {
-		return !slices.Equal(node.readStored(), machine.readSigned()) || node.store.GetForkError() != nil
-	})
-}
-
-// expectConvergence also expects the root machine's manifest to revoke users.
+// expectConvergence expects a confirmed gateway, and on every disk the same file, which revokes users.
 func (d *deployment) expectConvergence(users ...wire.UserID) {
 	d.t.Helper()
-	if !d.hasConverged(d.root) {
-		d.t.Fatalf("the nodes have not converged on %+v: %s", d.root.GetManifest().GetVersion(), d.describeNodes())
+	d.replicateManifests()
+	if !d.gateway.isConfirmed() || slices.ContainsFunc(d.directories, func(node *testNode) bool { return !slices.Equal(node.readStored(), d.gateway.readStored()) }) {
+		d.t.Fatalf("the gateway is confirmed: %t, and the nodes have %+v", d.gateway.isConfirmed(), d.listSummaries())
 	}
-	expectRevoked(d.t, d.root.GetManifest(), users...)
-}
-
-func (d *deployment) describeNodes() (text string) {
-	for _, node := range d.listNodes() {
-		text += fmt.Sprintf("\n%s: %s %v", node.Name, describeManifest(node.store.Get()), node.store.GetForkError())
-	}
-	return text
-}
-
-func describeManifest(manifest *identity.Manifest) string {
-	var users []wire.UserID
-	for _, revocation := range manifest.Policy.Revocations {
-		users = append(users, revocation.User)
-	}
-	version := manifest.GetVersion()
-	return fmt.Sprintf("<%04x epoch %x serials %d/%d, %d directories, revoked %v>", uint16(version.Hash), version.Epoch, manifest.Serial, version.Serial, len(manifest.Directories), users)
+	expectRevoked(d.t, d.gateway.readDisk(), users...)
 }
 
 func expectRevoked(t *testing.T, manifest *identity.Manifest, users ...wire.UserID) {
 	t.Helper()
 	for _, user := range users {
 		if !identitytest.IsRevoked(manifest, user) {
-			t.Fatalf("%s does not revoke user %d", describeManifest(manifest), user)
+			t.Fatalf("the revocations %v lack user %d", manifest.Policy.Revocations, user)
 		}
 	}
 }
@@ -234,12 +214,9 @@ func (n *testNode) readStored() []byte {
 	return identitytest.RequireValue(os.ReadFile(filepath.Join(n.stateDirectory, identity.ManifestFileName)))
 }
 
-// uploadManifest is one of the concurrent uploads of a publication.
-func (d *deployment) uploadManifest(entry identity.DirectoryEntry, signed []byte) error {
-	replica := discovery.NewReplica(entry, "", nil)
-	defer replica.Close()
-	_, err := replica.Call(d.t.Context(), http.MethodPut, discovery.ManifestPath, signed)
-	return err
+// readDisk returns what the node would load after a crash, or nil.
+func (n *testNode) readDisk() *identity.Manifest {
+	return identitytest.RequireValue(identity.OpenManifestStore(filepath.Join(n.stateDirectory, identity.ManifestFileName), nil)).Get()
 }
 
 // copyMachine returns a machine with a copy of the state directory, without the files in omitted.
@@ -282,41 +259,36 @@ func (m *operatorMachine) rotateRoot() error {
 	return err
 }
 
-func (m *operatorMachine) publishManifest(isForced bool) error {
-	results, err := discovery.PublishToMajority(m.t.Context(), m.GetManifest(), m.readSigned(), isForced)
+// publishRecords returns the manifest that lists the directories that it has used.
+func (m *operatorMachine) publishRecords() (*identity.Manifest, error) {
+	manifest, results, err := discovery.PublishToMajority(m.t.Context(), m.GetRecords(), operator.ListSigningKeys(m.stateDirectory)...)
 	if err != nil {
-		return errors.Join(append(results, err)...)
+		return nil, errors.Join(append(results, err)...)
 	}
-	return nil
+	return manifest, nil
 }
 
-func (m *operatorMachine) pullManifest() error {
-	state, err := discovery.FetchDirectoryState(m.t.Context(), m.GetManifest(), operator.ListSigningKeys(m.stateDirectory))
+func (m *operatorMachine) publishManifest() error {
+	_, err := m.publishRecords()
+	return err
+}
+
+func (m *operatorMachine) pullRecords() error {
+	contents, err := discovery.FetchMissingRecords(m.t.Context(), m.GetRecords(), operator.ListSigningKeys(m.stateDirectory))
 	if err == nil {
-		_, err = m.Import(state.Published, state.Forks...)
+		_, err = m.Import(contents...)
 	}
 	return err
 }
 
-// pullNamedFiles runs `pull --manifest` with each file that the warning of node names.
-func (m *operatorMachine) pullNamedFiles(node *testNode) error {
-	for _, path := range regexp.MustCompile(regexp.QuoteMeta(node.stateDirectory)+`\S+\.json`).FindAllString(fmt.Sprint(node.store.GetForkError()), -1) {
-		requireSuccess(m.t, node.store.Flush())
-		if _, err := m.Import(identitytest.RequireValue(os.ReadFile(path))); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (m *operatorMachine) pullAndPublish() {
 	m.t.Helper()
-	requireSuccess(m.t, m.pullManifest())
-	requireSuccess(m.t, m.publishManifest(false))
+	requireSuccess(m.t, m.pullRecords())
+	requireSuccess(m.t, m.publishManifest())
 }
 
 func (m *operatorMachine) publishRevocation(user wire.UserID) {
 	m.t.Helper()
 	requireSuccess(m.t, m.revokeUser(user))
-	requireSuccess(m.t, m.publishManifest(false))
+	requireSuccess(m.t, m.publishManifest())
 }

@@ -19,7 +19,7 @@ const (
 	RequestLookup RequestKind = iota + 1
 	// RequestIntroductions has the body of IntroductionsPath.
 	RequestIntroductions
-	// RequestManifest has no body, and gets the gateway's manifest as CompressManifest returns it.
+	// RequestManifest has the digest of the sender's manifest as its body, and gets the result of ManifestDownloads.GetDownload.
 	RequestManifest
 )
 

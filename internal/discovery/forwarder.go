@@ -3,8 +3,6 @@ package discovery
 import (
 	"context"
 	"net/http"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -24,22 +22,16 @@ var errForwarderBusy = &StatusError{Code: http.StatusServiceUnavailable, Message
 
 // Forwarder makes users' requests to the directories on a gateway's host. It is safe for concurrent use.
 type Forwarder struct {
-	store   *identity.ManifestStore
-	dial    DialFunc
-	limiter *rate.Limiter
-	slots   chan struct{}
-	// getDownload returns the current manifest in the form that senders download.
-	getDownload atomic.Pointer[func() []byte]
+	store     *identity.ManifestStore
+	dial      DialFunc
+	limiter   *rate.Limiter
+	slots     chan struct{}
+	manifests *ManifestDownloads
 }
 
 // NewForwarder returns a gateway's Forwarder. The store must hold a manifest. A nil dial uses package net.
 func NewForwarder(store *identity.ManifestStore, dial DialFunc) *Forwarder {
-	f := &Forwarder{store: store, dial: dial, limiter: rate.NewLimiter(maxForwardRate, maxForwardRate), slots: make(chan struct{}, maxForwardingCount)}
-	store.Subscribe(func(*identity.Manifest) {
-		signed := store.GetSigned()
-		f.getDownload.Store(new(sync.OnceValue(func() []byte { return CompressManifest(identity.StripPolicy(signed)) })))
-	})
-	return f
+	return &Forwarder{store, dial, rate.NewLimiter(maxForwardRate, maxForwardRate), make(chan struct{}, maxForwardingCount), NewManifestDownloads(store)}
 }
 
 // Forward calls done exactly once, on any goroutine. The directory applies the limits of the certificate's user.
@@ -51,7 +43,7 @@ func (f *Forwarder) callDirectory(certificate identity.Certificate, request Forw
 	path := LookupPath
 	switch request.Kind {
 	case RequestManifest:
-		return (*f.getDownload.Load())(), nil
+		return f.manifests.GetDownload(string(request.Body)), nil
 	case RequestIntroductions:
 		path = IntroductionsPath
 	default:

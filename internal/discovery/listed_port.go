@@ -18,10 +18,10 @@ func requestListedPorts(ctx context.Context, manifest *identity.Manifest, signed
 	var group sync.WaitGroup
 	var isBound atomic.Bool
 	for index, directory := range manifest.Directories {
-		hasAnswered := checks[index] == nil || errors.Is(checks[index], identity.ErrConflict) || errors.Is(checks[index], identity.ErrOutdatedManifest)
+		hasAnswered := checks[index] == nil || errors.Is(checks[index], ErrConflict)
 		if ports := manifest.Policy.PreviousPorts[directory.Name]; !hasAnswered && len(ports) > 0 {
 			group.Go(func() {
-				if err := requestListedPort(ctx, directory, ports, identity.StripPolicy(signed)); err == nil {
+				if err := requestListedPort(ctx, directory, ports, signed); err == nil {
 					isBound.Store(true)
 				} else if _, isRefusal := errors.AsType[*StatusError](err); isRefusal {
 					checks[index] = fmt.Errorf("%w; at a previous port: %w", checks[index], err)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io"
@@ -38,14 +37,26 @@ func CompressManifest(signed []byte) []byte {
 	return compressed.Bytes()
 }
 
-// downloadManifest returns the directory's unverified manifest, or nil unless its revision is above knownRevision.
-// The policy is included if the replica's authorization is that of an operator key.
-func (r *Replica) downloadManifest(ctx context.Context, knownRevision uint64) ([]byte, error) {
-	compressed, err := r.Call(ctx, http.MethodPost, ManifestPath, strconv.AppendUint(nil, knownRevision, 10))
+// downloadManifest returns the directory's unverified manifest, or nil unless its revision is above that of known, which may be nil.
+func (r *Replica) downloadManifest(ctx context.Context, known *identity.RecordSet) ([]byte, error) {
+	path, revision := ManifestPath, uint64(0)
+	if known != nil {
+		path, revision = path+"?"+BaseParameter+"="+known.GetManifest().ComputeDigest(), known.GetManifest().GetRevision()
+	}
+	compressed, err := r.Call(ctx, http.MethodPost, path, strconv.AppendUint(nil, revision, 10))
 	if err != nil || len(compressed) == 0 {
 		return nil, err
 	}
-	return DecompressManifest(compressed, r.getResponseLimit())
+	return decodeDownload(compressed, known)
+}
+
+// decodeDownload reverses ManifestDownloads.GetDownload. known may be nil.
+func decodeDownload(compressed []byte, known *identity.RecordSet) ([]byte, error) {
+	content, err := DecompressManifest(compressed, identity.MaxPublicManifestSize)
+	if err != nil || known == nil {
+		return content, err
+	}
+	return applyDelta(known.GetSignedManifest(), content)
 }
 
 // DecompressManifest reverses CompressManifest, and returns at most maxSize bytes.
@@ -57,11 +68,11 @@ func DecompressManifest(compressed []byte, maxSize int64) ([]byte, error) {
 	return io.ReadAll(io.LimitReader(reader, maxSize))
 }
 
-// StoreDownloadedManifest verifies the result of CompressManifest, and stores it unless store has a newer manifest.
+// StoreDownloadedManifest verifies the result of ManifestDownloads.GetDownload, and merges it into store.
 func StoreDownloadedManifest(store *identity.ManifestStore, compressed []byte) error {
-	signed, err := DecompressManifest(compressed, identity.MaxPublicManifestSize)
+	signed, err := decodeDownload(compressed, store.GetRecords())
 	if err == nil {
-		err = store.Update(signed)
+		err = store.Update(identity.StripPolicy(signed))
 	}
 	if errors.Is(err, identity.ErrOutdatedManifest) {
 		return nil
@@ -73,10 +84,6 @@ func StoreDownloadedManifest(store *identity.ManifestStore, compressed []byte) e
 type ManifestFetcher struct {
 	Store     *identity.ManifestStore
 	Bootstrap []identity.DirectoryEntry
-	// OperatorKey, unless nil, also fetches the policy from directories that have their listed key.
-	OperatorKey ed25519.PrivateKey
-	// HasReplicator means that a Replicator polls the directories of Store. It then decides on their conflicting manifests.
-	HasReplicator bool
 	// Dial and Handshake are optional.
 	Dial      DialFunc
 	Handshake HandshakeFunc
@@ -99,8 +106,8 @@ func (f ManifestFetcher) Fetch(ctx context.Context) error {
 	}
 	isAnnounced := f.Store.TakeAnnouncement() > knownRevision
 	_, err := hedgeRequest(ctx, indexes, func(ctx context.Context, index int) (struct{}, error) {
-		err := f.fetchFrom(ctx, directories[index], knownRevision, isAnnounced)
-		if errors.Is(err, errUnexpectedKey) && f.fetchFromAddresses(ctx, directories[index], knownRevision) == nil {
+		err := f.fetchFrom(ctx, directories[index], isAnnounced)
+		if errors.Is(err, errUnexpectedKey) && f.fetchFromAddresses(ctx, directories[index]) == nil {
 			err = nil
 		}
 		return struct{}{}, err
@@ -112,38 +119,24 @@ func (f ManifestFetcher) Fetch(ctx context.Context) error {
 }
 
 // fetchFromAddresses accepts any key, because that of directory may have been replaced. Only a newer manifest, which is signed, can show that.
-func (f ManifestFetcher) fetchFromAddresses(ctx context.Context, directory identity.DirectoryEntry, knownRevision uint64) error {
-	return f.fetchFrom(ctx, identity.DirectoryEntry{Addresses: directory.Addresses}, knownRevision, true)
+func (f ManifestFetcher) fetchFromAddresses(ctx context.Context, directory identity.DirectoryEntry) error {
+	return f.fetchFrom(ctx, identity.DirectoryEntry{Addresses: directory.Addresses}, true)
 }
 
-func (f ManifestFetcher) fetchFrom(ctx context.Context, directory identity.DirectoryEntry, knownRevision uint64, requiresNewer bool) error {
-	var authorization string
-	if f.OperatorKey != nil && directory.SigningKey != nil {
-		authorization = BuildOperatorAuthorization(f.OperatorKey, directory.SigningKey)
-	}
-	replica := NewReplica(directory, authorization, f.Dial)
+func (f ManifestFetcher) fetchFrom(ctx context.Context, directory identity.DirectoryEntry, requiresNewer bool) error {
+	replica := NewReplica(directory, "", f.Dial)
 	replica.handshake = f.Handshake
 	defer replica.Close()
-	switch signed, err := replica.downloadManifest(ctx, knownRevision); {
+	switch signed, err := replica.downloadManifest(ctx, f.Store.GetRecords()); {
 	case err != nil:
 		return err
-	case signed != nil && f.isReplicated(directory):
-		return f.Store.Overrule(signed, identity.Version{}, 0)
 	case signed != nil:
-		return f.Store.Update(signed)
+		return f.Store.Update(identity.StripPolicy(signed)) // The server may be unauthenticated, and hold a replaced key.
 	case requiresNewer:
 		return errStaleDirectory
 	default:
 		return nil
 	}
-}
-
-// isReplicated reports whether the node's Replicator polls directory, and so knows whether a conflicting manifest there is published.
-func (f ManifestFetcher) isReplicated(directory identity.DirectoryEntry) bool {
-	manifest := f.Store.Get()
-	return f.HasReplicator && manifest != nil && slices.ContainsFunc(manifest.Directories, func(listed identity.DirectoryEntry) bool {
-		return listed.SigningKey.Equal(directory.SigningKey) && slices.Equal(listed.Addresses, directory.Addresses)
-	})
 }
 
 // Poll calls Fetch at once, after each announcement or failure, and about every ten minutes, until ctx ends.

@@ -12,7 +12,7 @@ func TestMistypedAddressOfANeededDirectoryIsNotPublished(t *testing.T) {
 		d := startDeployment(t, directoryCount)
 		mistyped := netip.AddrPortFrom(netip.MustParseAddr("127.0.0.2"), d.createNode("").Addresses[0].Port())
 		requireSuccess(t, d.root.UpdateDirectory(operator.Node{Name: d.directories[0].Name, Addresses: []netip.AddrPort{mistyped}}))
-		if d.root.publishManifest(false) == nil {
+		if d.root.publishManifest() == nil {
 			t.Errorf("the address %s was published although the directory does not have it", mistyped)
 		}
 	}

@@ -6,24 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"reflect"
 	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
 )
 
-// The query parameters of a manifest upload.
-const (
-	// ForceParameter lets a key rotation replace a manifest from which it does not descend.
-	ForceParameter = "force"
-	// AsyncParameter asks for the response before the disk has the manifest.
-	AsyncParameter = "async"
-	// PublishedParameter states that more than half of the directories have stored the manifest.
-	PublishedParameter = "published"
-)
-
 // minorityDelay is how long a command waits for the other directories once more than half have succeeded.
 const minorityDelay = 2 * time.Second
+
+// ErrConflict reports that the operator must fetch the directories' changes before a publication.
+var ErrConflict = errors.New("the directories have a change that this machine lacks")
 
 var errLateAnswer = fmt.Errorf("no answer within %v of the majority's", minorityDelay)
 
@@ -54,72 +48,100 @@ func askMajority(ctx context.Context, count int, action string, ask func(ctx con
 	return results, nil
 }
 
-// uploadManifest succeeds once the directory's disk holds signed. Only an upload with one of the directory's
-// current operator keys is exempt from its limit, so a refused one is repeated with each of keys.
-func uploadManifest(ctx context.Context, directory identity.DirectoryEntry, path string, signed []byte, keys []ed25519.PrivateKey) error {
-	for authorization := ""; ; authorization, keys = BuildOperatorAuthorization(keys[0], directory.SigningKey), keys[1:] {
+// uploadRecords succeeds once the directory's disk holds set. A directory takes large
+// uploads and the records of replaced keys only with a current operator key, so a refused upload is repeated with each of keys.
+func uploadRecords(ctx context.Context, directory identity.DirectoryEntry, set *identity.RecordSet, summary identity.Summary, keys []ed25519.PrivateKey) error {
+	content := set.EncodeMissing(summary)
+	for index := 0; ; index++ {
+		var authorization string
+		if index < len(keys) {
+			authorization = BuildOperatorAuthorization(keys[index], directory.SigningKey)
+		}
 		replica := NewReplica(directory, authorization, nil)
-		_, err := replica.Call(ctx, http.MethodPut, path, signed)
+		stored, err := parseRecordSummary(replica.Call(ctx, http.MethodPut, RecordsPath, content))
+		// A directory that has restarted from an older disk since its summary needs more than content.
+		if err == nil && !stored.Equal(set.GetSummary()) {
+			stored, err = parseRecordSummary(replica.Call(ctx, http.MethodPut, RecordsPath, set.EncodeMissing(stored)))
+		}
+		if err == nil && stored.FirstEpoch > set.GetFirstEpoch() {
+			err = fmt.Errorf("%w: `publish --force` on another machine has discarded the changes of this one's keys", ErrConflict)
+		}
 		replica.Close()
-		if refusal, isRefusal := errors.AsType[*StatusError](err); isRefusal && refusal.Code == http.StatusConflict {
-			return identity.ErrConflict
-		} else if getRetryDelay(err) == 0 || len(keys) == 0 {
+		if refusal, isRefusal := errors.AsType[*StatusError](err); !isRefusal || refusal.Code != http.StatusForbidden && refusal.RetryAfter == 0 || index >= len(keys)-1 {
 			return err
 		}
 	}
 }
 
-// checkDirectories fails unless more than half of the directories of manifest answer and, without isForced, hold its predecessors.
-func checkDirectories(ctx context.Context, manifest *identity.Manifest, isForced bool) ([]error, error) {
-	directories := manifest.Directories
-	return askMajority(ctx, len(directories), "can accept it", func(ctx context.Context, index int) error {
-		replica := NewReplica(directories[index], "", nil)
-		defer replica.Close()
-		report, err := parseVersionReport(replica.Call(ctx, http.MethodGet, VersionPath, nil))
-		switch version := report.Version; {
-		case err != nil || isForced:
-			return err
-		case version == identity.Version{}:
-			return errors.New("the directory has not yet received the policy")
-		case manifest.DescendsFrom(version) || manifest.IsBeyondHistory(version):
-			return nil // The directory compares the revocations.
-		case version.Serial > manifest.GetLatestSerial():
-			return fmt.Errorf("%w, which has serial %d", identity.ErrOutdatedManifest, version.Serial)
-		default:
-			return fmt.Errorf("%w, which has serial %d", identity.ErrConflict, version.Serial)
-		}
-	})
+// directoryCheck is a directory's state before a publication.
+type directoryCheck struct {
+	summary identity.Summary
+	// manifest is the directory's signed manifest, unless that is the one to be published.
+	manifest []byte
 }
 
-// PublishToMajority uploads signed, which encodes manifest, and returns the result of each of its directories.
-// It uploads nothing unless more than half of them hold predecessors, so a change that was once published stays.
-// isForced omits that check; each directory still refuses a conflict that no key rotation outranks.
-func PublishToMajority(ctx context.Context, manifest *identity.Manifest, signed []byte, isForced bool, keys ...ed25519.PrivateKey) ([]error, error) {
-	directories := manifest.Directories
-	checks, err := checkDirectories(ctx, manifest, isForced)
+// checkDirectory fails for a rotation that would not take effect there, or would silently keep a change of the replaced root key.
+func checkDirectory(ctx context.Context, entry identity.DirectoryEntry, set *identity.RecordSet) (check directoryCheck, err error) {
+	replica, own := NewReplica(entry, "", nil), set.GetManifest()
+	defer replica.Close()
+	if check.summary, err = parseRecordSummary(replica.Call(ctx, http.MethodGet, SummaryPath, nil)); err != nil || check.summary.Manifest == own.GetVersion() {
+		return check, err
+	}
+	signed, err := replica.downloadManifest(ctx, nil)
+	if err != nil {
+		return check, err
+	}
+	theirs, err := identity.VerifyManifest(signed, own.GetNetwork().RootKey)
+	if err != nil {
+		return check, err
+	}
+	switch rootIndex := theirs.GetEpoch().GetRootIndex(); {
+	case own.RootChain.ConflictsWith(theirs.RootChain):
+		return check, fmt.Errorf("%w: %w", ErrConflict, identity.ErrOtherSuccessor)
+	case own.HasIneffectiveRotation(theirs):
+		return check, fmt.Errorf("%w: another machine has also replaced the policy key; if that key has leaked, repeat `rotate-policy-key` instead of `pull`", ErrConflict)
+	case rootIndex < own.GetEpoch().GetRootIndex() && rootIndex >= set.GetFirstEpoch().GetRootIndex() && !own.Includes(theirs):
+		return check, fmt.Errorf("%w: the replaced root key has signed manifest %d; if that key has leaked, use --force", ErrConflict, theirs.Serial)
+	}
+	check.manifest = signed
+	return check, nil
+}
+
+// PublishToMajority sends each directory what it lacks of set, and succeeds once more than half of them have stored the union.
+// It returns the union with their manifests, which lists them, and the result of each. It sends nothing unless more than half can accept it.
+func PublishToMajority(ctx context.Context, set *identity.RecordSet, keys ...ed25519.PrivateKey) (*identity.Manifest, []error, error) {
+	manifest, serial := set.GetManifest(), set.GetManifest().GetLatestSerial()
+	checks, newest := make([]directoryCheck, len(manifest.Directories)), set
+	checkDirectories := func() ([]error, error) {
+		return askMajority(ctx, len(checks), "can accept it", func(ctx context.Context, index int) (err error) {
+			checks[index], err = checkDirectory(ctx, manifest.Directories[index], set)
+			return err
+		})
+	}
+	failures, err := checkDirectories()
 	// A restart closes the previous port, so outdated nodes need a directory that keeps its address.
-	if err != nil && slices.Contains(checks, nil) && requestListedPorts(ctx, manifest, signed, checks) {
-		checks, err = checkDirectories(ctx, manifest, isForced)
+	if err != nil && slices.Contains(failures, nil) && requestListedPorts(ctx, manifest, set.GetSignedManifest(), failures) {
+		failures, err = checkDirectories()
 	}
-	if err != nil {
-		return checks, fmt.Errorf("manifest %d was not sent: %w", manifest.GetLatestSerial(), err)
-	}
-	results, err := askMajority(ctx, len(directories), "stored it", func(ctx context.Context, index int) error {
-		// A slow directory is needed if one of the first majority fails to store the manifest.
-		if checks[index] != nil && !errors.Is(checks[index], errLateAnswer) {
-			return checks[index]
+	for _, check := range checks {
+		if check.manifest != nil {
+			newest, _ = newest.Merge(check.manifest, 0) // An invalid manifest leaves the set unchanged.
 		}
-		return uploadManifest(ctx, directories[index], fmt.Sprintf("%s?%s=%t", ManifestPath, ForceParameter, isForced), signed, keys)
+	}
+	if !reflect.DeepEqual(newest.GetManifest().Directories, manifest.Directories) {
+		return PublishToMajority(ctx, newest, keys...) // Starting gateways ask a majority of the newer list.
+	} else if err != nil {
+		return manifest, failures, fmt.Errorf("manifest %d was not sent: %w", serial, err)
+	}
+	results, err := askMajority(ctx, len(checks), "stored it", func(ctx context.Context, index int) error {
+		// A slow directory is needed if one of the first majority fails to store the records.
+		if failures[index] != nil && !errors.Is(failures[index], errLateAnswer) {
+			return failures[index]
+		}
+		return uploadRecords(ctx, manifest.Directories[index], set, checks[index].summary, keys)
 	})
 	if err != nil {
-		return results, fmt.Errorf("manifest %d may or may not take effect: %w", manifest.GetLatestSerial(), err)
+		err = fmt.Errorf("manifest %d may or may not take effect: %w", serial, err)
 	}
-	// A directory that misses this learns of the publication from its next poll of the others.
-	_, _ = askMajority(ctx, len(directories), "know of the publication", func(ctx context.Context, index int) error {
-		if results[index] != nil {
-			return results[index]
-		}
-		return uploadManifest(ctx, directories[index], ManifestPath+"?"+PublishedParameter, signed, keys)
-	})
-	return results, nil
+	return newest.GetManifest(), results, err
 }

@@ -41,5 +41,5 @@ func TestPublishUploadsToADirectoryThatAnswersLate(t *testing.T) {
 	requireSuccess(t, os.RemoveAll(unwritable.stateDirectory))
 	defer func() { requireSuccess(t, os.Mkdir(unwritable.stateDirectory, 0o700)) }()
 	requireSuccess(t, d.root.UpdateDirectory(operator.Node{Name: late.Name, Addresses: []netip.AddrPort{startLateProxy(t, late.Addresses[0])}}))
-	requireSuccess(t, d.root.publishManifest(false))
+	requireSuccess(t, d.root.publishManifest())
 }

@@ -6,10 +6,8 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"log/slog"
-	"maps"
 	"net/http"
 	"reflect"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,15 +15,26 @@ import (
 )
 
 const (
-	versionPollInterval = 500 * time.Millisecond
+	summaryPollInterval = 500 * time.Millisecond
 	// downloadWaitDuration is how long a node waits for its download from one directory before it starts another.
 	downloadWaitDuration = 3 * time.Second
+	// refusedExchangeInterval separates the repetitions of an exchange that either side has refused.
+	refusedExchangeInterval = 5 * time.Second
 	// keyFetchInterval limits the downloads from a directory that has another key than the listed one.
 	keyFetchInterval = time.Second
 )
 
-// Replicator keeps the manifest and policy of a gateway or directory equal to those of all directories:
-// it fetches newer ones, passes its own to directories that lack them, and follows the majority in a conflict.
+// directoryStatus is the result of the last poll of a directory.
+type directoryStatus int
+
+const (
+	// directorySilent also describes a directory that has no policy.
+	directorySilent directoryStatus = iota
+	directoryAhead
+	directoryMerged
+)
+
+// Replicator keeps the records of a gateway or directory equal to those of all directories: it fetches what it lacks, and sends what they lack.
 type Replicator struct {
 	key    ed25519.PrivateKey
 	store  *identity.ManifestStore
@@ -36,12 +45,8 @@ type Replicator struct {
 	confirm      func()
 
 	mutex sync.Mutex
-	// versions holds, by signing key, the last answer of each directory that has ever answered. It is zero while that does not answer.
-	versions map[string]identity.VersionReport
-	// publishedForks holds the versions that a directory has reported as published, until a published one descends from them or no directory holds them.
-	publishedForks map[identity.Version]bool
-	// isRefreshed holds the signing keys of the directories that were polled since the last change of versions.
-	isRefreshed map[string]bool
+	// statuses has the directories' signing keys as its keys.
+	statuses map[string]directoryStatus
 }
 
 // NewReplicator returns the replicator of the node with key. The store must hold a manifest. The logger may be nil.
@@ -49,25 +54,34 @@ func NewReplicator(key ed25519.PrivateKey, store *identity.ManifestStore, logger
 	confirmed := make(chan struct{})
 	return &Replicator{
 		key: key, store: store, logger: cmp.Or(logger, slog.New(slog.DiscardHandler)), downloadSlot: make(chan struct{}, 1),
-		confirmed: confirmed, confirm: sync.OnceFunc(func() { close(confirmed) }), versions: map[string]identity.VersionReport{},
-		publishedForks: map[identity.Version]bool{}, isRefreshed: map[string]bool{},
+		confirmed: confirmed, confirm: sync.OnceFunc(func() { close(confirmed) }), statuses: map[string]directoryStatus{},
 	}
 }
 
-// Confirmed is closed once the store has every change of more than half of the directories. Publishing needs as
+// Confirmed is closed once the store has every record of more than half of the directories. Publishing needs as
 // many, so the store then has every published change, also if that has added or removed a directory.
 func (r *Replicator) Confirmed() <-chan struct{} { return r.confirmed }
 
 // IsIsolated reports whether no directory answers with the key that the manifest lists for it.
 func (r *Replicator) IsIsolated() bool {
-	return r.countDirectories(r.store.Get(), func(identity.Version) bool { return true }) == 0
+	counts := r.countDirectories(r.store.Get())
+	return counts[directoryAhead]+counts[directoryMerged] == 0
 }
 
 // IsPolicyWithheld reports whether the manifest no longer lists this node, and most answering directories have a change that it lacks.
 func (r *Replicator) IsPolicyWithheld() bool {
 	manifest := r.store.Get()
-	return !manifest.IsOperatorKey(identity.GetPublicKey(r.key)) &&
-		2*r.countDirectories(manifest, manifest.DescendsFrom) < r.countDirectories(manifest, func(identity.Version) bool { return true })
+	counts := r.countDirectories(manifest)
+	return !manifest.IsOperatorKey(identity.GetPublicKey(r.key)) && counts[directoryAhead] > counts[directoryMerged]
+}
+
+func (r *Replicator) countDirectories(manifest *identity.Manifest) (counts [directoryMerged + 1]int) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, entry := range manifest.Directories {
+		counts[r.statuses[string(entry.SigningKey)]]++
+	}
+	return counts
 }
 
 // Run replicates until ctx ends.
@@ -89,21 +103,31 @@ func (r *Replicator) followDirectories(ctx context.Context, directories []identi
 		}
 	}
 	for isCurrent := true; isCurrent; {
-		isCurrent = sleep(ctx, versionPollInterval) && reflect.DeepEqual(r.store.Get().Directories, directories)
+		isCurrent = sleep(ctx, summaryPollInterval) && reflect.DeepEqual(r.store.Get().Directories, directories)
 	}
 }
 
+// directoryPoll is the state of the repeated exchange with one directory.
+type directoryPoll struct {
+	repeatedCall
+	entry identity.DirectoryEntry
+	// keyFetchTime is that of the last download from a server with another key.
+	keyFetchTime time.Time
+	// refusal is the error of the last exchange, between own and reported, which is not repeated before retryTime.
+	refusal       error
+	own, reported identity.Summary
+	retryTime     time.Time
+}
+
+func (r *Replicator) newDirectoryPoll(entry identity.DirectoryEntry) *directoryPoll {
+	return &directoryPoll{entry: entry, repeatedCall: repeatedCall{replica: NewReplica(entry, BuildOperatorAuthorization(r.key, entry.SigningKey), nil)}}
+}
+
 func (r *Replicator) followDirectory(ctx context.Context, entry identity.DirectoryEntry) {
-	poll := repeatedCall{replica: NewReplica(entry, BuildOperatorAuthorization(r.key, entry.SigningKey), nil)}
+	poll := r.newDirectoryPoll(entry)
 	defer poll.replica.Close()
-	var last exchange
-	var fetchTime time.Time
-	for isFailing := false; ctx.Err() == nil; sleep(ctx, versionPollInterval) {
-		err := r.pollDirectory(ctx, entry, &poll, &last)
-		if errors.Is(err, errUnexpectedKey) && r.IsIsolated() && time.Since(fetchTime) > keyFetchInterval {
-			_ = ManifestFetcher{Store: r.store}.fetchFromAddresses(ctx, entry, r.store.Get().GetRevision()) // err is logged below.
-			fetchTime = time.Now()
-		}
+	for isFailing := false; ctx.Err() == nil; sleep(ctx, summaryPollInterval) {
+		err := r.pollDirectory(ctx, poll)
 		if err != nil && !isFailing && ctx.Err() == nil {
 			r.logger.Warn("cannot exchange the manifest", "directory", entry.Name, "error", err)
 		}
@@ -111,154 +135,70 @@ func (r *Replicator) followDirectory(ctx context.Context, entry identity.Directo
 	}
 }
 
-// pollDirectory asks one directory for its version, and exchanges manifests with it if they differ.
-func (r *Replicator) pollDirectory(ctx context.Context, entry identity.DirectoryEntry, poll *repeatedCall, last *exchange) error {
-	report, err := parseVersionReport(poll.send(ctx, http.MethodGet, VersionPath, nil))
-	if r.recordVersion(entry, report); err == nil {
-		err = r.reconcile(ctx, poll.replica, report, last)
+// pollDirectory asks one directory for its summary, and exchanges records with it if that differs from the node's.
+func (r *Replicator) pollDirectory(ctx context.Context, poll *directoryPoll) error {
+	reported, err := parseRecordSummary(poll.send(ctx, http.MethodGet, SummaryPath, nil))
+	own, status := r.store.GetRecords().GetSummary(), directoryMerged
+	switch {
+	case err != nil || reported.Equal(own):
+	case reported.Equal(poll.reported) && own.Equal(poll.own) && time.Now().Before(poll.retryTime):
+		return poll.refusal
+	default:
+		if err = r.mergeFrom(ctx, poll, reported); err != nil {
+			status = directoryAhead
+		}
 	}
-	manifest := r.store.Get()
-	own := manifest.GetVersion()
-	ownCount := 0
-	if manifest.FindDirectoryIndex(identity.GetPublicKey(r.key)) >= 0 {
-		ownCount = 1
+	if !reported.HasPolicy {
+		status = directorySilent
 	}
-	hasMajority := func(isMatch func(identity.Version) bool) bool {
-		return 2*(ownCount+r.countDirectories(manifest, isMatch)) > len(manifest.Directories)
+	r.recordStatus(poll.entry, status)
+	if set := r.store.GetRecords(); reported.Manifest != (identity.Version{}) && !reported.Equal(set.GetSummary()) {
+		_, uploadError := poll.replica.Call(ctx, http.MethodPut, RecordsPath+"?"+AsyncParameter, set.EncodeMissing(reported))
+		if err = cmp.Or(err, uploadError); isFinalRefusal(err) {
+			poll.refusal, poll.own, poll.reported, poll.retryTime = err, own, reported, time.Now().Add(refusedExchangeInterval)
+		}
+	} else if errors.Is(err, errUnexpectedKey) && r.IsIsolated() && time.Since(poll.keyFetchTime) > keyFetchInterval {
+		_ = ManifestFetcher{Store: r.store}.fetchFromAddresses(ctx, poll.entry) // The caller logs err.
+		poll.keyFetchTime = time.Now()
 	}
-	agreement := identity.Agreement{
-		IsPublished:    hasMajority(func(other identity.Version) bool { return other == own }),
-		HasKeyMajority: hasMajority(func(other identity.Version) bool { return other.Epoch == own.Epoch && manifest.DescendsFrom(other) }),
-		IsUnanimous:    ownCount+r.countDirectories(manifest, manifest.DescendsFrom) == len(manifest.Directories),
-		ForcedEpoch:    findForcedEpoch(r.listReports(manifest), len(manifest.Directories)),
-	}
-	agreement.IsUnanimous = r.resolveForks(manifest, agreement)
-	r.store.RecordAgreement(own, agreement)
-	if r.hasMajority(manifest, manifest.DescendsFrom) {
+	return err
+}
+
+// isFinalRefusal reports whether the same exchange would fail with err again.
+func isFinalRefusal(err error) bool {
+	refusal, isRefusal := errors.AsType[*StatusError](err)
+	return isRefusal && refusal.RetryAfter == 0 || errors.Is(err, identity.ErrOtherSuccessor) || errors.Is(err, identity.ErrUnknownSigner)
+}
+
+func (r *Replicator) recordStatus(entry identity.DirectoryEntry, status directoryStatus) {
+	r.mutex.Lock()
+	r.statuses[string(entry.SigningKey)] = status
+	r.mutex.Unlock()
+	if manifest := r.store.Get(); 2*r.countDirectories(manifest)[directoryMerged] > len(manifest.Directories) {
 		r.confirm()
 	}
-	return err
 }
 
-// recordVersion takes the zero version for a directory that did not answer or has no policy.
-func (r *Replicator) recordVersion(entry identity.DirectoryEntry, report identity.VersionReport) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	previous, hasAnswered := r.versions[string(entry.SigningKey)]
-	if report.Version != previous.Version {
-		clear(r.isRefreshed)
-	}
-	r.isRefreshed[string(entry.SigningKey)] = true
-	if hasAnswered || report.Version != (identity.Version{}) {
-		r.versions[string(entry.SigningKey)] = report
-	}
-	if published := report.GetPublished(); published != (identity.Version{}) {
-		r.publishedForks[published] = true
-	}
-}
-
-// resolveForks updates publishedForks, and reports whether every fork of manifest has ended or lost a race.
-// A directory that has stopped answering may hold the last copy of a change only if one has reported that change as published.
-func (r *Replicator) resolveForks(manifest *identity.Manifest, agreement identity.Agreement) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	others := slices.DeleteFunc(slices.Clone(manifest.Directories), func(entry identity.DirectoryEntry) bool { return entry.SigningKey.Equal(identity.GetPublicKey(r.key)) })
-	if slices.ContainsFunc(others, func(entry identity.DirectoryEntry) bool { return !r.isRefreshed[string(entry.SigningKey)] }) {
-		return false // That directory may have received the fork since its answer.
-	}
-	maps.DeleteFunc(r.publishedForks, func(version identity.Version, _ bool) bool {
-		if manifest.DescendsFrom(version) {
-			return agreement.IsPublished
-		}
-		return agreement.IsUnanimous
-	})
-	return agreement.IsUnanimous || agreement.IsPublished && len(r.publishedForks) == 0 && !slices.ContainsFunc(others, func(entry identity.DirectoryEntry) bool {
-		report, hasAnswered := r.versions[string(entry.SigningKey)]
-		return !hasAnswered || report.Version != (identity.Version{}) && !manifest.DescendsFrom(report.Version)
-	})
-}
-
-// listReports returns the answers of those directories of manifest that answer and have a policy.
-func (r *Replicator) listReports(manifest *identity.Manifest) (reports []identity.VersionReport) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, entry := range manifest.Directories {
-		if report := r.versions[string(entry.SigningKey)]; report.Version != (identity.Version{}) {
-			reports = append(reports, report)
-		}
-	}
-	return reports
-}
-
-func (r *Replicator) countDirectories(manifest *identity.Manifest, isMatch func(identity.Version) bool) (count int) {
-	for _, report := range r.listReports(manifest) {
-		if isMatch(report.Version) {
-			count++
-		}
-	}
-	return count
-}
-
-func (r *Replicator) hasMajority(manifest *identity.Manifest, isMatch func(identity.Version) bool) bool {
-	return 2*r.countDirectories(manifest, isMatch) > len(manifest.Directories)
-}
-
-// exchangeInput holds the values that determine the result of a transfer to or from one directory.
-type exchangeInput struct {
-	own, reported, published, decided identity.Version
-	ownRevision, reportedRevision     uint64
-	forcedEpoch                       uint32
-}
-
-// exchange is a completed transfer. A fork can last for days, and repeating the transfer would be useless.
-type exchange struct {
-	input      exchangeInput
-	err        error
-	expiryTime time.Time
-}
-
-// reconcile exchanges manifests with a directory that has sent report, unless that would repeat last. It updates last.
-func (r *Replicator) reconcile(ctx context.Context, replica *Replica, report identity.VersionReport, last *exchange) (err error) {
-	manifest, version := r.store.Get(), report.Version
-	input := exchangeInput{own: manifest.GetVersion(), reported: version, published: report.GetPublished(), ownRevision: manifest.GetRevision(), reportedRevision: replica.revision.Load()}
-	if r.hasMajority(manifest, func(other identity.Version) bool { return other == version }) {
-		input.decided = version
-	}
-	input.forcedEpoch = findForcedEpoch(r.listReports(manifest), len(manifest.Directories))
-	if input == last.input && time.Now().Before(last.expiryTime) {
-		return last.err
-	}
-	*last = exchange{}
-	isDownload := input.reportedRevision > input.ownRevision || !manifest.DescendsFrom(version)
-	if isDownload {
-		err = r.download(ctx, replica, manifest, input)
-	}
-	if !isDownload && version != input.own || errors.Is(err, identity.ErrOutdatedManifest) && manifest.IsBeyondHistory(version) {
-		_, err = replica.Call(ctx, http.MethodPut, ManifestPath+"?"+AsyncParameter, r.store.GetSigned())
-	}
-	if errors.Is(err, identity.ErrConflict) || errors.Is(err, identity.ErrOutdatedManifest) || err == nil && isDownload && r.store.Get() == manifest {
-		*last = exchange{input, err, time.Now().Add(manifestPollInterval)}
-	}
-	return err
-}
-
-// download replaces outdated, unless a download from another directory does so first.
-func (r *Replicator) download(ctx context.Context, replica *Replica, outdated *identity.Manifest, input exchangeInput) error {
+// mergeFrom succeeds once the store has the set that reported describes. A download from another directory may bring it first.
+func (r *Replicator) mergeFrom(ctx context.Context, poll *directoryPoll, reported identity.Summary) error {
 	select {
 	case r.downloadSlot <- struct{}{}:
 		defer func() { <-r.downloadSlot }()
 	case <-time.After(downloadWaitDuration):
 	}
-	if r.store.Get() != outdated {
+	own := r.store.GetRecords().GetSummary()
+	if own.Equal(reported) {
 		return nil
 	}
-	signed, err := replica.downloadManifest(ctx, 0)
-	if err != nil {
-		return err
+	content, err := poll.replica.downloadRecords(ctx, own)
+	if err == nil {
+		err = r.store.Update(content)
+	} else if isFinalRefusal(err) && reported.Manifest != own.Manifest {
+		// A removed node receives no records, and learns of its removal from the public manifest.
+		_ = ManifestFetcher{Store: r.store}.fetchFrom(ctx, poll.entry, false) // err names the cause.
 	}
-	err = r.store.Overrule(signed, input.decided, input.forcedEpoch)
-	if errors.Is(err, identity.ErrConflict) && input.reportedRevision > input.ownRevision && (input.reported == input.published || input.reported == input.decided) {
-		err = r.store.Update(signed) // It is published, so it may end this node's listing or replace the root key that has listed the others.
+	if errors.Is(err, identity.ErrOutdatedManifest) {
+		return nil
 	}
 	return err
 }

@@ -22,10 +22,6 @@ type backgroundFile struct {
 	writeError error
 }
 
-func (f *backgroundFile) scheduleWrite(content []byte) {
-	f.scheduleWriteFunc(func() error { return WriteFileAtomically(f.path, content) })
-}
-
 // scheduleWriteFunc replaces the pending write. No two writes run concurrently.
 func (f *backgroundFile) scheduleWriteFunc(write func() error) {
 	if f.path == "" {

@@ -137,7 +137,7 @@ func (m *Manifest) findIssuerKey(id IssuerID) ed25519.PublicKey {
 		return m.RootKey
 	}
 	for _, issuer := range m.Issuers {
-		if id == GetIssuerID(issuer.Key) && !m.Policy.Revocations.IsIssuerRemoved(id) {
+		if id == GetIssuerID(issuer.Key) {
 			return issuer.Key
 		}
 	}
@@ -154,6 +154,11 @@ func (m *Manifest) VerifyCertificate(certificate *Certificate, key wire.PublicKe
 
 // CheckCertificate fails if a certificate that was verified earlier is no longer valid at now.
 func (m *Manifest) CheckCertificate(certificate *Certificate, now time.Time) error {
+	return m.CheckInvitation(certificate, nil, now)
+}
+
+// CheckInvitation is CheckCertificate for a certificate of which digest, unless it is nil, replaces the signature.
+func (m *Manifest) CheckInvitation(certificate *Certificate, digest *InvitationDigest, now time.Time) error {
 	_, isRevoked := slices.BinarySearch(m.RevokedUsers, certificate.User)
 	switch {
 	case m.findIssuerKey(certificate.Issuer) == nil:
@@ -162,6 +167,8 @@ func (m *Manifest) CheckCertificate(certificate *Certificate, now time.Time) err
 		return ErrRevokedCertificate
 	case certificate.ExpiryTime != 0 && NewTimestamp(now) >= certificate.ExpiryTime:
 		return ErrExpiredCertificate
+	case !m.isAdmitted(certificate, digest):
+		return ErrInvalidCertificate
 	default:
 		return nil
 	}

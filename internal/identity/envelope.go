@@ -7,16 +7,19 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 )
 
 const (
-	// MaxManifestSize bounds a signed manifest with its policy. It holds about 600,000 revocations.
-	MaxManifestSize = 16 << 20
-	// MaxPublicManifestSize bounds one without its policy. It holds about 13,000 gateways.
+	// MaxManifestSize bounds a manifest with its records. It holds 2.3 million revocations, or 330,000 with a record each.
+	MaxManifestSize = 64 << 20
+	// MaxPublicManifestSize bounds one without them. It holds about 13,000 gateways.
 	MaxPublicManifestSize = 4 << 20
 	// envelopeFormatVersion is that of a manifest with a root chain.
 	envelopeFormatVersion = 2
+	// recordsFormatVersion is that of a file with records.
+	recordsFormatVersion = 3
 
 	manifestContext        = "lirra manifest 2"
 	policyContext          = "lirra policy 2"
@@ -25,12 +28,14 @@ const (
 
 var errUnknownFormat = errors.New("unknown manifest format")
 
-// envelope is the stored and transferred form of a manifest and, for operator nodes, its policy.
+// envelope is the signed form of a manifest. Only a snapshot has a policy.
 type envelope struct {
 	formatHeader
 	RootChain RootChain `json:"root_chain"`
 	Manifest  document  `json:"manifest"`
 	Policy    *document `json:"policy,omitempty"`
+	// Concurrent holds the envelopes of the other heads.
+	Concurrent []json.RawMessage `json:"concurrent,omitempty"`
 }
 
 type document struct {
@@ -69,11 +74,6 @@ func (e *envelope) openDocument(context string, signed document, key ed25519.Pub
 	return statement, nil
 }
 
-func (e *envelope) computeManifestDigest() []byte {
-	digest := sha256.Sum256(e.buildStatement(manifestContext, e.Manifest.Content))
-	return digest[:]
-}
-
 // SignManifest returns the signed encoding of manifest without its policy, with root's public key as its RootKey.
 // A manifest without a RootChain has format 1.
 func SignManifest(manifest Manifest, root ed25519.PrivateKey) (signed []byte, err error) {
@@ -92,111 +92,135 @@ func SignManifest(manifest Manifest, root ed25519.PrivateKey) (signed []byte, er
 	return encodeEnvelope(e)
 }
 
-// SignPolicy returns signedManifest with policy, signed with key, instead of its own.
-func SignPolicy(signedManifest []byte, policy Policy, key ed25519.PrivateKey) ([]byte, error) {
-	var e envelope
-	if err := decodeJSON(signedManifest, &e); err != nil {
-		return nil, fmt.Errorf("decode manifest: %w", err)
-	}
-	policy.Normalize()
-	policy.ManifestDigest = e.computeManifestDigest()
-	signed, err := e.signDocument(policyContext, policy, key)
-	if e.Policy = &signed; err != nil {
-		return nil, err
-	}
-	return encodeEnvelope(e)
-}
-
 // encodeEnvelope fails for an envelope that nodes would refuse.
 func encodeEnvelope(value any) ([]byte, error) {
 	signed, err := json.Marshal(value)
 	if err == nil {
-		_, err = VerifyManifest(signed, nil)
-	}
-	if err == nil && len(signed) > MaxPublicManifestSize && len(StripPolicy(signed)) > MaxPublicManifestSize {
-		err = fmt.Errorf("manifest without its policy exceeds the limit of %d bytes", MaxPublicManifestSize)
+		_, err = openDocuments(signed, nil)
 	}
 	return signed, err
 }
 
-// StripPolicy returns the part of a verified manifest that is public.
-func StripPolicy(signed []byte) []byte {
-	var e envelope
-	if decodeJSON(signed, &e) != nil {
-		return signed // Format 1 is a single document.
+// StripPolicy returns the public part of a valid file of any format, and invalid content unchanged.
+func StripPolicy(content []byte) []byte {
+	if opened, _, err := openFile(content, nil); err == nil && opened.manifest != nil {
+		return opened.manifest.signed
 	}
-	e.Policy = nil
-	stripped, _ := json.Marshal(e) // Its contents were just decoded.
-	return stripped
+	return content
 }
 
-// VerifyManifest decodes a signed manifest, and its policy if it has one. root is the network's first root
-// key. A nil root accepts the one that the manifest names, which is safe only for a node's own files.
-func VerifyManifest(signed []byte, root ed25519.PublicKey) (manifest *Manifest, err error) {
-	if len(signed) > MaxManifestSize {
-		return nil, fmt.Errorf("manifest has %d bytes, more than the limit of %d", len(signed), MaxManifestSize)
+// documents holds the verified content of an envelope of format 1 or 2.
+type documents struct {
+	manifest *Manifest
+	// complete is the canonical encoding with the policy. Both are nil without one.
+	complete []byte
+	policy   *snapshot
+	// hasRecords is set for the manifest of a file of format 3, which only the operator, gateways and directories exchange.
+	hasRecords bool
+	// concurrent is not yet verified.
+	concurrent []json.RawMessage
+}
+
+// openHeads is openDocuments with the union of the concurrent manifests.
+func openHeads(signed []byte, root ed25519.PublicKey) (documents, error) {
+	opened, err := openDocuments(signed, root)
+	if err != nil || opened.concurrent == nil {
+		return opened, err
+	} else if len(opened.concurrent) >= maxHeadCount {
+		return documents{}, errTooManyHeads
 	}
+	heads := []*Manifest{opened.manifest}
+	for _, content := range opened.concurrent {
+		other, err := openDocuments(content, opened.manifest.getFirstRootKey())
+		if err != nil {
+			return documents{}, err
+		}
+		heads = append(heads, other.manifest)
+	}
+	if opened.manifest, err = mergeHeads(heads); opened.manifest == nil {
+		return documents{}, err
+	}
+	return opened, nil
+}
+
+// openDocuments verifies an envelope. root is the network's first root key, or nil to accept the one that signed names.
+func openDocuments(signed []byte, root ed25519.PublicKey) (opened documents, err error) {
 	var header formatHeader
 	switch err = decodeJSON(signed, &header); {
 	case err != nil:
 		err = fmt.Errorf("decode manifest: %w", err)
 	case header.FormatVersion == 1:
-		manifest, err = openFormat1Envelope(signed, root)
+		opened, err = openFormat1Envelope(signed, root)
 	case header.FormatVersion == envelopeFormatVersion:
-		manifest, err = openEnvelope(signed, root)
+		opened, err = openEnvelope(signed, root)
 	default:
-		err = fmt.Errorf("%w: format_version is %d, but this release reads only 1 to %d", errUnknownFormat, header.FormatVersion, envelopeFormatVersion)
-	}
-	if err == nil {
-		err = manifest.validate()
+		err = fmt.Errorf("%w: format_version is %d, but this release reads only 1 to %d", errUnknownFormat, header.FormatVersion, recordsFormatVersion)
 	}
 	if err != nil {
-		return nil, err
+		return documents{}, err
+	} else if opened.manifest.RootChain != nil && len(opened.manifest.signed) > MaxPublicManifestSize {
+		return documents{}, fmt.Errorf("manifest without its policy exceeds the limit of %d bytes", MaxPublicManifestSize)
 	}
-	return manifest, nil
+	return opened, opened.manifest.validate()
 }
 
-func openEnvelope(signed []byte, firstRoot ed25519.PublicKey) (*Manifest, error) {
+func openEnvelope(signed []byte, firstRoot ed25519.PublicKey) (opened documents, _ error) {
 	var e envelope
 	if err := decodeJSON(signed, &e); err != nil {
-		return nil, fmt.Errorf("decode manifest: %w", err)
+		return opened, fmt.Errorf("decode manifest: %w", err)
 	}
 	root, err := e.RootChain.verifyLinks(firstRoot)
 	if err != nil {
-		return nil, err
+		return opened, err
 	}
 	manifest := &Manifest{RootChain: e.RootChain}
-	_, err = e.openDocument(manifestContext, e.Manifest, root, manifest)
-	if manifest.RootKey = root; err != nil || e.Policy == nil {
-		return manifest, err
-	}
-	statement, err := e.openDocument(policyContext, *e.Policy, manifest.PolicyKey, &manifest.Policy)
+	statement, err := e.openDocument(manifestContext, e.Manifest, root, manifest)
 	if err != nil {
-		return nil, fmt.Errorf("policy: %w", err)
+		return opened, err
 	}
-	if !bytes.Equal(manifest.Policy.ManifestDigest, e.computeManifestDigest()) {
-		return nil, errors.New("the policy belongs to another manifest")
+	opened.manifest, manifest.RootKey, manifest.hash = manifest, root, computeVersionHash(statement)
+	if opened.concurrent, e.Concurrent = e.Concurrent, nil; manifest.History != nil {
+		manifest.hash = manifest.History.computeHash()
 	}
-	manifest.Policy.Normalize()
-	manifest.policyHash = computeVersionHash(statement)
-	return manifest, nil
+	if digest := sha256.Sum256(statement); e.Policy != nil {
+		opened.policy = &snapshot{}
+		if statement, err = e.openDocument(policyContext, *e.Policy, manifest.PolicyKey, opened.policy); err != nil {
+			return opened, fmt.Errorf("policy: %w", err)
+		} else if !bytes.Equal(opened.policy.ManifestDigest, digest[:]) || opened.policy.Serial > math.MaxUint32 {
+			return opened, errors.New("the policy belongs to another manifest, or its serial exceeds 32 bits")
+		}
+		opened.policy.hash = computeVersionHash(statement)
+		opened.complete, _ = json.Marshal(e) // Its contents were just decoded.
+	}
+	e.Policy = nil
+	manifest.signed, err = json.Marshal(e)
+	return opened, err
 }
 
-func openFormat1Envelope(signed []byte, root ed25519.PublicKey) (*Manifest, error) {
+func openFormat1Envelope(signed []byte, root ed25519.PublicKey) (opened documents, err error) {
 	var e format1Envelope
 	if err := decodeJSON(signed, &e); err != nil {
-		return nil, fmt.Errorf("decode manifest: %w", err)
+		return opened, fmt.Errorf("decode manifest: %w", err)
 	}
 	statement := append([]byte(format1ManifestContext), e.Manifest...)
 	if root != nil && !verifySignature(root, statement, e.Signature) {
-		return nil, errOtherNetwork
+		return opened, errOtherNetwork
 	}
-	var manifest Manifest
-	if err := json.Unmarshal(e.Manifest, &manifest); err != nil {
-		return nil, fmt.Errorf("decode manifest: %w", err)
+	manifest := &Manifest{hash: computeVersionHash(statement)}
+	if err := json.Unmarshal(e.Manifest, manifest); err != nil {
+		return opened, fmt.Errorf("decode manifest: %w", err)
 	}
 	if !verifySignature(manifest.RootKey, statement, e.Signature) {
-		return nil, errOtherNetwork
+		return opened, errOtherNetwork
 	}
-	return &manifest, nil
+	manifest.History = nil // Only a manifest with a root chain can be merged.
+	if manifest.signed, err = json.Marshal(e); len(manifest.RevokedUsers) > 0 {
+		opened.complete, opened.policy = manifest.signed, &snapshot{Serial: manifest.Serial}
+		for _, user := range manifest.RevokedUsers {
+			opened.policy.Revocations = append(opened.policy.Revocations, Revocation{User: user, IssuedBefore: maxTimestamp})
+		}
+		opened.policy.Revocations.Add()
+	}
+	opened.manifest = manifest
+	return opened, err
 }

@@ -3,6 +3,7 @@ package identity
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -29,21 +30,27 @@ func HasAnyFile(directory string, names ...string) bool {
 // WriteFileAtomically replaces the file at path with data, readable only by its
 // owner. After it returns, the new content survives a power loss.
 func WriteFileAtomically(path string, data []byte) error {
-	return replaceFile(path, data, (*os.File).Sync)
+	return replaceFile(path, newDataWriter(data), (*os.File).Sync)
 }
 
 // ReplaceFile is WriteFileAtomically for content that need not survive a power loss. It does not wait for the disk.
 func ReplaceFile(path string, data []byte) error {
-	return replaceFile(path, data, func(*os.File) error { return nil })
+	return replaceFile(path, newDataWriter(data), func(*os.File) error { return nil })
 }
 
-func replaceFile(path string, data []byte, syncFile func(*os.File) error) error {
+func newDataWriter(data []byte) func(io.Writer) error {
+	return func(file io.Writer) error {
+		_, err := file.Write(data)
+		return err
+	}
+}
+
+func replaceFile(path string, write func(io.Writer) error, syncFile func(*os.File) error) error {
 	temporary, err := os.CreateTemp(filepath.Dir(path), getTemporaryPrefix(path)+"*")
 	if err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	_, err = temporary.Write(data)
-	if err = errors.Join(err, syncFile(temporary), temporary.Close()); err == nil {
+	if err = errors.Join(write(temporary), syncFile(temporary), temporary.Close()); err == nil {
 		err = os.Rename(temporary.Name(), path)
 	}
 	if err != nil {

@@ -3,6 +3,7 @@ package identity_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"encoding/json"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -41,10 +42,11 @@ func TestVersion1FixturesDecode(t *testing.T) {
 	for _, entry := range manifest.Directories {
 		bootstrap.Directories = append(bootstrap.Directories, identity.DirectoryEntry{Addresses: entry.Addresses, SigningKey: entry.SigningKey})
 	}
+	decoded := identitytest.RequireValue(identity.VerifyManifest([]byte(readFixture("manifest.json")), manifest.RootKey))
 	exchangeKey, signingKey, err := identity.ParseNodePublicKeys(readFixture("node.txt"))
 	for name, pair := range map[string][2]any{
 		"key":        {identitytest.RequireValue(identity.LoadNodeKey("testdata/v1/key.json")), network.Gateways[0]},
-		"manifest":   {identitytest.RequireValue(identity.VerifyManifest([]byte(readFixture("manifest.json")), manifest.RootKey)), &manifest},
+		"manifest":   {identitytest.RequireValue(json.Marshal(decoded)), identitytest.RequireValue(json.Marshal(manifest))},
 		"network":    {identitytest.RequireValue(identity.ParseNetwork(readFixture("network.txt"))), bootstrap},
 		"invitation": {identitytest.RequireValue(identity.ParseInvitation(readFixture("invitation.txt"))), identity.Invitation{Network: bootstrap, Credential: network.IssueCredential(42)}},
 		"node":       {[]any{exchangeKey, signingKey, err}, []any{manifest.Gateways[0].ExchangeKey, manifest.Gateways[0].SigningKey, nil}},

@@ -36,6 +36,8 @@ func deriveKeyPair(private [32]byte) KeyPair {
 type NodeKey struct {
 	Exchange KeyPair
 	Signing  ed25519.PrivateKey
+	// Predecessor is set only in a next-root.key from a rotation. It is the root key that has committed to this one.
+	Predecessor ed25519.PrivateKey
 }
 
 // GenerateNodeKey draws a node key from random.

@@ -41,8 +41,6 @@ const (
 type Issuer struct {
 	Name string            `json:"name"`
 	Key  ed25519.PublicKey `json:"key"`
-	// FirstSerial is a serial from which on the manifest's predecessors have listed Key. Release eb34efd omits it.
-	FirstSerial uint64 `json:"first_serial,omitempty"`
 }
 
 // Manifest lists a network's keys and operator nodes. The root key signs it. It is immutable once built.
@@ -57,10 +55,12 @@ type Manifest struct {
 	Issuers        []Issuer `json:"issuers,omitempty"`
 	SenderRelease  Release  `json:"sender_release,omitzero"`
 	RelayRelease   Release  `json:"relay_release,omitzero"`
-	// RemovedIssuers holds the former issuing keys, which may have leaked.
+	// RemovedIssuers holds the former issuing keys, which may have leaked. Only a snapshot signs it; otherwise the records set it.
 	RemovedIssuers []ed25519.PublicKey `json:"removed_issuers,omitempty"`
 	// FlowLogRetention is how long gateways keep their flow logs. With zero they keep none.
 	FlowLogRetention time.Duration `json:"flow_log_retention_ns,omitempty"`
+	// History is nil in the manifests of earlier releases.
+	History *History `json:"history,omitempty"`
 	// RevokedUsers is sorted. Only format 1, which has no policy, uses it.
 	RevokedUsers []wire.UserID `json:"revoked_users"`
 
@@ -68,15 +68,25 @@ type Manifest struct {
 	RootChain RootChain `json:"-"`
 	// Policy is empty on senders and relays.
 	Policy Policy `json:"-"`
-	// policyHash is zero unless Policy was verified with this manifest.
-	policyHash uint64
+	// hash is that of the history, or without one that of the signed content.
+	hash uint64
+	// signed is the public encoding.
+	signed []byte
+	// heads is nil unless the manifest is the union of several. The first has the root chain.
+	heads []*Manifest
+	// publicRevision is that of the senders' manifest if that lacks a rotation of the root key, and otherwise zero.
+	publicRevision uint64
 }
 
-func (m *Manifest) getFirstRootKey() ed25519.PublicKey {
-	if m.RootChain.Len() == 0 {
-		return m.RootKey
+func (m *Manifest) getFirstRootKey() ed25519.PublicKey { return m.getRootKey(0) }
+
+// getRootKey returns the root key at index of the chain, or nil.
+func (m *Manifest) getRootKey(index int) (key ed25519.PublicKey) {
+	if index < m.RootChain.Len() {
+		key, _, _ = m.RootChain.getLink(index)
+	} else if index == 0 {
+		key = m.RootKey
 	}
-	key, _, _ := m.RootChain.getLink(0)
 	return key
 }
 
@@ -88,6 +98,11 @@ func areValidAddresses(addresses []netip.AddrPort) bool {
 func (m *Manifest) validate() error {
 	if m.GetLatestSerial() > math.MaxUint32 {
 		return fmt.Errorf("serial %d exceeds 32 bits", m.GetLatestSerial())
+	}
+	if m.History != nil {
+		if err := m.History.validate(m.getRootIndex()); err != nil {
+			return err
+		}
 	}
 	isUsed := map[wire.GatewayID]bool{0: true}
 	for _, gateway := range m.Gateways {
@@ -114,12 +129,7 @@ func (m *Manifest) IsOperatorKey(key ed25519.PublicKey) bool {
 
 // IsIssuingKey reports whether key is that of an issuer. It excludes the replaced root keys, which may have leaked.
 func (m *Manifest) IsIssuingKey(key ed25519.PublicKey) bool {
-	for index := range m.RootChain.Len() {
-		if root, _, _ := m.RootChain.getLink(index); key.Equal(root) {
-			return false
-		}
-	}
-	return findIssuerIndex(m.ListIssuers(), key) >= 0
+	return m.FindRootIndex(GetIssuerID(key)) < 0 && slices.ContainsFunc(m.Issuers, func(issuer Issuer) bool { return key.Equal(issuer.Key) })
 }
 
 // FindGatewayIndex returns the index of the gateway with signingKey, or -1.

@@ -32,11 +32,11 @@ func TestStoreRefusesOlderManifestAfterRestart(t *testing.T) {
 		t.Errorf("serial 4 after 5 returned %v", err)
 	}
 	expectError(t, store.Update(identitytest.NewNetwork(2).SignManifest(9)), "another network")
-	if err := store.Update(network.SignManifest(5)); !errors.Is(err, identity.ErrConflict) || !identitytest.IsRevoked(store.Get(), 3) || !identitytest.IsRevoked(store.Get(), 9) || identitytest.IsRevoked(store.Get(), 4) {
-		t.Errorf("an equal serial returned %v and left the revocations %v", err, store.Get().RevokedUsers)
-	}
 	if err := errors.Join(store.Update(network.SignManifest(6)), store.Flush()); err != nil || !slices.Equal(serials, []uint64{5, 6}) {
 		t.Errorf("the subscriber saw %v, expected [5 6]; error %v", serials, err)
+	}
+	if !identitytest.IsRevoked(store.Get(), 3) || !identitytest.IsRevoked(store.Get(), 9) || identitytest.IsRevoked(store.Get(), 4) {
+		t.Errorf("a higher serial left the revocations %v", store.Get().Policy.Revocations)
 	}
 	_, err := identity.OpenManifestStore(path, identitytest.NewNetwork(2).Manifest.RootKey)
 	expectError(t, err, "another network")
@@ -137,6 +137,6 @@ func TestCorruptManifestIsReplacedIfTheNetworkIsKnown(t *testing.T) {
 			t.Errorf("%.20q was not replaced: %v", content, err)
 		}
 	}
-	_, err := network.Manifest.GetNetwork().OpenStore(writeTemporaryFile(t, `{"format_version":3}`))
-	expectError(t, err, "format_version is 3")
+	_, err := network.Manifest.GetNetwork().OpenStore(writeTemporaryFile(t, `{"format_version":4}`))
+	expectError(t, err, "format_version is 4")
 }

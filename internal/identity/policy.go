@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"crypto/ed25519"
 	"net/netip"
 	"slices"
 	"strings"
@@ -9,25 +8,22 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// Policy holds the operator's daily decisions. The policy key signs it, and only gateways and directories read it.
+// Policy is what the records of a RecordSet add to its manifest. Only gateways, directories and the operator have it.
 type Policy struct {
-	// Serial grows with every change of the network, including those of the manifest.
-	Serial uint64 `json:"serial"`
-	// History holds the hashes of the preceding versions, oldest first.
-	History []byte `json:"history,omitempty"`
-	// Merged holds the versions of the forks whose revocations this policy or a predecessor has added, oldest first.
-	Merged []Version `json:"merged,omitempty"`
-	// ManifestDigest binds the policy to one manifest. Signing sets it.
-	ManifestDigest []byte `json:"manifest_digest"`
-	// RemovedGateways holds the signing keys of former gateways, which get their IDs back if they are added again.
-	RemovedGateways map[wire.GatewayID]ed25519.PublicKey `json:"removed_gateways,omitempty"`
-	// PreviousPorts holds the last ports of each directory by name, newest first. `publish` asks there for the listed port to be bound.
-	PreviousPorts map[string][]uint16 `json:"previous_ports,omitempty"`
-
-	Revocations RevocationList `json:"revocations,omitempty"`
-	// PostdatedTimes holds the last values of IssuedBefore that were ahead of the signer's clock, in ascending order.
-	PostdatedTimes []Timestamp `json:"postdated_times,omitempty"`
+	// Serial is the highest of the records. Concurrent changes can have the same one.
+	Serial      uint64
+	Revocations RevocationList
 	Restrictions
+	// RemovedGateways holds the IDs of former gateways by signing key. They get them back if they are added again.
+	RemovedGateways map[string]wire.GatewayID
+	// PreviousPorts holds the earlier ports of each directory by name. `publish` asks there for the listed port to be bound.
+	PreviousPorts map[string][]uint16
+
+	// ruleRecords holds the IDs of the records that keep each rule in force.
+	ruleRecords map[Rule][][]byte
+	// retirements holds the records with RetiresRootKeys.
+	retirements       []*record
+	hasManifestRecord bool
 }
 
 // Restrictions names the relays that may not register and the destinations that users may not reach.
@@ -51,14 +47,6 @@ func (r *Restrictions) Normalize() {
 	r.DeniedPorts = slices.Compact(slices.Sorted(slices.Values(r.DeniedPorts)))
 	r.BannedPrefixes, r.bannedRanges = sortPrefixes(r.BannedPrefixes)
 	r.DeniedPrefixes, r.deniedRanges = sortPrefixes(r.DeniedPrefixes)
-}
-
-// AddRestrictions adds the entries of other.
-func (r *Restrictions) AddRestrictions(other Restrictions) {
-	r.BannedRelays, r.BannedPrefixes = slices.Concat(r.BannedRelays, other.BannedRelays), slices.Concat(r.BannedPrefixes, other.BannedPrefixes)
-	r.DeniedDomains, r.DeniedPrefixes = slices.Concat(r.DeniedDomains, other.DeniedDomains), slices.Concat(r.DeniedPrefixes, other.DeniedPrefixes)
-	r.DeniedPorts = slices.Concat(r.DeniedPorts, other.DeniedPorts)
-	r.Normalize()
 }
 
 func sortPrefixes(prefixes []netip.Prefix) (sorted, disjoint []netip.Prefix) {

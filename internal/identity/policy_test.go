@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math"
 	"net/netip"
+	"os"
 	"reflect"
 	"slices"
 	"testing"
@@ -24,53 +25,34 @@ func openStoreWith(signed []byte) *identity.ManifestStore {
 	return identitytest.RequireValue(store, store.Update(signed))
 }
 
-func TestNoOrderOfForkedChangesUndoesARevocation(t *testing.T) {
-	network := identitytest.NewNetwork(1)
-	rapid.Check(t, func(t *rapid.T) {
-		changes, revoked := [][]byte{network.SignManifest(1, 100), network.SignManifest(50)}, [][]wire.UserID{{100}, nil}
-		store := openStoreWith(network.SignRevocation(changes[0]))
-		changes[0] = store.GetSigned()
-		for user := range wire.UserID(8) {
-			if parent := rapid.IntRange(0, len(changes)-1).Draw(t, "parent"); parent != 1 {
-				changes, revoked = append(changes, network.SignRevocation(changes[parent], user)), append(revoked, append(slices.Clone(revoked[parent]), user))
-			}
-		}
-		applied := revoked[0]
-		for range 12 {
-			index := rapid.IntRange(0, len(changes)-1).Draw(t, "change")
-			isDescendant := len(revoked[index]) >= len(applied) && slices.Equal(revoked[index][:len(applied)], applied)
-			if err := store.Update(changes[index]); (err == nil) != isDescendant {
-				t.Fatalf("revocations %v after %v returned %v", revoked[index], applied, err)
-			} else if isDescendant {
-				applied = revoked[index]
-			}
-			if slices.ContainsFunc(applied, func(user wire.UserID) bool { return !identitytest.IsRevoked(store.Get(), user) }) {
-				t.Fatalf("one of the revocations %v was undone", applied)
-			}
-		}
-	})
-}
-
 func TestRootRotationReachesOfflineNodesAndOutranksTheLeakedKey(t *testing.T) {
 	network := identitytest.NewNetwork(1)
 	format1 := network.SignManifest(1)
 	first := network.SignRevocation(format1)
 	third := network.SignChange(network.SignChange(first, network.RotateRoot), network.RotateRoot)
 	leaked := network.SignChange(first, func(m *identity.Manifest) { m.Serial, m.PolicyKeyIndex = math.MaxUint32, math.MaxUint16 })
+	checkpoint := identitytest.RequireValue(openSet(third).SignCheckpoint(network.GetRootKey(2))).Encode()
 	for _, stored := range [][]byte{format1, first, identity.StripPolicy(first), leaked} {
 		for _, update := range [][]byte{third, identity.StripPolicy(third)} {
 			store := openStoreWith(stored)
-			if err := store.Overrule(update, openStoreWith(third).Get().GetVersion(), 0); err != nil || !store.Get().RootKey.Equal(network.GetRootKey(2).Public()) {
+			if err := store.Update(update); err != nil || !store.Get().RootKey.Equal(network.GetRootKey(2).Public()) {
 				t.Errorf("the third root key was not adopted: %v", err)
 			}
-			if err := store.Update(leaked); !errors.Is(err, identity.ErrOutdatedManifest) {
-				t.Errorf("a manifest of the replaced root key returned %v", err)
+			before := store.Get().GetVersion()
+			if err := store.Update(identity.StripPolicy(leaked)); err != nil && !errors.Is(err, identity.ErrOutdatedManifest) || store.Get().GetVersion() != before {
+				t.Errorf("a manifest of the replaced root key returned %v, or was adopted", err)
+			}
+			if _ = store.Merge(leaked, false); store.Get().GetVersion() != before {
+				t.Error("an upload of the replaced root key was adopted")
+			}
+			if identitytest.RequireValue(0, store.Update(checkpoint)); !errors.Is(store.Update(leaked), identity.ErrOutdatedManifest) || store.Get().IsMerged() {
+				t.Error("a manifest of the replaced root key outlasts a checkpoint")
 			}
 		}
 	}
 
-	if err := openStoreWith(network.SignRevocation(first, 7)).Update(third); !errors.Is(err, identity.ErrConflict) {
-		t.Errorf("a rotation that lacks a revocation returned %v, expected a conflict", err)
+	if store := openStoreWith(network.SignRevocation(first, 7)); store.Update(third) != nil || store.Get().Policy.Revocations.Find(7).IssuedBefore == 0 {
+		t.Error("a rotation that lacks a revocation was refused, or has ended it")
 	}
 
 	forged, otherKey := network.Manifest, network.DeriveKey("other")
@@ -88,14 +70,11 @@ func TestRootRotationReachesOfflineNodesAndOutranksTheLeakedKey(t *testing.T) {
 	}
 }
 
-func TestPolicyNeedsTheManifestsKeyAndIsNotPublic(t *testing.T) {
+func TestPolicyIsNotPublic(t *testing.T) {
 	network := identitytest.NewNetwork(1)
 	signed := network.SignRevocation(network.SignManifest(1), 7)
 	store := openStoreWith(signed)
-	_, err := identity.SignPolicy(signed, store.Get().BuildSuccessor().Policy, network.DeriveKey("other"))
-	expectError(t, err, "policy")
-
-	public := identity.StripPolicy(network.SignChange(signed, func(m *identity.Manifest) { m.Serial = m.Policy.Serial }))
+	public := identity.StripPolicy(network.SignChange(signed, func(*identity.Manifest) {}))
 	if manifest := openStoreWith(public).Get(); manifest.HasPolicy() || identitytest.IsRevoked(manifest, 7) {
 		t.Error("the public manifest has the policy")
 	}
@@ -173,7 +152,7 @@ func TestReformattedManifestStaysValid(t *testing.T) {
 	var indented bytes.Buffer
 	identitytest.RequireValue(0, json.Indent(&indented, signed, "\r", "\t"))
 	saved := identitytest.RequireValue(unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(indented.Bytes()))
-	if !reflect.DeepEqual(openStoreWith(saved).Get(), openStoreWith(signed).Get()) || !bytes.Equal(identity.StripPolicy(saved), identity.StripPolicy(signed)) {
+	if !bytes.Equal(openStoreWith(saved).GetSigned(), signed) || !bytes.Equal(identity.StripPolicy(saved), identity.StripPolicy(signed)) {
 		t.Error("white space or UTF-16 changed the manifest")
 	}
 }
@@ -189,20 +168,19 @@ func TestUpgradeNotices(t *testing.T) {
 	}
 }
 
-func FuzzVerifyManifestWithPolicy(f *testing.F) {
-	network := identitytest.NewNetwork(1)
-	signed := network.SignChange(network.SignManifest(1, 7), network.RotateRoot)
+func FuzzVerifySnapshot(f *testing.F) {
+	signed := identitytest.RequireValue(os.ReadFile("../app/operator/testdata/v2-de06272/network/manifest.json"))
 	complete, public := openStoreWith(signed).Get(), openStoreWith(identity.StripPolicy(signed)).Get()
-	for _, seed := range [][]byte{signed, identity.StripPolicy(signed), bytes.ReplaceAll(signed, []byte(`"serial":2`), []byte(`"serial":3`)), []byte(`{"format_version":2,"policy":{}}`)} {
+	for _, seed := range [][]byte{signed, identity.StripPolicy(signed), bytes.ReplaceAll(signed, []byte(`"serial":1`), []byte(`"serial":3`)), []byte(`{"format_version":2,"policy":{}}`)} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if manifest, err := identity.VerifyManifest(data, network.Manifest.RootKey); err == nil && !reflect.DeepEqual(manifest, complete) && !reflect.DeepEqual(manifest, public) {
+		if manifest, err := identity.VerifyManifest(data, complete.RootKey); err == nil && !reflect.DeepEqual(manifest, complete) && !reflect.DeepEqual(manifest, public) {
 			t.Fatalf("accepted the modified manifest %+v", manifest)
 		}
-		var list, decoded identity.RevocationList
-		if list.UnmarshalText(data) == nil && (decoded.UnmarshalText(identitytest.RequireValue(list.MarshalText())) != nil || !slices.Equal(list, decoded)) {
-			t.Fatal("the revocations do not round-trip")
+		var list identity.RevocationList
+		if list.UnmarshalText(data) == nil && slices.ContainsFunc(list, func(r identity.Revocation) bool { return list.Find(r.User) != r }) {
+			t.Fatal("the decoded revocations are not sorted")
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
@@ -14,6 +15,9 @@ const (
 	rootLinkSize    = ed25519.PublicKeySize + sha256.Size + ed25519.SignatureSize
 	maxRootCount    = math.MaxUint8
 )
+
+// ErrOtherSuccessor reports a root chain that neither extends the trusted one nor is a prefix of it.
+var ErrOtherSuccessor = errors.New("manifest's root chain names another successor than the trusted one")
 
 var errOtherNetwork = errors.New("manifest belongs to another network, or its signature is invalid")
 
@@ -44,6 +48,11 @@ func (c RootChain) IsSuccessor(key ed25519.PublicKey) bool {
 	return sha256.Sum256(key) == [sha256.Size]byte(successorHash)
 }
 
+// ConflictsWith reports whether the two chains name different successors of one key.
+func (c RootChain) ConflictsWith(other RootChain) bool {
+	return !bytes.HasPrefix(c, other) && !bytes.HasPrefix(other, c)
+}
+
 // ChainPrefix identifies the links that a node already trusts. The zero value trusts only the first root key.
 type ChainPrefix struct {
 	Length int
@@ -63,7 +72,7 @@ func (c RootChain) checkPrefix(trusted ChainPrefix) error {
 		return fmt.Errorf("%w: its root chain has %d links, expected at least %d", ErrOutdatedManifest, c.Len(), trusted.Length)
 	}
 	if c[:trusted.Length*rootLinkSize].getPrefix() != trusted {
-		return errors.New("manifest's root chain names another successor than the trusted one")
+		return ErrOtherSuccessor
 	}
 	return nil
 }

@@ -1,14 +1,12 @@
 package identity
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
-	"reflect"
 	"sync"
 	"sync/atomic"
 )
@@ -28,20 +26,15 @@ const (
 	NodeKeyFileName = "node.key"
 )
 
-type storedManifest struct {
-	manifest  *Manifest
-	signed    []byte
-	forkError error
-}
-
-// ManifestStore holds the newest manifest that a node has seen. It applies an update at once and writes it in
+// ManifestStore holds the union of the manifests and records that a node has seen. It applies an update at once and writes it in
 // the background, so that a full or slow disk delays no revocation and no failover. It is safe for concurrent use.
 type ManifestStore struct {
 	backgroundFile
-	hasNodeKeyFile bool
-	current        atomic.Pointer[storedManifest]
-	// report holds the result of nodePolicy.buildReport, or nil. It is stored before current.
-	report atomic.Pointer[VersionReport]
+	addRecords addRecordsFunc
+	// loadError reports an unreadable file of an earlier release.
+	loadError error
+	// current is nil until the first update.
+	current atomic.Pointer[RecordSet]
 	// announcedRevision is the highest that a directory has announced since the last TakeAnnouncement.
 	announcedRevision atomic.Uint64
 	announcements     chan struct{}
@@ -50,34 +43,47 @@ type ManifestStore struct {
 	mutex     sync.Mutex
 	network   Network
 	callbacks []func(*Manifest)
-	// node and nodeFiles are nil on senders and relays.
-	node      *nodePolicy
-	nodeFiles *nodeFiles
+	// deferredFiles holds stored content that the first manifest is merged with.
+	deferredFiles [][]byte
 }
 
-func newManifestStore(network Network, manifest *Manifest) *ManifestStore {
-	store := &ManifestStore{network: network, announcements: make(chan struct{}, 1)}
-	store.current.Store(&storedManifest{manifest: manifest})
-	return store
+func newManifestStore(network Network, addRecords addRecordsFunc) *ManifestStore {
+	return &ManifestStore{network: network, addRecords: addRecords, announcements: make(chan struct{}, 1)}
 }
 
 // OpenStore loads the manifest at path, if there is one. An empty path keeps
 // the store in memory. The zero Network trusts the first manifest.
 func (n Network) OpenStore(path string) (*ManifestStore, error) {
-	store := newManifestStore(n, nil)
-	if path == "" {
-		return store, nil
+	store := newManifestStore(n, (*RecordSet).addRecords)
+	if path != "" {
+		store.deferredFiles, store.loadError = readRetainedSnapshots(filepath.Dir(path))
 	}
-	if err := store.loadFile(path); err != nil {
+	return store.openPath(path)
+}
+
+// OpenPublicStore is OpenStore for a sender or relay. The store ignores all records, and so never replaces the file of a gateway or directory.
+func (n Network) OpenPublicStore(path string) (*ManifestStore, error) {
+	store, err := newManifestStore(n, func(s *RecordSet, _ []byte, _ Epoch, _ bool) (*RecordSet, error) { return s, nil }).openPath(path)
+	if err == nil && HasAnyFile(filepath.Dir(path), NodeKeyFileName) {
+		store.path = ""
+	}
+	return store, err
+}
+
+func (s *ManifestStore) openPath(path string) (*ManifestStore, error) {
+	if path == "" {
+		return s, nil
+	}
+	if err := s.loadFile(path); err != nil {
 		return nil, fmt.Errorf("stored manifest %s: %w", path, err)
 	}
 	if isOperatorDirectory(filepath.Dir(path)) {
 		// The file may hold unpublished revocations.
-		store.writeError = fmt.Errorf("%s belongs to `lirra network`, so this node does not update it: give the node its own state directory", path)
+		s.writeError = fmt.Errorf("%s belongs to `lirra network`, so this node does not update it: give the node its own state directory", path)
 	} else {
-		store.path, store.hasNodeKeyFile = path, HasAnyFile(filepath.Dir(path), NodeKeyFileName)
+		s.path = path
 	}
-	return store, nil
+	return s, nil
 }
 
 // isOperatorDirectory ignores the lock file that a misdirected `lirra network` command leaves beside a node's key.
@@ -92,11 +98,23 @@ func (s *ManifestStore) loadFile(path string) error {
 	} else if err != nil {
 		return err
 	}
-	// A manifest is outdated here if the network string is from after a rotation of the root key.
-	if err = s.Update(signed); err == nil || errors.Is(err, ErrOutdatedManifest) {
-		return nil
+	var set *RecordSet
+	opened, encodedRecords, corruption := openFile(signed, nil)
+	if corruption == nil && opened.manifest == nil {
+		corruption = errNoManifest
+	} else if corruption == nil {
+		set, corruption = s.addRecords(newPublicSet(opened.manifest), encodedRecords, 0, true)
 	}
-	switch _, corruption := VerifyManifest(signed, nil); {
+	if err = corruption; err == nil {
+		err = s.checkNetwork(set.base)
+	}
+	switch {
+	case err == nil:
+		s.setCurrent(s.mergeDeferredFiles(set))
+		return nil
+	case errors.Is(err, ErrOutdatedManifest): // The network string is from after a rotation of the root key.
+		s.deferredFiles = append(s.deferredFiles, signed)
+		return nil
 	case corruption == nil:
 		return fmt.Errorf("%w; each network needs its own state directory", err)
 	case s.network.RootKey == nil || errors.Is(corruption, errUnknownFormat):
@@ -113,44 +131,38 @@ func OpenManifestStore(path string, root ed25519.PublicKey) (*ManifestStore, err
 
 // NewStaticManifestStore returns an in-memory store that starts from a manifest that the caller trusts.
 func NewStaticManifestStore(manifest *Manifest) *ManifestStore {
-	return newManifestStore(Network{}, manifest)
+	store := newManifestStore(Network{}, (*RecordSet).addRecords)
+	store.current.Store(newPublicSet(manifest))
+	return store
 }
 
-// SetNodeKey makes the store that of the gateway or directory with key, which keeps its revocations in a fork. Call it before any update.
-func (s *ManifestStore) SetNodeKey(key ed25519.PublicKey) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.node, s.nodeFiles = &nodePolicy{key: key}, newNodeFiles(&s.backgroundFile)
-	if stored := *s.current.Load(); stored.manifest != nil {
-		s.node = newNodePolicy(key, s.nodeFiles.loadState(stored))
-		s.applyNodePolicy()
+// GetRecordsWarning reports a stored file whose revocations are not in force, or a root rotation that senders do not follow. Otherwise it is nil.
+func (s *ManifestStore) GetRecordsWarning() error {
+	if s.loadError == nil && s.Get().HasUnconfirmedChanges() {
+		return errors.New("a rotation of the root key lacks changes of the previous key, so senders and relays do not follow it: " +
+			"with the root key, run `lirra network pull` and `publish`, or after a leak `publish --force`")
 	}
+	return s.loadError
 }
 
-// Flush waits until the latest content is durable, or its write has failed.
-func (s *ManifestStore) Flush() error {
-	if s.nodeFiles != nil {
-		_ = s.nodeFiles.publishedFile.Flush() // The node works without that file.
-	}
-	return s.backgroundFile.Flush()
-}
-
-// GetForkError describes a fork that the operator must end, or returns nil.
-func (s *ManifestStore) GetForkError() error { return s.current.Load().forkError }
+// GetRecords returns the current set, or nil.
+func (s *ManifestStore) GetRecords() *RecordSet { return s.current.Load() }
 
 // Get returns the current manifest, or nil.
-func (s *ManifestStore) Get() *Manifest { return s.current.Load().manifest }
-
-// GetVersionReport returns the version of the current manifest, and what the node knows of the publications.
-func (s *ManifestStore) GetVersionReport() VersionReport {
-	version := s.Get().GetVersion()
-	report := *cmp.Or(s.report.Load(), &VersionReport{})
-	report.Version = version
-	return report
+func (s *ManifestStore) Get() *Manifest {
+	if set := s.current.Load(); set != nil {
+		return set.GetManifest()
+	}
+	return nil
 }
 
-// GetSigned returns the signed encoding of the current manifest, or nil.
-func (s *ManifestStore) GetSigned() []byte { return s.current.Load().signed }
+// GetSigned returns the encoding of the current manifest and records, or nil.
+func (s *ManifestStore) GetSigned() []byte {
+	if set := s.current.Load(); set != nil {
+		return set.Encode()
+	}
+	return nil
+}
 
 // Subscribe calls callback with the current manifest, if any, and with each later one.
 func (s *ManifestStore) Subscribe(callback func(*Manifest)) {
@@ -190,116 +202,84 @@ func (s *ManifestStore) Announcements() <-chan struct{} { return s.announcements
 // TakeAnnouncement returns and forgets the announced revision, or zero.
 func (s *ManifestStore) TakeAnnouncement() uint64 { return s.announcedRevision.Swap(0) }
 
-// getTrustedNetwork keeps the root chain of the network string while the current manifest has format 1.
-func (s *ManifestStore) getTrustedNetwork() Network {
-	switch current := s.Get(); {
-	case current == nil:
-		return s.network
-	case current.RootChain == nil:
-		return Network{RootKey: current.RootKey, ChainPrefix: s.network.ChainPrefix}
-	default:
-		return current.GetNetwork()
+// checkNetwork fails unless manifest continues the root chain of the network string.
+func (s *ManifestStore) checkNetwork(manifest *Manifest) error {
+	if s.network.RootKey != nil && !s.network.RootKey.Equal(manifest.getFirstRootKey()) {
+		return errOtherNetwork
+	} else if manifest.RootChain == nil && s.network.ChainPrefix.Length == 1 {
+		return nil // The conversion of format 1 keeps the root key, and may be unpublished.
 	}
+	return manifest.RootChain.checkPrefix(s.network.ChainPrefix)
 }
 
-// Update verifies signed and applies it if it succeeds the current manifest. See ErrOutdatedManifest and ErrConflict.
-func (s *ManifestStore) Update(signed []byte) error {
-	return s.applyUpdate(signed, Version{}, updateSource{})
-}
+// Update merges content into the store. If its manifest is older than the stored one, the result is ErrOutdatedManifest, and its records still apply.
+func (s *ManifestStore) Update(content []byte) error { return s.Merge(content, true) }
 
-// Overrule is Update, except that a manifest with the version decided also replaces one that it conflicts with.
-// A version is decided if more than half of the directories hold it, or if `publish --force` sends it.
-// A node accepts a manifest without a policy, or a conflicting root rotation that is neither decided nor forced, only from Update.
-// A node discards published revocations only if their epoch is below forcedEpoch.
-func (s *ManifestStore) Overrule(signed []byte, decided Version, forcedEpoch uint32) error {
-	return s.applyUpdate(signed, decided, updateSource{isReplicated: true, forcedEpoch: forcedEpoch})
-}
-
-func (s *ManifestStore) applyUpdate(signed []byte, decided Version, source updateSource) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	trusted := s.getTrustedNetwork()
-	next, err := VerifyManifest(signed, trusted.RootKey)
+// Merge is Update, but without acceptsReplacedKeys it refuses the new records of keys that the stored manifest has replaced.
+func (s *ManifestStore) Merge(content []byte, acceptsReplacedKeys bool) error {
+	root := s.network.RootKey
+	if manifest := s.Get(); manifest != nil {
+		root = manifest.getFirstRootKey()
+	}
+	opened, encodedRecords, err := openFile(content, root) // Decoding a large upload needs no lock.
 	if err != nil {
 		return err
 	}
-	update, current := storedManifest{manifest: next, signed: signed}, s.Get()
-	source.isDecided = next.HasPolicy() && next.GetVersion() == decided
-	if next.RootChain == nil && trusted.ChainPrefix.Length == 1 && (current == nil || current.RootChain == nil) {
-		trusted.ChainPrefix = ChainPrefix{} // The conversion of format 1 keeps the root key, and may be unpublished.
-	}
-	if current != nil && s.node != nil {
-		return s.updateNode(update, source, cmp.Or(s.node.checkChain(next, trusted.ChainPrefix, source), s.node.checkUpdate(next, source)))
-	} else if err := next.RootChain.checkPrefix(trusted.ChainPrefix); err != nil {
-		return err
-	}
-	if s.node != nil {
-		s.node = newNodePolicy(s.node.key, s.nodeFiles.createState(update))
-		s.applyNodePolicy()
-		return nil
-	} else if current != nil {
-		switch err := current.checkSuccessor(next); {
-		case errors.Is(err, ErrConflict) && source.isDecided:
-		case err != nil:
-			return err
-		case next.GetRevision() > current.GetRevision() && !next.HasPolicy():
-			// The known revocations stay in force until the policy arrives.
-			next.Policy, next.RevokedUsers = current.Policy, current.RevokedUsers
-		case next.RootChain == nil && next.Serial == current.Serial && !reflect.DeepEqual(next, current):
-			return fmt.Errorf("%w: both have serial %d", ErrConflict, next.Serial) // Format 1 has no hash.
-		case !next.HasPolicy() || next.GetVersion() == current.GetVersion():
-			return nil
-		}
-	}
-	// `lirra connect` takes no lock, and the file of a gateway or directory holds its revocations.
-	if next.HasPolicy() || !s.hasNodeKeyFile {
-		s.scheduleWrite(signed)
-	}
-	s.setCurrent(update)
-	return nil
-}
-
-// updateNode applies the result of nodePolicy.checkUpdate, and returns that of Overrule.
-func (s *ManifestStore) updateNode(update storedManifest, source updateSource, refusal error) error {
-	switch {
-	case errors.Is(refusal, errUnchanged):
-		return nil
-	case refusal == nil:
-		s.node.acceptUpdate(update, source)
-		s.applyNodePolicy()
-	case s.node.recordRefusal(update, refusal, source):
-		s.applyNodePolicy()
-	}
-	return refusal
-}
-
-// RecordAgreement applies the directories' agreement with version. It has no effect unless that is the current one.
-func (s *ManifestStore) RecordAgreement(version Version, agreement Agreement) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.node == nil || s.Get().GetVersion() != version || !s.Get().HasPolicy() {
-		return
+	previous := s.current.Load()
+	base := previous
+	if opened.manifest != nil {
+		if base != nil && !base.base.getFirstRootKey().Equal(opened.manifest.getFirstRootKey()) {
+			return errOtherNetwork
+		} else if base == nil || base.base.RootChain == nil {
+			if err := s.checkNetwork(opened.manifest); err != nil {
+				return err
+			}
+		}
+		if base == nil {
+			first, err := (*Manifest)(nil).mergeManifest(opened.manifest, s.network.ChainPrefix.Length-1, !opened.hasRecords)
+			if first == nil {
+				return err
+			}
+			base = newPublicSet(first)
+		}
+	} else if base == nil {
+		return errNoManifest
 	}
-	if s.node.recordAgreement(agreement) {
-		s.applyNodePolicy()
-	} else {
-		s.storeNodeState()
+	var minEpoch Epoch
+	if !acceptsReplacedKeys {
+		minEpoch = base.base.GetEpoch()
 	}
+	next, err := base.mergeDocuments(opened, encodedRecords, minEpoch, s.addRecords)
+	if next != previous {
+		next = s.mergeDeferredFiles(next)
+		s.scheduleWriteFunc(func() error { return next.WriteFile(s.path) })
+		s.setCurrent(next) // It follows the scheduling, so that Flush covers every set that GetRecords has returned.
+	}
+	if err == nil && previous != nil && opened.manifest != nil && next.base == previous.base && !opened.manifest.Includes(next.base) {
+		return fmt.Errorf("%w: serial %d, stored %d", ErrOutdatedManifest, opened.manifest.Serial, next.base.Serial)
+	}
+	return err
 }
 
-func (s *ManifestStore) storeNodeState() {
-	s.nodeFiles.storeState(s.node.nodeState)
-	s.report.Store(s.node.buildReport())
+func (s *ManifestStore) mergeDeferredFiles(set *RecordSet) *RecordSet {
+	for _, content := range s.deferredFiles {
+		// Its manifest has lost a vote, so it counts only if its records need its root chain. The result has every record that is valid in this network.
+		opened, encodedRecords, _ := openFile(content, set.base.getFirstRootKey())
+		var err error
+		if set, err = s.addRecords(set, encodedRecords, 0, false); errors.Is(err, ErrUnknownSigner) {
+			set, _ = set.mergeDocuments(opened, encodedRecords, 0, s.addRecords)
+		}
+	}
+	s.deferredFiles = nil
+	return set
 }
 
-func (s *ManifestStore) applyNodePolicy() {
-	s.storeNodeState()
-	s.setCurrent(s.node.buildEnforced(s.nodeFiles))
-}
-
-func (s *ManifestStore) setCurrent(current storedManifest) {
-	s.current.Store(&current)
+func (s *ManifestStore) setCurrent(set *RecordSet) {
+	manifest := set.GetManifest()
+	s.current.Store(set)
 	for _, callback := range s.callbacks {
-		callback(current.manifest)
+		callback(manifest)
 	}
 }

@@ -43,13 +43,14 @@ func decodeVersioned(data []byte, document any) error {
 
 type keyFile struct {
 	formatHeader
-	ExchangeKey []byte `json:"exchange_private_key"`
-	SigningSeed []byte `json:"signing_seed"`
+	ExchangeKey     []byte `json:"exchange_private_key"`
+	SigningSeed     []byte `json:"signing_seed"`
+	PredecessorSeed []byte `json:"predecessor_seed,omitempty"`
 }
 
 // SaveNodeKey writes key to the file at path.
 func SaveNodeKey(path string, key NodeKey) error {
-	data, err := json.MarshalIndent(keyFile{formatHeader{formatVersion}, key.Exchange.Private[:], key.Signing.Seed()}, "", "  ")
+	data, err := json.MarshalIndent(keyFile{formatHeader{formatVersion}, key.Exchange.Private[:], key.Signing.Seed(), key.Predecessor[:min(len(key.Predecessor), ed25519.SeedSize)]}, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -69,7 +70,11 @@ func LoadNodeKey(path string) (NodeKey, error) {
 	if len(file.ExchangeKey) != 32 || len(file.SigningSeed) != ed25519.SeedSize {
 		return NodeKey{}, fmt.Errorf("key file %s: its keys have %d and %d bytes, expected 32 each", path, len(file.ExchangeKey), len(file.SigningSeed))
 	}
-	return NodeKey{Exchange: deriveKeyPair([32]byte(file.ExchangeKey)), Signing: ed25519.NewKeyFromSeed(file.SigningSeed)}, nil
+	key := NodeKey{Exchange: deriveKeyPair([32]byte(file.ExchangeKey)), Signing: ed25519.NewKeyFromSeed(file.SigningSeed)}
+	if len(file.PredecessorSeed) == ed25519.SeedSize {
+		key.Predecessor = ed25519.NewKeyFromSeed(file.PredecessorSeed)
+	}
+	return key, nil
 }
 
 // LoadOrCreateNodeKey reads the key file at path, and creates it only if it does not exist.

@@ -44,7 +44,7 @@ func (s *Sender) advanceManifestUpdate(now machine.Time, forwarder *gatewayConne
 	}
 	requestedRevision := u.revision
 	u.isPending = true
-	forwarder.forwardRequest(now, discovery.RequestManifest, nil, func(now machine.Time, content []byte, err error) {
+	forwarder.forwardRequest(now, discovery.RequestManifest, []byte(s.config.Manifest.ComputeDigest()), func(now machine.Time, content []byte, err error) {
 		if u.isPending, u.retryAt = false, now.Add(s.addJitter(manifestRetryDelay)); err != nil {
 			return
 		}

@@ -13,3 +13,4 @@
 - **A disk lost during a race.** If a directory loses the winner with its disk while the loser's `publish` still runs, it confirms the loser, and both commands succeed.
   The bans and denials of the loser can then be lost. Nothing tells that directory what it had. Seed 10036 of `TestRandomOperationsLoseNoPublishedChange` shows it, and is marked as expected to fail.
 - **Test.** `TestGatewayInAMinorityPartitionRefusesARevokedUser` and `TestRestoredMajorityConfirmsNoGatewayThatLacksARevocation`, marked as expected to fail.
+- **Since [the set of records](../signed-set.md),** a disk lost during a race loses nothing, which closes known-5.

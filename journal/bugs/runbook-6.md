@@ -9,3 +9,4 @@
 - **Rejected.** Deriving the successor from the keys, so that both rotations agree: one leak of those keys would then reveal every later root key.
 - **Test.** `TestRepeatedRootRotationEndsTheForkOfALostOne` fails without the fix. The two `TestSenderReceivesNoUnpublished` tests are expected to fail. `TestMajorityReplacesNoPublishedRootChain` covers the pin.
 - **Cost.** A node that was [installed with the lost rotation](chain-4.md) has seen no publication, and must be installed again.
+- **Since [the set of records](../signed-set.md),** no majority decides. The new `next-root.key` repeats the same rotation. If that file is lost too, whoever has the lost rotation follows every change of that root key, but no further rotation. `TestNodesAndSendersFollowTheRepetitionOfALostRootRotation` replaces the tests.

@@ -8,3 +8,4 @@
 - **Test.** `TestWarningNamesTheLastCopyOfAPublishedRotation` fails without the fix.
 - **Open.** The bans and denials since the backup are lost, with or without a rotation, until the operator repeats them. A gateway takes them from the majority, and here no directory has them, as in `known-5`.
   To keep them, nodes and `pull` would have to tell a lost denial from a lifted one across a fork, and the policy records no lifting. That was not attempted. `TestRestoreOfTheOnlyDirectoryAndTheOperatorLosesNoPublishedDenial` is expected to fail.
+- **Since [the set of records](../signed-set.md),** no majority decides. It is closed, and `TestGatewayKeepsTheChangesOfSeveralRestores` covers it.

@@ -53,7 +53,8 @@ func (n *networkCommands) newRotateRootCommand() *cobra.Command {
 			return err
 		})
 	command.PostRunE = func(command *cobra.Command, _ []string) error {
-		_, err := fmt.Fprintf(command.OutOrStdout(), "The previous root key's invitations stay valid until 'lirra network remove-issuer %s'.\n%s\n", issuerName, successorAdvice)
+		_, err := fmt.Fprintf(command.OutOrStdout(), "Once this is published, the previous root key can no longer invite. "+
+			"Its invitations that this state directory has on record stay valid until 'lirra network remove-issuer %s'; reissue any other.\n%s\n", issuerName, successorAdvice)
 		return err
 	}
 	command.Flags().StringVar(&path, "next-key", "", "`FILE` with the successor (default: "+operator.SuccessorKeyFileName+" in the state directory)")

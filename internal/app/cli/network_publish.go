@@ -23,24 +23,34 @@ func (n *networkCommands) newPublishCommand() *cobra.Command {
 	var isForced bool
 	command := &cobra.Command{
 		Use: "publish", Short: "Send the manifest to its directories", Args: cobra.NoArgs,
-		Long: "Send the manifest to its directories.\nIt succeeds once more than half of them have stored it, and fails if it lacks a change that they have.",
+		Long: "Send the directories the changes that they lack.\nIt succeeds once more than half of them have stored these.",
 		RunE: func(command *cobra.Command, _ []string) error {
 			storedPath := filepath.Join(n.stateDirectory, identity.ManifestFileName)
-			return publishManifest(command.Context(), command.OutOrStdout(), cmp.Or(path, storedPath), storedPath, isForced)
+			if isForced && path != "" && path != storedPath {
+				return errors.New("--force signs a change, so it needs the root key: run `publish --force` on that machine, also if it is offline, and then publish its manifest.json without --force")
+			} else if isForced {
+				if _, err := n.editNetwork(command, (*operator.Network).DiscardReplacedKeys); err != nil {
+					return err
+				}
+			}
+			return publishManifest(command.Context(), command.OutOrStdout(), cmp.Or(path, storedPath), storedPath)
 		},
 	}
 	command.Flags().StringVar(&path, "manifest", "", "signed manifest `FILE` (default: that of the state directory)")
-	config.AddBoolean(command.Flags(), &isForced, "force", false, "after a key rotation, discard the published changes that this manifest lacks")
+	config.AddBoolean(command.Flags(), &isForced, "force", false, "after a key rotation, discard the changes of the replaced keys that this state directory lacks; it needs the root key")
 	config.RequireExplicit(command.Flags(), "force")
 	return command
 }
 
 // checkCopy fails if storedPath holds a newer manifest of the same network than the copy at path.
-// A directory accepts the manifest that it already has, so an outdated copy would appear to publish a change.
+// A directory accepts the records that it already has, so an outdated copy would appear to publish a change.
 func checkCopy(manifest *identity.Manifest, path, storedPath string) error {
-	stored, _, err := operator.ReadManifest(storedPath)
-	if err == nil && stored.GetNetwork().RootKey.Equal(manifest.GetNetwork().RootKey) &&
-		cmp.Or(cmp.Compare(stored.GetVersion().Epoch, manifest.GetVersion().Epoch), cmp.Compare(stored.GetLatestSerial(), manifest.GetLatestSerial())) > 0 {
+	set, err := operator.ReadRecords(storedPath)
+	if err != nil {
+		return nil
+	}
+	if stored := set.GetManifest(); stored.GetNetwork().RootKey.Equal(manifest.GetNetwork().RootKey) &&
+		cmp.Or(cmp.Compare(stored.GetEpoch(), manifest.GetEpoch()), cmp.Compare(stored.GetLatestSerial(), manifest.GetLatestSerial())) > 0 {
 		return fmt.Errorf("%w: %s has serial %d and %s has %d; omit --manifest to publish the latter",
 			identity.ErrOutdatedManifest, path, manifest.GetLatestSerial(), storedPath, stored.GetLatestSerial())
 	}
@@ -48,34 +58,26 @@ func checkCopy(manifest *identity.Manifest, path, storedPath string) error {
 }
 
 // publishManifest uploads the manifest at path. storedPath names that of the state directory.
-func publishManifest(ctx context.Context, output io.Writer, path, storedPath string, isForced bool) error {
-	manifest, signed, err := operator.ReadManifest(path) // Each directory checks the root key itself.
+func publishManifest(ctx context.Context, output io.Writer, path, storedPath string) error {
+	set, err := operator.ReadRecords(path) // Each directory checks the root key itself.
 	if err == nil && path != storedPath {
-		err = checkCopy(manifest, path, storedPath)
+		err = checkCopy(set.GetManifest(), path, storedPath)
 	}
 	if err != nil {
 		return err
 	}
-	results, err := discovery.PublishToMajority(ctx, manifest, signed, isForced, operator.ListSigningKeys(filepath.Dir(storedPath))...)
-	if err != nil && ctx.Err() == nil {
-		// Another command may have signed and published a successor meanwhile.
-		if latest, _, err := operator.ReadManifest(path); err == nil && latest.GetVersion() != manifest.GetVersion() && latest.Extends(manifest) {
-			return publishManifest(ctx, output, path, storedPath, isForced)
-		}
-	}
+	manifest, results, err := discovery.PublishToMajority(ctx, set, operator.ListSigningKeys(filepath.Dir(storedPath))...)
 	for index, directory := range manifest.Directories {
 		if results[index] != nil {
 			fmt.Fprintf(output, "%s: failed: %v\n", directory.Name, results[index])
 		} else if err == nil {
-			fmt.Fprintf(output, "%s: accepted manifest %d\n", directory.Name, manifest.GetLatestSerial())
+			fmt.Fprintf(output, "%s: accepted manifest %d\n", directory.Name, set.GetManifest().GetLatestSerial())
 		}
 	}
-	causes := errors.Join(results...)
-	switch hasConflict := errors.Is(causes, identity.ErrConflict) || errors.Is(causes, identity.ErrOutdatedManifest); {
-	case hasConflict && err != nil:
+	if errors.Is(errors.Join(results...), discovery.ErrConflict) && err != nil {
 		return fmt.Errorf("%w; `lirra network pull` fetches the published changes", err)
-	case hasConflict:
-		fmt.Fprintln(output, "A directory has a change that this manifest lacks. 'lirra network pull' and 'publish' give all of them both.")
+	} else if err == nil && !set.GetManifest().Includes(manifest) {
+		fmt.Fprintln(output, "The directories also have changes of nodes, issuers, keys or settings that this machine lacks, and keep them. 'lirra network pull' fetches them.")
 	}
 	return err
 }
@@ -103,29 +105,23 @@ func (n *networkCommands) newPullCommand() *cobra.Command {
 
 // pullManifest imports the file at path, or without one what the directories hold, and describes the result.
 func (n *networkCommands) pullManifest(ctx context.Context, network *operator.Network, path string) (_ string, err error) {
-	var state discovery.DirectoryState
+	contents := make([][]byte, 1)
 	if path != "" {
-		state.Published, err = os.ReadFile(path)
+		contents[0], err = os.ReadFile(path)
 	} else {
-		state, err = discovery.FetchDirectoryState(ctx, network.GetManifest(), operator.ListSigningKeys(n.stateDirectory))
+		contents, err = discovery.FetchMissingRecords(ctx, network.GetRecords(), operator.ListSigningKeys(n.stateDirectory))
 	}
 	if err != nil {
 		return "", err
 	}
 	previous := network.GetManifest()
-	hasDiverged, err := network.Import(state.Published, state.Forks...)
+	hasDiscardedRecords, err := network.Import(contents...)
 	if err != nil {
 		return "", err
 	}
 	var report strings.Builder
-	if hasDiverged {
-		fmt.Fprintf(&report, "The unpublished revocations and key rotations were kept. Repeat any other unpublished change, which %s holds, and publish.\n", operator.ReplacedManifestFileName)
-	}
-	if state.Published == nil {
-		report.WriteString("The directories hold conflicting manifests, of which any may be published. The result has the revocations, bans and denials of all, " +
-			"and the nodes and settings of the newest. Check it with 'lirra network show', and publish.\n")
-	} else if len(state.Forks) > 0 {
-		report.WriteString("A directory holds a conflicting manifest. With the policy key, its revocations were added: publish to end the conflict.\n")
+	if hasDiscardedRecords {
+		fmt.Fprintf(&report, "Revocations, bans or denials of a discarded key have ended; %s holds them. Repeat those that are yours, and publish.\n", operator.ReplacedManifestFileName)
 	}
 	revokedNames, err := network.ListRevokedInAdvance(previous)
 	if err != nil {

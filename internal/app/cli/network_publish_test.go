@@ -22,7 +22,7 @@ func TestPublishRefusesAnOutdatedCopy(t *testing.T) {
 		if err := errors.Join(os.WriteFile(copyPath, network.SignManifest(2), 0o600), os.WriteFile(storedPath, stored, 0o600)); err != nil {
 			t.Fatal(err)
 		}
-		err := publishManifest(t.Context(), io.Discard, copyPath, storedPath, false)
+		err := publishManifest(t.Context(), io.Discard, copyPath, storedPath)
 		if isExpected := name == "newer"; errors.Is(err, identity.ErrOutdatedManifest) != isExpected {
 			t.Errorf("stored manifest %q gave error %v, expected ErrOutdatedManifest: %t", name, err, isExpected)
 		}

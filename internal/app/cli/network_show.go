@@ -32,6 +32,7 @@ type userReport struct {
 
 func buildNetworkReport(network *operator.Network, listsUsers bool) (report networkReport, err error) {
 	manifest := *network.GetManifest()
+	manifest.History = nil
 	if report.Manifest, report.Restrictions = &manifest, manifest.Policy.Restrictions; len(manifest.Directories) > 0 {
 		report.NetworkString = manifest.GetNetwork().String()
 	}
@@ -42,12 +43,13 @@ func buildNetworkReport(network *operator.Network, listsUsers bool) (report netw
 	isValid := map[wire.UserID]bool{}
 	for _, user := range users {
 		isValid[user.ID] = user.Check(&manifest, time.Time{}) == nil
+		user.Digest = nil
 		report.Users = append(report.Users, userReport{user, !isValid[user.ID]})
 	}
-	manifest.Serial = manifest.GetLatestSerial()
-	for _, user := range manifest.ListRevokedUsers() {
-		if !isValid[user] {
-			manifest.RevokedUsers = append(manifest.RevokedUsers, user)
+	manifest.Serial, manifest.RevokedUsers = manifest.GetLatestSerial(), nil
+	for _, revocation := range manifest.Policy.Revocations {
+		if !isValid[revocation.User] {
+			manifest.RevokedUsers = append(manifest.RevokedUsers, revocation.User)
 		}
 	}
 	return report, err
@@ -104,7 +106,7 @@ func formatUTC(value time.Time) string {
 
 // addPolicy adds a row for each setting and list entry that differs from a new network's.
 func addPolicy(t cmdline.Table, manifest *identity.Manifest) {
-	for _, issuer := range manifest.ListIssuers() {
+	for _, issuer := range manifest.Issuers {
 		t.AddRow("Issuer", issuer.Name)
 	}
 	cmdline.AddNonzeroRows(t, "Required sender", manifest.SenderRelease.Required)

@@ -79,7 +79,7 @@ func (c *DirectoryConfig) StartService(ctx context.Context, node lifecycle.NodeC
 				status.NotReadyReason = "the manifest no longer lists this directory's key"
 			}
 			status.AddWarning(self.store.GetStorageError())
-			status.AddWarning(self.store.GetForkError())
+			status.AddWarning(self.store.GetRecordsWarning())
 			if zones := listZones(); len(zones) > 0 && !c.DNSAddress.IsValid() {
 				status.AddWarning(fmt.Errorf("the manifest lists the carrier dns:%s for this directory, which needs --dns-listen", zones[0]))
 			}

@@ -57,7 +57,7 @@ func (c *GatewayConfig) StartService(ctx context.Context, node lifecycle.NodeCon
 		Address: s.current.Load().address.String(), Run: self.addBackgroundTasks(s.run, s.flowLog.Run),
 		FillStatus: func(status *lifecycle.Status) {
 			s.current.Load().fillStatus(status)
-			status.AddWarning(s.store.GetForkError())
+			status.AddWarning(s.store.GetRecordsWarning())
 		},
 	}, nil
 }
@@ -139,7 +139,7 @@ func (s *gatewaySupervisor) serveEntry(ctx context.Context, running *gatewayServ
 		case s.store.Get().HasPolicy():
 			drainStart = time.After(0)
 		case drainStart == nil:
-			drainStart = time.After(policyTimeout) // The manifest may be a fork, which the directories then overrule.
+			drainStart = time.After(policyTimeout) // Its records, which may revoke users, follow.
 		}
 	}
 }

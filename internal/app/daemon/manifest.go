@@ -45,11 +45,11 @@ func (s ManifestSource) loadIdentity(ctx context.Context, role lifecycle.Role, n
 		return nil, err
 	}
 	signingKey := identity.GetPublicKey(key.Signing)
-	store, bootstrap, err := s.openStore(stateDirectory, signingKey, node.Logger)
+	store, bootstrap, err := s.openStore(stateDirectory, node.Logger)
 	if err != nil {
 		return nil, err
 	}
-	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: bootstrap, OperatorKey: key.Signing}
+	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: bootstrap}
 	var fetchError error
 	if store.Get() == nil || findEntry(store.Get(), signingKey) < 0 {
 		fetchError = fetcher.Fetch(ctx)
@@ -67,7 +67,6 @@ func (s ManifestSource) loadIdentity(ctx context.Context, role lifecycle.Role, n
 		return nil, errors.Join(fmt.Errorf("manifest %d lists no %s with the key in %s; run: lirra network add-%[2]s NAME --address IP:PORT --key %[4]s",
 			store.Get().Serial, role, stateDirectory, key.EncodePublic()), fetchError)
 	}
-	fetcher.HasReplicator = true
 	return &operatorIdentity{key, store, fetcher, discovery.NewReplicator(key.Signing, store, node.Logger), node.Logger}, nil
 }
 
@@ -87,7 +86,7 @@ func (o *operatorIdentity) addBackgroundTasks(run func(ctx context.Context) erro
 	}
 }
 
-func (s ManifestSource) openStore(stateDirectory string, signingKey ed25519.PublicKey, logger *slog.Logger) (*identity.ManifestStore, []identity.DirectoryEntry, error) {
+func (s ManifestSource) openStore(stateDirectory string, logger *slog.Logger) (*identity.ManifestStore, []identity.DirectoryEntry, error) {
 	var network identity.Network
 	if s.Network != "" {
 		var err error
@@ -99,21 +98,21 @@ func (s ManifestSource) openStore(stateDirectory string, signingKey ed25519.Publ
 	if err != nil {
 		return nil, nil, err
 	}
-	store.SetNodeKey(signingKey)
 	if s.ManifestPath != "" {
 		signed, err := os.ReadFile(s.ManifestPath)
+		var file *identity.RecordSet
 		if err == nil {
-			_, err = identity.VerifyManifest(signed, nil)
+			file, err = identity.OpenRecordSet(signed, nil)
 		}
-		if err == nil {
+		if stored := store.GetRecords(); err == nil && (stored == nil || stored.ContinuesSnapshots(file)) {
 			err = store.Update(signed)
-		} else if store.Get() != nil {
+		} else if err != nil && stored != nil {
 			logger.Warn("cannot read --manifest; starting with the stored manifest", "path", s.ManifestPath, "error", err)
 			err = nil
 		}
 		// The file stays in the node's configuration while newer manifests arrive over the network.
-		if errors.Is(err, identity.ErrConflict) {
-			logger.Warn("--manifest lacks a change of the stored manifest, and is ignored: `lirra network pull` adds that change", "path", s.ManifestPath)
+		if errors.Is(err, identity.ErrOtherSuccessor) && store.Get() != nil {
+			logger.Warn("--manifest has another root chain than the stored manifest, whose chain stays in use", "path", s.ManifestPath)
 		} else if err != nil && !errors.Is(err, identity.ErrOutdatedManifest) {
 			return nil, nil, fmt.Errorf("--manifest %s: %w", s.ManifestPath, err)
 		}

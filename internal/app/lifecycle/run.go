@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -79,15 +80,12 @@ func Run(ctx context.Context, node NodeConfig, role RoleConfig) error {
 		return fmt.Errorf("--admin: %w", err)
 	}
 	defer server.Close()
-	if err := recoverFromRollback(node.StateDirectory); err != nil {
-		node.Logger.Warn("cannot record that the stored manifest may be published", "error", err)
-	}
 	addressPath := filepath.Join(node.StateDirectory, processFileName)
 	processFileError := writeProcessFile(addressPath, node, server.GetAddress())
 	if processFileError != nil {
 		node.Logger.Warn("`lirra status` may find this node only with --admin", "error", processFileError)
 	}
-	defer removeProcessFile(node.StateDirectory)
+	defer os.Remove(addressPath) // ReadProcessInfo detects a stale file.
 	started, err := role.StartService(ctx, node)
 	if err != nil {
 		return err

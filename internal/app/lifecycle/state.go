@@ -55,8 +55,6 @@ type ProcessInfo struct {
 	FormatVersion int            `json:"format_version"`
 	PID           int            `json:"pid"`
 	AdminAddress  netip.AddrPort `json:"admin"`
-	// RecordsPublications is false for release eb34efd, which does not update published.json.
-	RecordsPublications bool `json:"records_publications"`
 	Supervision
 }
 
@@ -69,7 +67,7 @@ type Supervision struct {
 }
 
 func writeProcessFile(path string, node NodeConfig, adminAddress netip.AddrPort) error {
-	content, err := json.Marshal(ProcessInfo{processFileVersion, cmp.Or(node.MainPID, os.Getpid()), adminAddress, true, node.Supervision})
+	content, err := json.Marshal(ProcessInfo{processFileVersion, cmp.Or(node.MainPID, os.Getpid()), adminAddress, node.Supervision})
 	if err != nil {
 		return err
 	}
@@ -112,20 +110,4 @@ func ReadProcessInfo(stateDirectory string) (ProcessInfo, error) {
 		return ProcessInfo{}, fmt.Errorf("no running node found in state directory %s: process %d has ended", stateDirectory, info.PID)
 	}
 	return info, err
-}
-
-// recoverFromRollback takes an unpublished manifest for published, unless the previous process would have recorded its publication.
-// Every release replaces the process file at its start, so that file identifies the previous process.
-func recoverFromRollback(stateDirectory string) error {
-	if previous, _ := readProcessFile(stateDirectory); !previous.RecordsPublications && identity.HasUnpublishedManifest(stateDirectory) {
-		return identity.MarkManifestPublished(stateDirectory)
-	}
-	return nil
-}
-
-// removeProcessFile keeps the file if the next recoverFromRollback needs it.
-func removeProcessFile(stateDirectory string) {
-	if !identity.HasUnpublishedManifest(stateDirectory) {
-		_ = os.Remove(filepath.Join(stateDirectory, processFileName)) // ReadProcessInfo detects a stale file.
-	}
 }

@@ -88,8 +88,7 @@ func (p Plan) replaceNodes(root ed25519.PrivateKey) (*Network, error) {
 	}); err != nil {
 		return nil, err
 	}
-	manifest, signed, err := operator.ReadManifest(network.GetManifestPath())
-	return &Network{manifest, root, p, signed}, err
+	return &Network{network.GetManifest(), root, p, network.GetRecords().Encode()}, nil
 }
 
 func (p Plan) addEntries(manifest *identity.Manifest) error {

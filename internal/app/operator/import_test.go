@@ -2,7 +2,6 @@ package operator
 
 import (
 	"errors"
-	"os"
 	"slices"
 	"testing"
 	"time"
@@ -12,60 +11,87 @@ import (
 	"lirra.example/lirra/internal/testing/knownbug"
 )
 
-// importDiverged imports published, and expects a result that a node with published accepts.
-func (n *Network) importDiverged(t *testing.T, published *Network) {
+// importRecords imports published, and expects a result that has its changes and that its nodes accept. It returns the result of Import.
+func (n *Network) importRecords(t *testing.T, published *Network) bool {
 	t.Helper()
-	hasDiverged, err := n.Import(published.signed)
-	if requireSuccess(t, err); !hasDiverged {
-		t.Error("Import did not report the fork")
+	hasDiscardedRecords, err := n.Import(published.set.Encode())
+	if requireSuccess(t, err); !n.manifest.Includes(published.manifest) {
+		t.Error("the result lacks a change of the published manifest")
 	}
-	requireSuccess(t, identity.NewStaticManifestStore(published.manifest).Update(n.signed))
+	requireSuccess(t, identity.NewStaticManifestStore(published.manifest).Update(n.set.Encode()))
+	return hasDiscardedRecords
 }
 
-func TestImportKeepsTheRotationOfABackupThatLacksOthers(t *testing.T) {
+func (n *Network) rotateRoot() error {
+	_, err := n.RotateRoot(n.getPath(SuccessorKeyFileName))
+	return err
+}
+
+func TestImportKeepsTheNodesOfBothSidesAndALocalRotation(t *testing.T) {
+	for _, rotate := range []func(*Network) error{(*Network).rotateRoot, (*Network).RotatePolicyKey} {
+		published := createNetwork(t)
+		invitation := published.inviteUser("alice", InviteOptions{})
+		restored := openCopy(t, published.directory)
+		requireSuccess(t, errors.Join(published.AddGateway(generateNode(t, "published", 2)), restored.AddGateway(generateNode(t, "local", 3)), rotate(restored)))
+		restored.importRecords(t, published)
+		if m := restored.manifest; m.IsMerged() || len(m.Gateways) != 2 || m.GetEpoch() == 0 || len(restored.ListOutdatedKeyFiles()) > 0 {
+			t.Errorf("the result is %+v, expected one manifest with both gateways and the local keys", m)
+		}
+		restored.expectResults(t, time.Now(), nil, invitation)
+	}
+}
+
+func TestImportReplacesALeakedKeyWithTheLaterRotation(t *testing.T) {
 	published := createNetwork(t)
 	backup := openCopy(t, published.directory)
 	for range 3 {
 		restored := openCopy(t, backup.directory)
-		requireSuccess(t, errors.Join(published.RotatePolicyKey(), restored.RotatePolicyKey()))
-		if restored.importDiverged(t, published); restored.manifest.PolicyKey.Equal(published.manifest.PolicyKey) {
-			t.Errorf("policy key %d was not replaced", published.manifest.PolicyKeyIndex)
+		requireSuccess(t, errors.Join(restored.RotatePolicyKey(), published.RotatePolicyKey()))
+		if restored.importRecords(t, published); restored.manifest.PolicyKey.Equal(backup.manifest.PolicyKey) || !slices.Equal(restored.ListOutdatedKeyFiles(), []string{PolicyKeyFileName}) {
+			t.Errorf("the first policy key applies, or the outdated files are %v", restored.ListOutdatedKeyFiles())
 		}
-		requireSuccess(t, restored.AddGateway(generateNode(t, "gateway", 2)))
+		requireSuccess(t, errors.Join(restored.RotatePolicyKey(), restored.EditRestrictions(identity.Restrictions{DeniedPorts: []uint16{1}}, false)))
 	}
 }
 
+// Two conversions of format 1 commit to different successors.
 func TestImportKeepsThePublishedRootChain(t *testing.T) {
-	for name, forkChain := range map[string]func(*Network) error{
-		"v1": func(n *Network) error { return n.revokeNames("bob") },
-		"v2": func(n *Network) error { _, err := n.RotateRoot(n.getPath(SuccessorKeyFileName)); return err },
-	} {
-		published, restored := openCopy(t, "testdata/"+name+"/network"), openCopy(t, "testdata/"+name+"/network")
-		requireSuccess(t, errors.Join(forkChain(published), forkChain(restored), restored.revokeNames("alice")))
-		restored.importDiverged(t, published)
-		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/alice.txt"))
-		if names := restored.ListOutdatedKeyFiles(); !slices.Equal(names, []string{SuccessorKeyFileName}) {
-			t.Errorf("%s: the outdated key files are %v, expected only the successor", name, names)
+	for rotationCount := range 2 {
+		published, restored := openCopy(t, "testdata/v1/network"), openCopy(t, "testdata/v1/network")
+		if requireSuccess(t, errors.Join(published.revokeNames("bob"), restored.revokeNames("alice"))); rotationCount > 0 {
+			requireSuccess(t, errors.Join(restored.rotateRoot(), restored.EditRestrictions(identity.Restrictions{DeniedPorts: []uint16{1}}, false)))
+		}
+		if hasDiscarded := restored.importRecords(t, published); hasDiscarded != (rotationCount > 0) {
+			t.Errorf("after %d rotations, Import reports discarded records: %t", rotationCount, hasDiscarded)
+		}
+		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/alice.txt"), readTestFile("testdata/v1/bob.txt"))
+		if names := restored.ListOutdatedKeyFiles(); !slices.Contains(names, SuccessorKeyFileName) {
+			t.Errorf("the outdated key files are %v, expected the successor", names)
 		}
 	}
 }
 
-func TestImportKeepsARevocationThatPrecedesTheHistory(t *testing.T) {
-	restored := openCopy(t, "testdata/v1/network")
-	format1 := *restored.manifest
-	format1.Serial += 2
-	signed := identitytest.RequireValue(identity.SignManifest(format1, identitytest.RequireValue(restored.loadKey(rootRole, &format1))))
-	requireSuccess(t, restored.revokeNames("alice"))
-	restored.importDiverged(t, &Network{signedManifest: signedManifest{&format1, signed}})
-	restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/alice.txt"))
+func TestImportReportsWhatACheckpointHasDiscarded(t *testing.T) {
+	root := createNetwork(t)
+	invitation := root.inviteUser("alice", InviteOptions{})
+	daily, idle := openCopy(t, root.directory), openCopy(t, root.directory)
+	expectError(t, root.DiscardReplacedKeys(), "no key has been replaced")
+	requireSuccess(t, errors.Join(daily.revokeNames("alice"), root.RotatePolicyKey(), root.DiscardReplacedKeys()))
+	if !daily.importRecords(t, root) || idle.importRecords(t, root) {
+		t.Error("Import did not report the discarded revocation on exactly the machine that had it")
+	}
+	daily.expectResults(t, time.Now(), nil, invitation)
+	if kept := identitytest.RequireValue(ReadRecords(daily.getPath(ReplacedManifestFileName))); len(kept.GetManifest().Policy.Revocations) != 1 {
+		t.Errorf("%s lacks the revocation", ReplacedManifestFileName)
+	}
+}
 
-	published := openCopy(t, restored.directory)
-	requireSuccess(t, errors.Join(restored.revokeNames("bob"), published.updatePolicy(func(policy *identity.Policy) error {
-		policy.Serial += 1 << 15
-		return nil
-	})))
-	restored.importDiverged(t, published)
-	restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/bob.txt"))
+func TestImportRefusesASendersCopyAndAnotherNetwork(t *testing.T) {
+	network := createNetwork(t)
+	for expected, content := range map[string][]byte{"lacks its policy": network.set.GetSignedManifest(), "another network": createNetwork(t).set.Encode(), "decode": nil} {
+		_, err := network.Import(content)
+		expectError(t, err, expected)
+	}
 }
 
 func TestOnlyAnUnpublishedRevocationCoversAPostdatedInvitation(t *testing.T) {
@@ -78,7 +104,7 @@ func TestOnlyAnUnpublishedRevocationCoversAPostdatedInvitation(t *testing.T) {
 
 	requireSuccess(t, errors.Join(revoking.revokeNames("alice"), other.AddGateway(generateNode(t, "gateway", 2))))
 	for restored, expected := range map[*Network]error{revoking: identity.ErrRevokedCertificate, other: nil} {
-		restored.importDiverged(t, published)
+		restored.importRecords(t, published)
 		restored.expectResults(t, time.Now(), expected, postdated)
 	}
 }
@@ -102,7 +128,7 @@ func TestRevocationOfAPostdatedInvitationCoversItsUnrecordedReissues(t *testing.
 		} else {
 			current = append(current, restored.inviteUser("alice", InviteOptions{Reissues: true}))
 		}
-		restored.importDiverged(t, network)
+		restored.importRecords(t, network)
 		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, unrecorded)
 		restored.expectResults(t, time.Now(), nil, current...)
 	}
@@ -114,34 +140,10 @@ func TestImportOfALaterReissueKeepsThatInvitation(t *testing.T) {
 	requireSuccess(t, other.AddGateway(generateNode(t, "gateway", 2)))
 	network.inviteUser("alice", InviteOptions{Reissues: true})
 	restored := openCopy(t, network.directory)
-	network.importDiverged(t, other)
+	network.importRecords(t, other)
 	current := network.inviteUser("alice", InviteOptions{Reissues: true})
-	restored.importDiverged(t, network)
+	restored.importRecords(t, network)
 	restored.expectResults(t, time.Now(), nil, current)
-}
-
-func TestForcedRotationRestoresAnOwnRevocationThatALeakedKeyWidened(t *testing.T) {
-	root := createNetwork(t)
-	daily := openCopy(t, root.directory)
-	previous, current := daily.inviteUser("alice", InviteOptions{}), daily.inviteUser("alice", InviteOptions{Reissues: true})
-	leaked := openCopy(t, daily.directory)
-	requireSuccess(t, errors.Join(leaked.revokeNames("alice"), root.RotatePolicyKey()))
-	identitytest.RequireValue(daily.Import(leaked.signed))
-	requireSuccess(t, os.Rename(root.getPath(PolicyKeyFileName), daily.getPath(PolicyKeyFileName)))
-	daily.importDiverged(t, root)
-	daily.expectResults(t, time.Now(), identity.ErrRevokedCertificate, previous)
-	daily.expectResults(t, time.Now(), nil, current)
-}
-
-func TestUndecidedImportContinuesTheLongestFork(t *testing.T) {
-	network := createNetwork(t)
-	stale := openCopy(t, network.directory)
-	for port, signer := range []*Network{stale, network, network, network} {
-		requireSuccess(t, signer.EditRestrictions(identity.Restrictions{DeniedPorts: []uint16{uint16(port)}}, false))
-	}
-	if longest := network.manifest; identitytest.RequireValue(network.Import(nil, stale.signed, network.signed)) || !network.manifest.Extends(longest) {
-		t.Errorf("the result has serial %d, expected a successor of serial %d", network.manifest.GetLatestSerial(), longest.GetLatestSerial())
-	}
 }
 
 func TestReissueRevokesInvitationsThatABackupLacks(t *testing.T) {
@@ -153,26 +155,6 @@ func TestReissueRevokesInvitationsThatABackupLacks(t *testing.T) {
 		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, previous)
 		restored.expectResults(t, time.Now(), nil, reissued)
 	}
-}
-
-func FuzzLoadChangeLog(f *testing.F) {
-	network := createNetwork(f)
-	identitytest.RequireValue(network.RevokeUsers([][]User{{{ID: 7}}}))
-	path := network.getPath(changeLogFileName)
-	f.Add([]byte(readTestFile(path)))
-	f.Add([]byte(`{"format_version":2}`))
-	f.Fuzz(func(t *testing.T, content []byte) {
-		requireSuccess(t, os.WriteFile(path, content, 0o600))
-		log, err := network.loadChangeLog()
-		if err != nil {
-			expectError(t, err, path)
-			return
-		}
-		requireSuccess(t, network.storeChangeLog(log))
-		if stored := identitytest.RequireValue(network.loadChangeLog()); !slices.Equal(stored.Pulled, log.Pulled) || len(stored.Signed) != len(log.Signed) {
-			t.Errorf("stored %+v, and loaded %+v", log, stored)
-		}
-	})
 }
 
 func TestInvitationWithoutAPullAfterARevocationByIDIsValid(t *testing.T) {
@@ -190,34 +172,13 @@ func TestRootRotationMergesABackupThatLacksTheCurrentRootKey(t *testing.T) {
 		published := createNetwork(t)
 		invitation := published.inviteUser("alice", InviteOptions{})
 		restored := openCopy(t, published.directory, SuccessorKeyFileName)
-		identitytest.RequireValue(published.RotateRoot(published.getPath(SuccessorKeyFileName)))
+		requireSuccess(t, published.rotateRoot())
 		if requireSuccess(t, restored.revokeNames("alice")); rotatesPolicyKey {
 			requireSuccess(t, restored.RotatePolicyKey())
 		}
-		_, err := restored.Import(published.signed)
-		expectError(t, err, "rotate-root")
-		_, err = restored.RotateRoot(published.getPath(SuccessorKeyFileName))
-		requireSuccess(t, errors.Join(err, identity.NewStaticManifestStore(published.manifest).Update(restored.signed)))
+		restored.importRecords(t, published)
+		_, err := restored.RotateRoot(published.getPath(SuccessorKeyFileName))
+		requireSuccess(t, errors.Join(err, identity.NewStaticManifestStore(published.manifest).Update(restored.set.Encode())))
 		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
-	}
-}
-
-func TestRootRotationMergesABackupWithAConflictingRootChain(t *testing.T) {
-	for _, conflictingCount := range []int{1, 2, 3} {
-		published := createNetwork(t)
-		invitation := published.inviteUser("alice", InviteOptions{})
-		restored := openCopy(t, published.directory)
-		for network, rotationCount := range map[*Network]int{published: 2, restored: conflictingCount} {
-			for range rotationCount {
-				identitytest.RequireValue(network.RotateRoot(network.getPath(SuccessorKeyFileName)))
-			}
-		}
-		requireSuccess(t, restored.revokeNames("alice"))
-		_, err := restored.Import(published.signed)
-		expectError(t, err, "rotate-root")
-		_, err = restored.RotateRoot(published.getPath(SuccessorKeyFileName))
-		requireSuccess(t, errors.Join(err, identity.NewStaticManifestStore(published.manifest).Update(restored.signed)))
-		restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
-		restored.expectResults(t, time.Now(), nil, restored.inviteUser("bob", InviteOptions{}))
 	}
 }

@@ -73,7 +73,7 @@ func (n *Network) checkSpellings(names []string, groups map[string][]User, now t
 
 // InviteUsers records all of names or none, and returns their invitation strings, which are not stored.
 func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, error) {
-	users, listError := n.ListUsers()
+	users, listError := n.loadUsers(names, nil)
 	key, err := n.loadIssuingKey()
 	if err = errors.Join(listError, err); err != nil {
 		return nil, err
@@ -109,11 +109,10 @@ func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, 
 			c.IssueTime = max(c.IssueTime, replaced.Find(c.User).IssuedBefore)
 		}
 		isListed[normalized], certificates[index], revocations = true, c, append(revocations, replaced...)
-		users = append(users, User{Name: name, ID: c.User, IssueTime: c.IssueTime.Time(), ExpiryTime: c.ExpiryTime.Time(), Issuer: c.Issuer})
 	}
 	invitations, err := signInvitations(n.manifest.GetNetwork(), key, certificates)
 	if err == nil {
-		err = n.recordInvitations(users, len(names), revocations)
+		err = n.recordInvitations(names, certificates, revocations)
 	}
 	if err != nil {
 		return nil, err
@@ -122,32 +121,30 @@ func (n *Network) InviteUsers(names []string, options InviteOptions) ([]string, 
 }
 
 // recordInvitations revokes last, so that a crash leaves no user without a valid invitation.
-// If the revocation fails, it removes the records of the last addedCount of users again.
-func (n *Network) recordInvitations(users []User, addedCount int, revocations []identity.Revocation) error {
-	if len(revocations) == 0 {
-		return n.storeUsers(users)
+// If the revocation fails, it removes the records again.
+func (n *Network) recordInvitations(names []string, certificates []identity.Certificate, revocations []identity.Revocation) error {
+	users := make([]User, len(names))
+	for index, c := range certificates {
+		digest := c.ComputeDigest()
+		users[index] = User{Name: names[index], ID: c.User, IssueTime: c.IssueTime.Time(), ExpiryTime: c.ExpiryTime.Time(), Issuer: c.Issuer, Digest: digest[:]}
 	}
-	// The change log comes first, so that it cannot take the space that the removal needs.
-	next, err := n.signRevocations(revocations)
+	if len(revocations) == 0 {
+		return n.addUsers(users)
+	}
+	next, err := n.signPolicyChange(identity.Change{Revocations: revocations})
 	if err != nil {
 		return fmt.Errorf("revoke the earlier invitations: %w", err)
 	}
-	if err := n.storeUsers(users); err != nil {
+	if err := n.addUsers(users); err != nil {
 		return err
 	}
-	if err = n.storeManifest(next); err != nil {
-		err = errors.Join(err, n.storeUsers(users[:len(users)-addedCount]))
+	if err = n.commitChange(next, nil); err != nil && n.set != next {
+		err = errors.Join(err, n.removeUsers(users))
 	}
 	return err
 }
 
-func (n *Network) signRevocations(revocations []identity.Revocation) (signedManifest, error) {
-	return n.signPolicyChange(n.signedManifest, func(policy *identity.Policy) error {
-		policy.Revocations.Add(revocations...)
-		return nil
-	})
-}
-
+// signInvitations also sets the signatures of certificates.
 func signInvitations(network identity.Network, key ed25519.PrivateKey, certificates []identity.Certificate) ([]string, error) {
 	invitations, workerCount := make([]string, len(certificates)), runtime.GOMAXPROCS(0)
 	var workers errgroup.Group
@@ -158,7 +155,7 @@ func signInvitations(network identity.Network, key ed25519.PrivateKey, certifica
 				if err != nil {
 					return err
 				}
-				invitations[index] = identity.Invitation{Network: network, Credential: credential}.Encode()
+				certificates[index], invitations[index] = credential.Certificate, identity.Invitation{Network: network, Credential: credential}.Encode()
 			}
 			return nil
 		})
@@ -188,7 +185,7 @@ func (n *Network) listUnrecorded(records, valid []User, derivedIDs ...wire.UserI
 func buildRevocations(users []User, now time.Time) (revocations []identity.Revocation) {
 	for _, user := range users {
 		date := now
-		if isPostdated(user.IssueTime, now) {
+		if identity.IsPostdated(user.IssueTime, now) {
 			date = now.Add(maxClockSkew) // A restored backup may lack later invitations, which are postdated too.
 		}
 		issuedBefore := max(identity.NewTimestamp(date), identity.NewTimestamp(user.IssueTime)).GetSuccessor()
@@ -216,5 +213,5 @@ func (n *Network) RevokeUsers(groups [][]User) (invalidCount int, err error) {
 		invalidCount++
 		revocations = append(revocations, buildRevocations(n.listUnrecorded(users, nil, derivedIDs...), now.Add(maxClockSkew))...)
 	}
-	return invalidCount, n.commitChange(n.signRevocations(revocations))
+	return invalidCount, n.commitChange(n.signPolicyChange(identity.Change{Revocations: revocations}))
 }

@@ -70,7 +70,7 @@ func TestFormat1StateKeepsItsEffectThroughConversionAndRotation(t *testing.T) {
 		func() error { _, err := network.RotateRoot(network.getPath(SuccessorKeyFileName)); return err },
 	} {
 		requireSuccess(t, change())
-		requireSuccess(t, nodeStore.Update(network.signed))
+		requireSuccess(t, nodeStore.Update(network.set.Encode()))
 		network.expectResults(t, time.Now().AddDate(100, 0, 0), nil, alice, bob, carol)
 		network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readFixture("bob-revoked.txt"))
 	}
@@ -119,15 +119,8 @@ func TestRestoredBackupUndoesNoRevocationAndRevokesUnrecordedInvitations(t *test
 	unrecorded := network.inviteUser("alice", InviteOptions{})
 
 	requireSuccess(t, errors.Join(restored.revokeNames("bob"), restored.AddGateway(generateNode(t, "gateway", 2))))
-	if err := identity.NewStaticManifestStore(network.manifest).Update(restored.signed); !errors.Is(err, identity.ErrConflict) {
-		t.Errorf("the backup's manifest returned %v, expected a conflict", err)
-	}
-	identitytest.RequireValue(restored.RotateRoot(restored.getPath(SuccessorKeyFileName)))
-	afterRotation := restored.inviteUser("carol", InviteOptions{})
-	if !identitytest.RequireValue(restored.Import(network.signed)) || !restored.manifest.DescendsFrom(network.manifest.GetVersion()) {
-		t.Fatal("Import did not report and resolve the conflict")
-	}
-	restored.expectResults(t, time.Now(), nil, unrecorded, afterRotation)
+	restored.importRecords(t, network)
+	restored.expectResults(t, time.Now(), nil, unrecorded)
 	requireSuccess(t, restored.revokeNames("alice"))
 	restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, alice, bob, unrecorded)
 }
@@ -138,17 +131,17 @@ func TestDelegatedKeysInviteAndRevokeWithoutTheRootKey(t *testing.T) {
 	requireSuccess(t, network.AddIssuer("sign-up", identitytest.RequireValue(LoadOrCreateIssuerKey(online.directory))))
 	_, err := online.InviteUsers([]string{"alice"}, InviteOptions{})
 	expectError(t, err, issuerKeyFileName)
-	identitytest.RequireValue(online.Import(network.signed))
+	identitytest.RequireValue(online.Import(network.set.Encode()))
 	alice, bob, namesake := online.inviteUser("alice", InviteOptions{}), online.inviteUser("bob", InviteOptions{}), network.inviteUser("alice", InviteOptions{})
 	requireSuccess(t, online.revokeNames("alice"))
 	expectError(t, online.RemoveDirectory("directory"), RootKeyFileName)
 
-	identitytest.RequireValue(network.Import(online.signed))
+	identitytest.RequireValue(network.Import(online.set.Encode()))
 	network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, alice)
 	network.expectResults(t, time.Now(), nil, bob, namesake)
 	requireSuccess(t, errors.Join(network.RemoveIssuer("sign-up"), network.RotatePolicyKey()))
 	network.expectResults(t, time.Now(), identity.ErrInvalidCertificate, bob)
-	identitytest.RequireValue(online.Import(network.signed))
+	identitytest.RequireValue(online.Import(network.set.Encode()))
 	expectError(t, online.revokeNames("bob"), PolicyKeyFileName)
 }
 
@@ -159,7 +152,7 @@ func TestInterruptedRotationLeavesUsableKeys(t *testing.T) {
 	for _, name := range []string{RootKeyFileName, SuccessorKeyFileName, PolicyKeyFileName} {
 		requireSuccess(t, os.Rename(after.getPath(name), before.getPath(name+newSuffix)))
 	}
-	for _, signed := range [][]byte{before.signed, after.signed} {
+	for _, signed := range [][]byte{before.set.Encode(), after.set.Encode()} {
 		requireSuccess(t, os.WriteFile(before.GetManifestPath(), signed, 0o600))
 		reopened := openCopy(t, before.directory)
 		requireSuccess(t, reopened.AddGateway(generateNode(t, "gateway", 2)))
@@ -225,7 +218,7 @@ func TestNodeInTheOperatorsDirectoryKeepsUnpublishedRevocations(t *testing.T) {
 	other := openCopy(t, network.directory)
 	requireSuccess(t, errors.Join(network.revokeNames("alice"), other.AddGateway(generateNode(t, "added", 9))))
 	store := identitytest.RequireValue(network.manifest.GetNetwork().OpenStore(network.GetManifestPath()))
-	requireSuccess(t, store.Update(identity.StripPolicy(other.signed)))
+	requireSuccess(t, store.Update(identity.StripPolicy(other.set.Encode())))
 	expectError(t, store.Flush(), "its own state directory")
 	openCopy(t, network.directory).expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
 }

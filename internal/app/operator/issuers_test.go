@@ -1,6 +1,7 @@
 package operator
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -20,11 +21,6 @@ func TestRemovedIssuerReturnsOnlyIfRestored(t *testing.T) {
 	requireSuccess(t, network.addOwnIssuer("sign-up"))
 	invitation := network.inviteUser("alice", InviteOptions{})
 	requireSuccess(t, network.RemoveIssuer("sign-up"))
-	// Release eb34efd omits the policy fields that it does not know.
-	requireSuccess(t, network.updatePolicy(func(policy *identity.Policy) error {
-		*policy = identity.Policy{Serial: policy.Serial, History: policy.History, Revocations: policy.Revocations}
-		return nil
-	}))
 	for _, name := range []string{"sign-up", "other"} {
 		expectError(t, network.addOwnIssuer(name), "this key was removed")
 	}
@@ -53,11 +49,10 @@ func TestRevocationByNameCoversAnUnrecordedInvitationOfANewKey(t *testing.T) {
 func TestFailedReissueRecordsNoInvitation(t *testing.T) {
 	network := createNetwork(t)
 	network.inviteUser("alice", InviteOptions{})
-	before := readTestFile(network.getPath(usersFileName))
-	requireSuccess(t, os.WriteFile(network.getPath(changeLogFileName), nil, 0o600))
+	requireSuccess(t, errors.Join(os.Remove(network.GetManifestPath()), os.Mkdir(network.GetManifestPath(), 0o700)))
 	_, err := network.InviteUsers([]string{"alice", "bob"}, InviteOptions{Reissues: true})
-	if expectError(t, err, changeLogFileName); readTestFile(network.getPath(usersFileName)) != before {
-		t.Errorf("the failed command changed %s", usersFileName)
+	if expectError(t, err, identity.ManifestFileName); len(identitytest.RequireValue(network.ListUsers())) != 1 {
+		t.Error("the failed command has recorded an invitation")
 	}
 }
 
@@ -66,8 +61,8 @@ func TestIssuerWithoutThePolicyKeyCanPullAfterItPulledTheLoserOfARace(t *testing
 	loser, issuer := openCopy(t, winner.directory), openCopy(t, winner.directory, RootKeyFileName, SuccessorKeyFileName, PolicyKeyFileName)
 	identitytest.RequireValue(loser.RevokeUsers([][]User{{{ID: 8}}}))
 	identitytest.RequireValue(winner.RevokeUsers([][]User{{{ID: 7}}}))
-	identitytest.RequireValue(issuer.Import(loser.signed))
-	issuer.importDiverged(t, winner)
+	identitytest.RequireValue(issuer.Import(loser.set.Encode()))
+	issuer.importRecords(t, winner)
 }
 
 func TestRevocationOfAnEarlierIDKeepsTheInvitationOfANewKey(t *testing.T) {
@@ -87,7 +82,7 @@ func TestRevocationOfAFormat1IDCoversLaterInvitationsOfItsKey(t *testing.T) {
 			reissued := network.inviteUser("alice", InviteOptions{Reissues: true})
 			switch variant {
 			case "unrecorded":
-				requireSuccess(t, network.storeUsers(records))
+				requireSuccess(t, network.removeUsers(identitytest.RequireValue(network.FindUsers([]string{"alice"}))[0][1:]))
 			case "rotated":
 				identitytest.RequireValue(network.RotateRoot(network.getPath(SuccessorKeyFileName)))
 			}
@@ -95,18 +90,6 @@ func TestRevocationOfAFormat1IDCoversLaterInvitationsOfItsKey(t *testing.T) {
 			network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, reissued)
 		})
 	}
-}
-
-func TestRemovedIssuerIsRefusedAfterALegacyManifestChange(t *testing.T) {
-	network := createNetwork(t)
-	requireSuccess(t, network.addOwnIssuer("sign-up"))
-	requireSuccess(t, network.RemoveIssuer("sign-up"))
-	// Release eb34efd omits the manifest fields that it does not know.
-	requireSuccess(t, network.UpdateManifest(func(manifest *identity.Manifest) error {
-		manifest.RemovedIssuers = nil
-		return nil
-	}))
-	expectError(t, network.addOwnIssuer("sign-up"), "this key was removed")
 }
 
 func TestImportKeepsAnUnpublishedRemovalOfAnIssuer(t *testing.T) {
@@ -118,17 +101,17 @@ func TestImportKeepsAnUnpublishedRemovalOfAnIssuer(t *testing.T) {
 		published := openCopy(t, network.directory)
 		identitytest.RequireValue(published.RevokeUsers([][]User{{{ID: user}}}))
 		requireSuccess(t, network.RemoveIssuer("sign-up"))
-		network.importDiverged(t, published)
+		network.importRecords(t, published)
 		if network.expectResults(t, time.Now(), identity.ErrInvalidCertificate, invitation); len(network.manifest.Issuers) > 0 {
-			t.Fatal("the manifest lists the removed issuer, which a gateway of release eb34efd would accept")
+			t.Fatal("the manifest lists the removed issuer")
 		}
 		outdated := openCopy(t, network.directory)
 		identitytest.RequireValue(outdated.RevokeUsers([][]User{{{ID: 7}}}))
 		requireSuccess(t, network.RestoreIssuer("sign-up", identitytest.RequireValue(LoadOrCreateIssuerKey(network.directory))))
-		outdated.importDiverged(t, network)
+		outdated.importRecords(t, network)
 		outdated.expectResults(t, time.Now(), nil, invitation)
 	}
-	if users := network.manifest.ListRevokedUsers(); len(users) != 2 {
+	if users := network.manifest.Policy.Revocations; len(users) != 2 {
 		t.Errorf("the revoked users are %v, expected 0 and 1", users)
 	}
 }
@@ -168,7 +151,7 @@ func TestRemovedIssuerIsNoRevokedUser(t *testing.T) {
 	network := createNetwork(t)
 	requireSuccess(t, network.addOwnIssuer("sign-up"))
 	requireSuccess(t, network.RemoveIssuer("sign-up"))
-	if users, keys := network.manifest.ListRevokedUsers(), network.manifest.RemovedIssuers; len(users) != 0 || len(keys) != 1 {
+	if users, keys := network.manifest.Policy.Revocations, network.manifest.RemovedIssuers; len(users) != 0 || len(keys) != 1 {
 		t.Errorf("the manifest has the revoked users %v and %d removed issuers, expected none and 1", users, len(keys))
 	}
 }

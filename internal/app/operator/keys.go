@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"errors"
@@ -11,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -43,7 +41,7 @@ var (
 	successorRole = keyRole{SuccessorKeyFileName, func(m *identity.Manifest, key ed25519.PublicKey) bool { return m.RootChain.IsSuccessor(key) }}
 	policyRole    = keyRole{PolicyKeyFileName, func(m *identity.Manifest, key ed25519.PublicKey) bool { return key.Equal(m.PolicyKey) }}
 	issuerRole    = keyRole{issuerKeyFileName, func(m *identity.Manifest, key ed25519.PublicKey) bool {
-		return slices.ContainsFunc(m.ListIssuers(), func(issuer identity.Issuer) bool { return key.Equal(issuer.Key) })
+		return slices.ContainsFunc(m.Issuers, func(issuer identity.Issuer) bool { return key.Equal(issuer.Key) })
 	}}
 )
 
@@ -153,44 +151,63 @@ func (n *Network) startRootChain(manifest *identity.Manifest, root ed25519.Priva
 	return err
 }
 
-// appendRoot makes root the root key of manifest, with a new successor and a new policy key.
-func (n *Network) appendRoot(manifest *identity.Manifest, root ed25519.PrivateKey) error {
-	successor, err := n.generateKey(successorRole)
-	if err != nil {
-		return err
+// loadNextKeys returns the next root key from the file at path, and a new random successor. If that file is the successor
+// from a rotation that the manifest lacks, the result repeats that rotation, so the nodes and senders that have it keep following.
+func (n *Network) loadNextKeys(path string) (root, successor identity.NodeKey, _ error) {
+	file, err := successorRole.readKey(path, n.manifest)
+	root, randomError := identity.GenerateNodeKey(rand.Reader)
+	if err == nil {
+		successor, err = identity.GenerateNodeKey(rand.Reader)
+		root.Signing, successor.Predecessor = file.Signing, file.Signing
+	} else if later, _ := identity.LoadNodeKey(path); later.Predecessor != nil && successorRole.isCurrent(n.manifest, identity.GetPublicKey(later.Predecessor)) {
+		root.Signing, successor, err = later.Predecessor, later, nil
 	}
-	manifest.RootKey, manifest.RootChain, manifest.PolicyKeyIndex = identity.GetPublicKey(root), manifest.RootChain.Extend(root, successor), 0
-	manifest.PolicyKey, err = n.generateKey(policyRole)
-	return err
+	return root, successor, errors.Join(err, randomError)
 }
 
-// RotateRoot replaces the root key with its successor, which the file at successorPath holds, and replaces the
-// policy key. The previous root key becomes the issuer with the returned name, so that its invitations stay valid.
+// RotateRoot replaces the root key with its successor, which the file at successorPath holds, and replaces the policy key.
+// The previous root key becomes the issuer with the returned name. Of the invitations of all earlier root keys, only the recorded ones stay valid.
 func (n *Network) RotateRoot(successorPath string) (issuerName string, err error) {
-	m, err := n.prepareRootRotation(successorPath)
-	if err != nil {
-		return "", err
-	} else if m.base.manifest.RootChain == nil {
-		return "", errors.New("the manifest names no successor yet: run `lirra network rotate-policy-key` and publish first")
-	}
-	root, err := successorRole.readKey(successorPath, m.base.manifest)
+	root, successor, err := n.loadNextKeys(successorPath)
 	if err != nil {
 		return "", err
 	}
-	issuerName = fmt.Sprint(retiredRootPrefix, m.base.manifest.RootChain.Len())
-	err = n.commitChange(n.signManifestChange(m.base.manifest, func(manifest *identity.Manifest) error {
+	admissions, err := n.listRootInvitations()
+	if err != nil {
+		return "", err
+	}
+	issuerName = fmt.Sprint(retiredRootPrefix, n.manifest.RootChain.Len())
+	err = n.commitChange(n.signManifestChange(n.set, func(manifest *identity.Manifest, change *identity.Change) error {
+		err := errors.Join(identity.SaveNodeKey(n.getPath(RootKeyFileName+newSuffix), root), identity.SaveNodeKey(n.getPath(SuccessorKeyFileName+newSuffix), successor))
+		if err != nil {
+			return err
+		}
+		change.RetiresRootKeys, change.Admissions = true, admissions
 		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: issuerName, Key: manifest.RootKey})
-		manifest.Policy.Revocations.Add(m.ownRevocations...)
-		manifest.Policy.Revocations.RestoreIssuer(manifest.RootKey) // A discarded fork may have removed it.
-		return errors.Join(identity.SaveNodeKey(n.getPath(RootKeyFileName+newSuffix), root), n.appendRoot(manifest, root.Signing))
+		manifest.RootKey, manifest.RootChain, manifest.PolicyKeyIndex = identity.GetPublicKey(root.Signing), manifest.RootChain.Extend(root.Signing, identity.GetPublicKey(successor.Signing)), 0
+		manifest.PolicyKey, err = n.generateKey(policyRole)
+		return err
 	}))
 	if err == nil {
-		_ = os.Remove(n.getPath(pulledManifestFileName)) // A remaining file is ignored, because the local root chain starts with its own.
+		return issuerName, nil
 	} else if stored, readError := ReadNetwork(n.directory); readError == nil {
 		// The write may have failed after its rename, so only the stored manifest shows which keys are needed.
 		err = errors.Join(err, stored.removeSuccessorCopy())
 	}
 	return issuerName, err
+}
+
+// listRootInvitations returns the valid invitations on record that the current root key has signed, or an earlier one without such a list.
+func (n *Network) listRootInvitations() (identity.AdmissionList, error) {
+	users, err := n.ListUsers()
+	var digests []identity.InvitationDigest
+	for _, user := range users {
+		// The zero time keeps an invitation that only a wrong clock would take for expired.
+		if n.manifest.FindRootIndex(user.Issuer) >= 0 && !n.manifest.IsRetired(user.Issuer) && user.Check(n.manifest, time.Time{}) == nil {
+			digests = append(digests, user.getDigest())
+		}
+	}
+	return identity.NewAdmissionList(digests), err
 }
 
 // HasReplacedRootKey reports whether the state directory has the previous root key, which the operator deletes after publishing a rotation.
@@ -202,32 +219,10 @@ func (n *Network) HasReplacedRootKey() bool {
 func (n *Network) removeSuccessorCopy() error {
 	path := n.getPath(RootKeyFileName + newSuffix)
 	if _, err := successorRole.readKey(path, n.manifest); err == nil {
+		_ = os.Remove(n.getPath(SuccessorKeyFileName + newSuffix)) // It may not have been written, and no manifest names it.
 		return errors.Join(os.Remove(path), identity.RemoveTemporaryFiles(path))
 	}
 	return identity.RemoveTemporaryFiles(path)
-}
-
-// repeatRotation gives manifest keys that outrank both its own and those of the local manifest.
-// A node that has seen a root chain refuses every other one, so the local chain is used only if it extends that of manifest.
-func (n *Network) repeatRotation(manifest *identity.Manifest) error {
-	local := n.manifest
-	if bytes.HasPrefix(local.RootChain, manifest.RootChain) && (local.RootChain.Len() > manifest.RootChain.Len() || local.PolicyKeyIndex >= manifest.PolicyKeyIndex) {
-		copyKeys(manifest, local)
-		return nil
-	}
-	return n.replacePolicyKey(manifest)
-}
-
-// copyKeys repeats the rotations of rotated in manifest.
-func copyKeys(manifest, rotated *identity.Manifest) {
-	for _, issuer := range rotated.Issuers {
-		if number, err := strconv.Atoi(strings.TrimPrefix(issuer.Name, retiredRootPrefix)); err == nil && strings.HasPrefix(issuer.Name, retiredRootPrefix) && number >= manifest.RootChain.Len() {
-			manifest.Issuers = append(manifest.Issuers, issuer)
-			manifest.Policy.Revocations.CopyRestoration(rotated.Policy.Revocations, issuer.Key)
-		}
-	}
-	// The higher index outranks rotated itself, whose serial may be higher.
-	manifest.RootKey, manifest.RootChain, manifest.PolicyKey, manifest.PolicyKeyIndex = rotated.RootKey, rotated.RootChain, rotated.PolicyKey, rotated.PolicyKeyIndex+1
 }
 
 // RotatePolicyKey replaces the policy key. It does not need the previous one.
@@ -275,18 +270,15 @@ func (n *Network) addIssuer(name, publicKey string, acceptsRemovedKey bool) erro
 		return fmt.Errorf("names that start with %q are reserved for earlier root keys", retiredRootPrefix)
 	}
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
-		manifest.ApplyIssuerRemovals()
 		for _, issuer := range manifest.Issuers {
 			if issuer.Name == name || key.Equal(issuer.Key) {
 				return fmt.Errorf("issuer %q already has this name or key", issuer.Name)
 			}
 		}
 		isKey := func(removed ed25519.PublicKey) bool { return key.Equal(removed) }
-		if !acceptsRemovedKey && (slices.ContainsFunc(manifest.RemovedIssuers, isKey) || manifest.Policy.Revocations.IsIssuerRemoved(identity.GetIssuerID(key))) {
+		if !acceptsRemovedKey && (slices.ContainsFunc(n.manifest.RemovedIssuers, isKey) || manifest.Policy.Revocations.IsIssuerRemoved(identity.GetIssuerID(key))) {
 			return fmt.Errorf("this key was removed: for a new one, move %s away and repeat `lirra network issuer-key`; to make all of its invitations valid again, add --restore", issuerKeyFileName)
 		}
-		manifest.Policy.Revocations.RestoreIssuer(key)
-		manifest.RemovedIssuers = slices.DeleteFunc(manifest.RemovedIssuers, isKey)
 		manifest.Issuers = append(manifest.Issuers, identity.Issuer{Name: name, Key: key})
 		return nil
 	})
@@ -295,12 +287,6 @@ func (n *Network) addIssuer(name, publicKey string, acceptsRemovedKey bool) erro
 // RemoveIssuer invalidates every invitation of the issuer called name.
 func (n *Network) RemoveIssuer(name string) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
-		for _, issuer := range manifest.Issuers {
-			if issuer.Name == name {
-				manifest.Policy.Revocations.RemoveIssuer(issuer.Key, identity.NewTimestamp(time.Now()))
-				manifest.RemovedIssuers = append(manifest.RemovedIssuers, issuer.Key)
-			}
-		}
 		return removeEntry(&manifest.Issuers, "issuer", name, func(issuer identity.Issuer) bool { return issuer.Name == name })
 	})
 }

@@ -10,28 +10,19 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"time"
 
 	"github.com/gofrs/flock"
 
 	"lirra.example/lirra/internal/identity"
 )
 
-// Expired revocations are removed only above minPrunedCount, half of what a manifest
-// holds, because one signature with a clock that is ahead would remove valid ones.
-const minPrunedCount = 300_000
-
-// signedManifest is a verified manifest with its encoding.
-type signedManifest struct {
-	manifest *identity.Manifest
-	signed   []byte
-}
-
 // Network is the operator's state directory, locked until Close. Each change needs only its own keys to be there.
 type Network struct {
 	directory string
 	lock      *flock.Flock
-	signedManifest
+	set       *identity.RecordSet
+	// manifest is that of set.
+	manifest *identity.Manifest
 }
 
 // CreateNetwork creates the keys and an empty manifest in directory. It replaces no key and no manifest.
@@ -50,7 +41,7 @@ func CreateNetwork(directory string) (*Network, error) {
 		if err != nil {
 			return err
 		}
-		n.manifest = &identity.Manifest{RootKey: identity.GetPublicKey(root.Signing)}
+		n.setRecords(identity.NewRecordSet(identity.GetPublicKey(root.Signing)))
 		return n.UpdateManifest(func(*identity.Manifest) error { return nil })
 	})
 }
@@ -60,22 +51,33 @@ func ReadNetwork(directory string) (*Network, error) {
 	if err := checkManifestExists(directory); err != nil {
 		return nil, err
 	}
-	manifest, signed, err := ReadManifest(filepath.Join(directory, identity.ManifestFileName))
-	if err != nil {
+	network := &Network{directory: directory}
+	if err := network.loadRecords(); err != nil {
 		return nil, err
 	}
-	return &Network{directory: directory, signedManifest: signedManifest{manifest, signed}}, nil
+	return network, nil
 }
+
+func (n *Network) loadRecords() error {
+	set, err := ReadRecords(n.GetManifestPath())
+	if err == nil {
+		n.setRecords(set)
+	}
+	return err
+}
+
+func (n *Network) setRecords(set *identity.RecordSet) { n.set, n.manifest = set, set.GetManifest() }
 
 // OpenNetwork opens the network in directory. It waits while another process has it open.
 func OpenNetwork(directory string) (*Network, error) {
 	if err := checkManifestExists(directory); err != nil {
 		return nil, err
 	}
-	return lockNetwork(directory, func(n *Network) (err error) {
-		if n.manifest, n.signed, err = ReadManifest(n.GetManifestPath()); err != nil {
+	return lockNetwork(directory, func(n *Network) error {
+		if err := n.loadRecords(); err != nil {
 			return err
 		}
+		_ = n.convertUsersFile() // The list is also readable unconverted, and a revocation must not need that much disk space.
 		return errors.Join(n.promoteKeyFiles(), n.removeSuccessorCopy())
 	})
 }
@@ -89,7 +91,7 @@ func checkManifestExists(directory string) error {
 
 // checkLostManifest fails if directory, which has no manifest, has a file that is created only after one.
 func checkLostManifest(directory string) error {
-	if identity.HasAnyFile(directory, PolicyKeyFileName, SuccessorKeyFileName, usersFileName) {
+	if identity.HasAnyFile(directory, PolicyKeyFileName, SuccessorKeyFileName, usersFileName, userDatabaseFileName) {
 		return fmt.Errorf("state directory %s has a network's keys or users but no %s: copy that file from the state directory of a directory or gateway, and run `lirra network pull`",
 			directory, identity.ManifestFileName)
 	}
@@ -107,18 +109,17 @@ func lockNetwork(directory string, load func(*Network) error) (*Network, error) 
 	return network, nil
 }
 
-// ReadManifest reads a signed manifest, and trusts the root key that it names.
-func ReadManifest(path string) (*identity.Manifest, []byte, error) {
-	signed, err := os.ReadFile(path)
-	if err != nil {
-		return nil, nil, err
+// ReadRecords reads a manifest.json, and trusts the root key that it names.
+func ReadRecords(path string) (*identity.RecordSet, error) {
+	set, err := identity.ReadRecordSet(path)
+	if _, hasPath := errors.AsType[*fs.PathError](err); err != nil && !hasPath {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	manifest, err := identity.VerifyManifest(signed, nil)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return manifest, signed, nil
+	return set, err
 }
+
+// GetRecords returns the current manifest and records.
+func (n *Network) GetRecords() *identity.RecordSet { return n.set }
 
 // Close unlocks the state directory.
 func (n *Network) Close() error { return n.lock.Close() }
@@ -134,101 +135,84 @@ func (n *Network) getPath(fileName string) string { return filepath.Join(n.direc
 var errNoPolicy = errors.New("the manifest lacks its policy, as a sender's or relay's copy does: use that of a directory or gateway")
 
 // UpdateManifest passes a copy of the manifest with the next serial to edit, and signs and stores the result.
-// It needs the root key and the policy key. It converts a manifest of format 1.
+// It needs the root key. It converts a manifest of format 1.
 func (n *Network) UpdateManifest(edit func(*identity.Manifest) error) error {
-	return n.commitChange(n.signManifestChange(n.manifest, edit))
+	return n.commitChange(n.signManifestChange(n.set, func(manifest *identity.Manifest, _ *identity.Change) error { return edit(manifest) }))
 }
 
-func (n *Network) signManifestChange(parent *identity.Manifest, edit func(*identity.Manifest) error) (signedManifest, error) {
-	next := parent.BuildSuccessor()
-	next.Serial = next.Policy.Serial
-	if err := edit(&next); err != nil {
-		return signedManifest{}, err
+// signManifestChange returns set with the successor of its manifest and the record that edit fills.
+func (n *Network) signManifestChange(set *identity.RecordSet, edit func(*identity.Manifest, *identity.Change) error) (*identity.RecordSet, error) {
+	if err := n.checkPolicy(set); err != nil {
+		return nil, err
 	}
-	next.ApplyIssuerRemovals()
-	next.SetFirstSerials(parent)
+	next, change := set.GetManifest().BuildSuccessor(), identity.Change{}
+	if err := edit(&next, &change); err != nil {
+		return nil, err
+	}
 	root, err := n.loadKey(rootRole, &next)
 	if err == nil && next.RootChain == nil {
 		err = n.startRootChain(&next, root)
 	}
 	if err != nil {
-		return signedManifest{}, err
+		return nil, err
 	}
-	signed, err := identity.SignManifest(next, root)
-	if err != nil {
-		return signedManifest{}, err
-	}
-	return n.signPolicy(parent, &next, signed)
+	return set.SignManifest(next, change, root)
 }
 
-// updatePolicy is UpdateManifest for a change that needs only the policy key.
-func (n *Network) updatePolicy(edit func(*identity.Policy) error) error {
-	return n.commitChange(n.signPolicyChange(n.signedManifest, edit))
+func (n *Network) checkPolicy(set *identity.RecordSet) error {
+	if !set.HasPolicy() {
+		return fmt.Errorf("%s: %w", n.GetManifestPath(), errNoPolicy)
+	}
+	return nil
 }
 
-func (n *Network) signPolicyChange(parent signedManifest, edit func(*identity.Policy) error) (signedManifest, error) {
-	next := parent.manifest.BuildSuccessor()
-	if err := edit(&next.Policy); err != nil {
-		return signedManifest{}, err
-	}
-	// A gateway of release eb34efd learns of an issuer's removal only from the manifest.
-	if _, err := n.loadKey(rootRole, &next); next.RootChain == nil || err == nil && len(next.ListIssuers()) < len(next.Issuers) {
-		return n.signManifestChange(parent.manifest, func(manifest *identity.Manifest) error {
-			manifest.Policy = next.Policy
+// signPolicyChange returns the set with change. It needs only the policy key, unless it converts a manifest of format 1.
+func (n *Network) signPolicyChange(change identity.Change) (*identity.RecordSet, error) {
+	if n.manifest.RootChain == nil {
+		return n.signManifestChange(n.set, func(_ *identity.Manifest, converted *identity.Change) error {
+			*converted = change
 			return nil
 		})
 	}
-	return n.signPolicy(parent.manifest, &next, parent.signed)
+	key, err := n.loadKey(policyRole, n.manifest)
+	if err = cmp.Or(n.checkPolicy(n.set), err); err != nil {
+		return nil, err
+	}
+	return n.set.SignChange(change, key)
 }
 
-// signPolicy signs the policy of next, whose manifest envelope holds, and logs the change.
-func (n *Network) signPolicy(parent, next *identity.Manifest, envelope []byte) (signedManifest, error) {
-	if !parent.HasPolicy() {
-		return signedManifest{}, fmt.Errorf("%s: %w", n.GetManifestPath(), errNoPolicy)
+// DiscardReplacedKeys signs a checkpoint, unless the current keys have one: every node then discards what replaced keys have signed,
+// except the revocations, bans and denials that are in force here. It needs the root key.
+func (n *Network) DiscardReplacedKeys() error {
+	if n.manifest.GetEpoch() == 0 {
+		return errors.New("no key has been replaced: run `lirra network rotate-policy-key` or `rotate-root` first")
+	} else if n.set.GetFirstEpoch() == n.manifest.GetEpoch() {
+		return nil
 	}
-	key, err := n.loadKey(policyRole, next)
-	if err != nil {
-		return signedManifest{}, err
+	root, err := n.loadKey(rootRole, n.manifest)
+	if err = cmp.Or(n.checkPolicy(n.set), err); err != nil {
+		return err
 	}
-	if len(next.Policy.Revocations) > minPrunedCount {
-		next.Policy.Revocations.RemoveExpired(time.Now())
-	}
-	next.Policy.PostdatedTimes = listPostdatedTimes(&parent.Policy, &next.Policy, time.Now())
-	signed, err := identity.SignPolicy(envelope, next.Policy, key)
-	if err != nil {
-		return signedManifest{}, err
-	}
-	decoded, err := identity.VerifyManifest(signed, nil)
-	if err != nil {
-		return signedManifest{}, err
-	} else if !decoded.HasRevocationsOf(parent) {
-		return signedManifest{}, fmt.Errorf("policy %d lacks a revocation of its predecessor", next.Policy.Serial)
-	}
-	return signedManifest{decoded, signed}, n.recordChange(parent, decoded)
+	return n.commitChange(n.set.SignCheckpoint(root))
 }
 
-// commitChange stores next, unless signing it has failed with signError.
-func (n *Network) commitChange(next signedManifest, signError error) error {
+// commitChange is the one write that commits a change. It stores next, unless signing it has failed with signError.
+func (n *Network) commitChange(next *identity.RecordSet, signError error) error {
 	if signError != nil {
 		return signError
 	}
-	return n.storeManifest(next)
-}
-
-// storeManifest is the one write that commits a change.
-func (n *Network) storeManifest(next signedManifest) error {
-	err := identity.WriteFileAtomically(n.GetManifestPath(), next.signed)
+	err := next.WriteFile(n.GetManifestPath())
 	if err != nil {
 		// The write may have failed after its rename.
-		if stored, _ := os.ReadFile(n.GetManifestPath()); !bytes.Equal(stored, next.signed) {
+		if stored, _ := os.ReadFile(n.GetManifestPath()); !bytes.Equal(stored, next.Encode()) {
 			return err
 		}
 	}
-	if n.signedManifest = next; err == nil {
+	if n.setRecords(next); err == nil {
 		err = n.promoteKeyFiles()
 	}
 	if err != nil {
-		return fmt.Errorf("the change is stored as manifest %d, but: %w", next.manifest.GetLatestSerial(), err)
+		return fmt.Errorf("the change is stored as manifest %d, but: %w", n.manifest.GetLatestSerial(), err)
 	}
 	return nil
 }

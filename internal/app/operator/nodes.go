@@ -3,6 +3,8 @@ package operator
 import (
 	"cmp"
 	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -17,8 +19,6 @@ import (
 const (
 	maxNameLength   = 128
 	maxAddressCount = 8
-	// maxPreviousPortCount bounds each element of Policy.PreviousPorts, and so the changes of a port between two publications.
-	maxPreviousPortCount = 8
 )
 
 // Node describes a gateway or directory that is to be added. In an update, empty fields keep their values.
@@ -111,18 +111,17 @@ func (f nodeFields) checkConflicts(manifest *identity.Manifest) error {
 	return nil
 }
 
-// AddGateway adds a gateway. Its ID is the new serial, unless its key had one before:
-// a relay with an old manifest would register there under that ID, and refuse the users of another.
+// AddGateway adds a gateway. Its ID derives from its key, so that two machines give different gateways different IDs. A key that had an ID
+// gets it back: a relay with an old manifest would register there under that ID, and refuse the users of another.
 func (n *Network) AddGateway(node Node) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
-		manifest.Gateways = append(manifest.Gateways, identity.GatewayEntry{ID: wire.GatewayID(manifest.Serial), Name: node.Name})
+		manifest.Gateways = append(manifest.Gateways, identity.GatewayEntry{Name: node.Name})
 		added, err := &manifest.Gateways[len(manifest.Gateways)-1], node.updateEntry(manifest, "gateway", listGatewayFields(manifest))
-		for id, key := range manifest.Policy.RemovedGateways {
-			if key.Equal(added.SigningKey) {
-				added.ID = id
-				delete(manifest.Policy.RemovedGateways, id)
-			}
+		id := manifest.Policy.RemovedGateways[string(added.SigningKey)]
+		for digest := sha256.Sum256(added.SigningKey); manifest.FindGateway(id) != nil; digest = sha256.Sum256(digest[:]) {
+			id = wire.GatewayID(binary.BigEndian.Uint32(digest[:]) >> 1)
 		}
+		added.ID = id
 		return err
 	})
 }
@@ -145,27 +144,13 @@ func (n *Network) AddDirectory(node Node) error {
 // UpdateDirectory changes the directory with the node's name.
 func (n *Network) UpdateDirectory(node Node) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
-		if err := node.updateEntry(manifest, "directory", listDirectoryFields(manifest)); err != nil {
-			return err
-		}
-		for index, previous := range n.manifest.Directories {
-			if port := previous.Addresses[0].Port(); port != manifest.Directories[index].Addresses[0].Port() {
-				ports := append([]uint16{port}, manifest.Policy.PreviousPorts[previous.Name]...)
-				manifest.Policy.PreviousPorts[previous.Name] = ports[:min(len(ports), maxPreviousPortCount)]
-			}
-		}
-		return nil
+		return node.updateEntry(manifest, "directory", listDirectoryFields(manifest))
 	})
 }
 
 // RemoveGateway removes the gateway called name.
 func (n *Network) RemoveGateway(name string) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
-		for _, entry := range manifest.Gateways {
-			if entry.Name == name {
-				manifest.Policy.RemovedGateways[entry.ID] = entry.SigningKey
-			}
-		}
 		return removeEntry(&manifest.Gateways, "gateway", name, func(entry identity.GatewayEntry) bool { return entry.Name == name })
 	})
 }
@@ -173,7 +158,6 @@ func (n *Network) RemoveGateway(name string) error {
 // RemoveDirectory removes the directory called name.
 func (n *Network) RemoveDirectory(name string) error {
 	return n.UpdateManifest(func(manifest *identity.Manifest) error {
-		delete(manifest.Policy.PreviousPorts, name)
 		return removeEntry(&manifest.Directories, "directory", name, func(entry identity.DirectoryEntry) bool { return entry.Name == name })
 	})
 }

@@ -2,7 +2,6 @@ package operator
 
 import (
 	"errors"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,7 +28,7 @@ func TestRevocationCoversAPostdatedInvitationWheneverItIsPulled(t *testing.T) {
 			requireSuccess(t, restored.revokeNames("alice"))
 			time.Sleep(pullDelay)
 			requireSuccess(t, network.AddGateway(generateNode(t, "gateway", 2)))
-			restored.importDiverged(t, network)
+			restored.importRecords(t, network)
 			restored.expectResults(t, time.Now(), identity.ErrRevokedCertificate, invitation)
 		})
 	}
@@ -43,23 +42,9 @@ func TestEarlierRevocationKeepsAPostdatedInvitationWheneverItIsPulled(t *testing
 			requireSuccess(t, errors.Join(network.revokeNames("alice"), network.revokeNames("alice")))
 			current := network.inviteUser("alice", InviteOptions{})
 			time.Sleep(pullDelay)
-			unpublished.importDiverged(t, network)
+			unpublished.importRecords(t, network)
 			unpublished.expectResults(t, time.Now(), nil, current)
 		})
-	}
-}
-
-func TestPostdatedTimesAreBounded(t *testing.T) {
-	var next identity.Manifest
-	now := time.Now()
-	for index := range identity.Timestamp(maxPostdatedTimeCount) {
-		next.Policy.PostdatedTimes = append(next.Policy.PostdatedTimes, index+1)
-	}
-	newest := identity.NewTimestamp(now.Add(maxClockSkew))
-	next.Policy.Revocations.Add(identity.Revocation{User: 1, IssuedBefore: newest}, identity.Revocation{User: 2, IssuedBefore: newest})
-	expected := append(slices.Clone(next.Policy.PostdatedTimes[1:]), newest)
-	if times := listPostdatedTimes(&identity.Policy{}, &next.Policy, now); !slices.Equal(times, expected) {
-		t.Errorf("the result has %d times from %d, expected the newest %d", len(times), times[0], len(expected))
 	}
 }
 
@@ -67,7 +52,7 @@ func TestReissueBetweenARestoreAndAPullIsValid(t *testing.T) {
 	knownbug.ExpectFailure(t, "restore-3", "returned the invitation is revoked", func(t *testing.T) {
 		network, restored, _ := postdateInvitation(t)
 		reissued := restored.inviteUser("alice", InviteOptions{Reissues: true})
-		identitytest.RequireValue(restored.Import(network.signed))
+		identitytest.RequireValue(restored.Import(network.set.Encode()))
 		restored.expectResults(t, time.Now(), nil, reissued)
 	})
 }

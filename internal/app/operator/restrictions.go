@@ -1,10 +1,8 @@
 package operator
 
 import (
-	"errors"
 	"fmt"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -47,29 +45,13 @@ func ParseDenial(entries *identity.Restrictions, text string) error {
 
 // EditRestrictions adds entries to the policy, or removes them.
 func (n *Network) EditRestrictions(entries identity.Restrictions, removes bool) error {
-	return n.updatePolicy(func(policy *identity.Policy) error {
+	var change identity.Change
+	for _, rule := range entries.ListRules() {
 		if !removes {
-			policy.AddRestrictions(entries)
-			return nil
+			change.Rules = append(change.Rules, rule)
+		} else if !change.CancelRule(&n.manifest.Policy, rule) {
+			return fmt.Errorf("the policy has no entry for the %s; `lirra network show` lists them", rule)
 		}
-		return errors.Join(
-			removeListEntries(&policy.BannedRelays, entries.BannedRelays), removeListEntries(&policy.BannedPrefixes, entries.BannedPrefixes),
-			removeListEntries(&policy.DeniedDomains, entries.DeniedDomains), removeListEntries(&policy.DeniedPrefixes, entries.DeniedPrefixes),
-			removeListEntries(&policy.DeniedPorts, entries.DeniedPorts))
-	})
-}
-
-func removeListEntries[T comparable](list *[]T, entries []T) error {
-	isKept := make(map[T]bool, len(*list))
-	for _, entry := range *list {
-		isKept[entry] = true
 	}
-	for _, entry := range entries {
-		if _, isListed := isKept[entry]; !isListed {
-			return fmt.Errorf("the policy has no entry %v; `lirra network show` lists them", entry)
-		}
-		isKept[entry] = false
-	}
-	*list = slices.DeleteFunc(*list, func(entry T) bool { return !isKept[entry] })
-	return nil
+	return n.commitChange(n.signPolicyChange(change))
 }

@@ -1,7 +1,6 @@
 package operator
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"testing"
@@ -20,10 +19,6 @@ func TestRepeatedRevocationKeepsThatOfFormat1(t *testing.T) {
 	for range 3 {
 		identitytest.RequireValue(network.RevokeUsers([][]User{{{ID: user}}}))
 		network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/bob-revoked.txt"))
-		// A node of release eb34efd does not repair an overflow when it decodes the list.
-		if encoded := identitytest.RequireValue(network.manifest.Policy.Revocations.MarshalText()); !bytes.Contains(network.signed, encoded) {
-			t.Fatal("the stored revocations differ from the decoded ones")
-		}
 	}
 }
 
@@ -34,7 +29,7 @@ func TestFormat2StateKeepsItsEffectAndRegainsAnOverflowedRevocation(t *testing.T
 	nodeStore := identitytest.RequireValue(identity.OpenManifestStore("", nil))
 	requireSuccess(t, nodeStore.Update([]byte(readTestFile("testdata/v2/manifest-before-overflow.json"))))
 	for range 2 {
-		requireSuccess(t, nodeStore.Update(network.signed))
+		requireSuccess(t, nodeStore.Update(network.set.Encode()))
 		network.expectResults(t, time.Now(), identity.ErrRevokedCertificate, readTestFile("testdata/v1/bob-revoked.txt"), readTestFile("testdata/v2/carol-revoked.txt"))
 		network.expectResults(t, time.Now(), nil, readTestFile("testdata/v1/alice.txt"), readTestFile("testdata/v1/bob.txt"), readTestFile("testdata/v2/dave.txt"))
 		if !nodeStore.Get().Policy.IsDomainDenied("example.com") {
@@ -46,7 +41,7 @@ func TestFormat2StateKeepsItsEffectAndRegainsAnOverflowedRevocation(t *testing.T
 
 func TestLostOrRestoredManifestReplacesNoKey(t *testing.T) {
 	network := openCopy(t, "testdata/v1/network")
-	format1 := network.signed
+	format1 := network.set.Encode()
 	requireSuccess(t, network.revokeNames("alice"))
 	requireSuccess(t, network.Close())
 	expectKeys := func() {
@@ -86,28 +81,6 @@ func TestUncommittedRootRotationLeavesNoCopyOfTheSuccessor(t *testing.T) {
 	}
 }
 
-func TestDirectoryAcceptsAConvertedRevocationThatWasRepeatedAfterItsOverflow(t *testing.T) {
-	network := identitytest.NewNetwork(1)
-	store := network.NewStore(1)
-	requireSuccess(t, store.Update(network.SignManifest(2, 7)))
-	store.SetNodeKey(network.Manifest.Directories[0].SigningKey)
-	requireSuccess(t, store.Update(network.SignChange(store.GetSigned(), func(manifest *identity.Manifest) {
-		manifest.Policy.Revocations[0].IssuedBefore = identity.NewTimestamp(time.Now())
-	})))
-}
-
-func TestReissueWritesTheChangeLogBeforeTheUsers(t *testing.T) {
-	network := createNetwork(t)
-	network.inviteUser("alice", InviteOptions{})
-	// The link keeps the inode in use. A rollback would replace users.json, for which the disk may have no space left.
-	requireSuccess(t, errors.Join(os.Link(network.getPath(usersFileName), network.getPath("link")), os.Mkdir(network.getPath(changeLogFileName), 0o700)))
-	_, err := network.InviteUsers([]string{"alice"}, InviteOptions{Reissues: true})
-	expectError(t, err, changeLogFileName)
-	if !os.SameFile(identitytest.RequireValue(os.Stat(network.getPath(usersFileName))), identitytest.RequireValue(os.Stat(network.getPath("link")))) {
-		t.Errorf("the failed command replaced %s", usersFileName)
-	}
-}
-
 func TestErrorAfterTheCommitSaysThatTheChangeIsStored(t *testing.T) {
 	network := createNetwork(t)
 	requireSuccess(t, os.Mkdir(network.getPath(PolicyKeyFileName+oldSuffix), 0o700))
@@ -129,12 +102,12 @@ func TestInvitationWorksBeforeTheConversionOfFormat1IsPublished(t *testing.T) {
 	requireSuccess(t, errors.Join(converted.revokeNames("alice"), fork.revokeNames("alice")))
 	invitation := identitytest.RequireValue(identity.ParseInvitation(converted.inviteUser("carol", InviteOptions{})))
 	store := identitytest.RequireValue(invitation.Network.OpenStore(""))
-	requireSuccess(t, store.Update(published.signed))
+	requireSuccess(t, store.Update(published.set.Encode()))
 	requireSuccess(t, published.manifest.VerifyCertificate(&invitation.Credential.Certificate, invitation.Credential.Key.Public, time.Now()))
-	expectError(t, store.Update(identity.StripPolicy(fork.signed)), "another successor")
-	requireSuccess(t, store.Update(identity.StripPolicy(converted.signed)))
-	expectError(t, store.Update(published.signed), "older")
+	expectError(t, store.Update(identity.StripPolicy(fork.set.Encode())), "another successor")
+	requireSuccess(t, store.Update(identity.StripPolicy(converted.set.Encode())))
+	expectError(t, store.Update(published.set.Encode()), "older")
 
 	identitytest.RequireValue(converted.RotateRoot(converted.getPath(SuccessorKeyFileName)))
-	expectError(t, identitytest.RequireValue(converted.manifest.GetNetwork().OpenStore("")).Update(published.signed), "older")
+	expectError(t, identitytest.RequireValue(converted.manifest.GetNetwork().OpenStore("")).Update(published.set.Encode()), "older")
 }

@@ -2,11 +2,7 @@ package operator
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,11 +14,6 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-const (
-	usersFileName    = "users.json"
-	usersFileVersion = 1
-)
-
 // User records one invitation. Its name never leaves the state directory.
 type User struct {
 	Name       string            `json:"name"`
@@ -30,51 +21,37 @@ type User struct {
 	IssueTime  time.Time         `json:"issue_time"`
 	ExpiryTime time.Time         `json:"expiry_time,omitzero"`
 	Issuer     identity.IssuerID `json:"issuer,string,omitzero"`
+	// Digest identifies the certificate after the rotation of its root key. Earlier releases have recorded none.
+	Digest []byte `json:"digest,omitempty"`
+	// sequence orders the records of the database, from 1.
+	sequence uint64
 	// isFoundByID means that the operator has named this ID, and not the user's IDs from other keys.
 	isFoundByID bool
 }
 
-// Check returns the reason for which manifest refuses the invitation at now, or nil.
-func (u User) Check(manifest *identity.Manifest, now time.Time) error {
-	certificate := identity.Certificate{Issuer: u.Issuer, User: u.ID}
+// buildCertificate returns the invitation's certificate without its subject and signature.
+func (u User) buildCertificate() *identity.Certificate {
+	certificate := &identity.Certificate{Issuer: u.Issuer, User: u.ID}
 	if u.Issuer != 0 {
 		certificate.IssueTime, certificate.ExpiryTime = identity.NewTimestamp(u.IssueTime), identity.NewTimestamp(u.ExpiryTime)
 	}
-	return manifest.CheckCertificate(&certificate, now)
+	return certificate
 }
 
-type usersFile struct {
-	FormatVersion int    `json:"format_version"`
-	Users         []User `json:"users"`
+func (u User) getDigest() (digest identity.InvitationDigest) {
+	if copy(digest[:], u.Digest) == 0 {
+		return u.buildCertificate().ComputeDigest()
+	}
+	return digest
+}
+
+// Check returns the reason for which manifest refuses the invitation at now, or nil.
+func (u User) Check(manifest *identity.Manifest, now time.Time) error {
+	return manifest.CheckInvitation(u.buildCertificate(), new(u.getDigest()), now)
 }
 
 // ListUsers returns all invitations of this state directory, oldest first, including the revoked ones.
-func (n *Network) ListUsers() ([]User, error) {
-	path := n.getPath(usersFileName)
-	var file usersFile
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = json.Unmarshal(content, &file)
-	}
-	switch {
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, nil
-	case err != nil:
-		return nil, fmt.Errorf("read %s: %w", path, err)
-	case file.FormatVersion != usersFileVersion:
-		return nil, fmt.Errorf("%s: format_version is %d, but this release reads only %d", path, file.FormatVersion, usersFileVersion)
-	default:
-		return file.Users, nil
-	}
-}
-
-func (n *Network) storeUsers(users []User) error {
-	content, err := json.MarshalIndent(usersFile{usersFileVersion, users}, "", "  ")
-	if err != nil {
-		return err
-	}
-	return identity.WriteFileAtomically(n.getPath(usersFileName), content)
-}
+func (n *Network) ListUsers() ([]User, error) { return n.loadUsers(nil, nil) }
 
 // normalizeName returns one string for the spellings of a name that look alike.
 func normalizeName(name string) string {
@@ -93,7 +70,13 @@ func groupByName(users []User) map[string][]User {
 
 // FindUsers returns the invitations of each name or decimal user ID.
 func (n *Network) FindUsers(namesOrIDs []string) ([][]User, error) {
-	users, err := n.ListUsers()
+	var ids []wire.UserID
+	for _, text := range namesOrIDs {
+		if id, err := strconv.ParseUint(text, 10, 64); err == nil {
+			ids = append(ids, wire.UserID(id))
+		}
+	}
+	users, err := n.loadUsers(namesOrIDs, ids)
 	if err != nil {
 		return nil, err
 	}
@@ -125,10 +108,16 @@ func (n *Network) getIssuerID(user User) identity.IssuerID {
 // addFormat1Reissues extends each of groups that was found by an ID of format 1 with the user's later invitations from the same key, whose ID differs.
 func (n *Network) addFormat1Reissues(groups [][]User) ([][]User, error) {
 	isFormat1ID := func(group []User) bool { return group[0].isFoundByID && group[0].Issuer == 0 }
-	if !slices.ContainsFunc(groups, isFormat1ID) {
+	var names []string
+	for _, group := range groups {
+		if isFormat1ID(group) {
+			names = append(names, group[0].Name)
+		}
+	}
+	if len(names) == 0 {
 		return groups, nil
 	}
-	users, err := n.ListUsers()
+	users, err := n.loadUsers(names, nil)
 	records, extended := groupByName(users), slices.Clone(groups)
 	for index, group := range groups {
 		for _, user := range records[normalizeName(group[0].Name)] {
@@ -143,7 +132,7 @@ func (n *Network) addFormat1Reissues(groups [][]User) ([][]User, error) {
 
 // ListUnknownNames returns those of names for which the state directory has no invitation on record.
 func (n *Network) ListUnknownNames(names []string) ([]string, error) {
-	users, err := n.ListUsers()
+	users, err := n.loadUsers(names, nil)
 	groups := groupByName(users)
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return groups[normalizeName(name)] != nil }), err
 }

@@ -28,28 +28,37 @@ func (n *Network) GetRootKey(index int) ed25519.PrivateKey {
 // RotateRoot is an edit for SignChange that appends the next root key to the chain.
 func (n *Network) RotateRoot(manifest *identity.Manifest) {
 	index := manifest.RootChain.Len()
-	manifest.RootChain, manifest.Serial = manifest.RootChain.Extend(n.GetRootKey(index), identity.GetPublicKey(n.GetRootKey(index+1))), manifest.Policy.Serial
+	manifest.RootChain = manifest.RootChain.Extend(n.GetRootKey(index), identity.GetPublicKey(n.GetRootKey(index+1)))
 }
 
-// SignChange returns the successor of a signed manifest, with its policy. An edit of the manifest itself must raise its Serial.
+// GetPolicyKey returns the policy key that SignChange gives manifest.
+func (n *Network) GetPolicyKey(manifest *identity.Manifest) ed25519.PrivateKey {
+	return n.DeriveKey(fmt.Sprint("policy ", manifest.GetEpoch()))
+}
+
+// SignChange returns the content of previous with an edited manifest. It converts format 1.
 func (n *Network) SignChange(previous []byte, edit func(*identity.Manifest)) []byte {
-	next := RequireValue(identity.VerifyManifest(previous, nil)).BuildSuccessor()
+	set := RequireValue(identity.OpenRecordSet(previous, nil))
+	next := set.GetManifest().BuildSuccessor()
 	if next.RootChain == nil {
 		n.RotateRoot(&next)
 	}
 	edit(&next)
-	policyKey := n.DeriveKey(fmt.Sprint("policy ", next.PolicyKeyIndex))
-	next.PolicyKey = identity.GetPublicKey(policyKey)
-	return RequireValue(identity.SignPolicy(RequireValue(identity.SignManifest(next, n.GetRootKey(next.RootChain.Len()-1))), next.Policy, policyKey))
+	next.PolicyKey = identity.GetPublicKey(n.GetPolicyKey(&next))
+	return RequireValue(set.SignManifest(next, identity.Change{}, n.GetRootKey(next.RootChain.Len()-1))).Encode()
 }
 
-// SignRevocation is SignChange for the revocation of users' credentials from IssueCredential.
+// SignRevocation returns the content of previous with a record that revokes users' credentials from IssueCredential. It converts format 1.
 func (n *Network) SignRevocation(previous []byte, users ...wire.UserID) []byte {
-	var revocations []identity.Revocation
-	for _, user := range users {
-		revocations = append(revocations, identity.Revocation{User: user, IssuedBefore: 1})
+	set := RequireValue(identity.OpenRecordSet(previous, nil))
+	if set.GetManifest().RootChain == nil {
+		return n.SignRevocation(n.SignChange(previous, func(*identity.Manifest) {}), users...)
 	}
-	return n.SignChange(previous, func(manifest *identity.Manifest) { manifest.Policy.Revocations.Add(revocations...) })
+	var change identity.Change
+	for _, user := range users {
+		change.Revocations = append(change.Revocations, identity.Revocation{User: user, IssuedBefore: 1})
+	}
+	return RequireValue(set.SignChange(change, n.GetPolicyKey(set.GetManifest()))).Encode()
 }
 
 // IsRevoked reports whether manifest revokes the credentials that IssueCredential returns for user.

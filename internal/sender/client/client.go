@@ -195,7 +195,7 @@ func openManifestStore(stateDirectory string, network identity.Network) (*identi
 		}
 		path = filepath.Join(stateDirectory, identity.ManifestFileName)
 	}
-	return network.OpenStore(path)
+	return network.OpenPublicStore(path)
 }
 
 // GetStatus returns a snapshot of the sender.
