@@ -43,10 +43,14 @@ func TestRevocationEndsOnlyThatUsersFlows(t *testing.T) {
 	}
 	requireSuccess(t, d.downloadPayload(other, "100kB"))
 
-	// A restart with the original --manifest file must not undo the revocation.
+	// A restart with the original --manifest file, and the publication of that file, must not undo the revocation.
 	d.directories[0].stopGracefully()
 	d.directories[0].startNode()
-	other.requireFailure("lirra network publish --manifest old.json >&2", "older than the stored one")
+	requireText(t, other.runScript("lirra network publish --manifest old.json"), "accepted manifest 3") // The revocation has serial 4.
+	requireText(t, d.directories[0].runScript("lirra network show --json --state-dir ~/.config/lirra/directory"), `"serial":4`, `"revoked_users":[`)
+	if d.downloadPayload(revoked, "1kB") == nil {
+		t.Error("the revoked user opened a flow after the publication of the earlier manifest")
+	}
 }
 
 // startLoad downloads continuously on each user's host until the returned function is called.
