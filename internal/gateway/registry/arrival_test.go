@@ -34,19 +34,20 @@ func TestChurnFollowsLoadWithoutMoves(t *testing.T) {
 	}
 }
 
-func TestSlowGatewayGetsOnlyTheMinimumOfRelaysAfterARestart(t *testing.T) {
+// A restart would forget the delay, so a drain empties the cell.
+func TestEmptySlowGatewayGetsOnlyTheMinimumOfRelays(t *testing.T) {
 	const relayCount = 400
 	n := registrytest.NewNetwork(t, 1, 4, false)
 	slow := n.Gateways[0]
-	slow.Process.Kill()
-	n.RunFor(8 * time.Second)
+	slow.Delay = 30 * time.Millisecond
+	slow.StartDrain(n.Now())
+	n.RunFor(30 * time.Second)
 	startRelays(n, relayCount, link.Config{})
 	n.RunFor(10 * time.Second)
-	slow.Restart()
+	slow.StopDrain()
 	for _, g := range n.Gateways[1:] {
 		g.UserCount = 400
 	}
-	slow.Delay = 30 * time.Millisecond
 	// Half of a mean cell is the minimum.
 	if n.RunFor(30 * time.Second); countMoves(n) > relayCount/len(n.Gateways)/2 {
 		t.Errorf("%d relays moved, expected at most half of a mean cell; relay counts are %v", countMoves(n), n.GetRelayCounts())

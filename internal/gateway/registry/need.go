@@ -15,6 +15,8 @@ const (
 	minFlowRatio = 0.6
 	// needPerPressure adds the load that a backlogged cell cannot carry.
 	needPerPressure = 1
+	// A backlog counts in full from busyUtilization on, and not at minUtilization, where the users' links or the gateway must be its cause.
+	busyUtilization = 0.6
 	// A need is at least minNeedRatio times the cell's share of the users, and at most maxNeedRatio times that or its
 	// region's mean. Hostile users can inflate load, flows and backlog, but their number only with invitations.
 	minNeedRatio, maxNeedRatio = 0.5, 2
@@ -77,8 +79,10 @@ func (f *fleetView) computeNeed(c *cellView) cellNeed {
 		}
 		need = max(need, load, minFlowRatio*divide(float64(c.summary.FlowCount), float64(total.flowCount)))
 	}
+	utilization := divide(c.meanLoad, float64(c.summary.SupplyCapacity))
+	pressure := min(c.meanPressure, 1) * min(max((utilization-minUtilization)/(busyUtilization-minUtilization), 0), 1)
 	return cellNeed{
-		value:    need * (1 + needPerPressure*min(c.meanPressure, 1)),
+		value:    need * (1 + needPerPressure*pressure),
 		minShare: max(minNeedRatio*users, total.getMinCellRelayCount()/float64(total.relayCount)),
 		maxShare: maxNeedRatio * max(users, getUserShare(float64(region.userCount)/float64(region.cellCount))),
 	}
@@ -106,14 +110,14 @@ func normalizeNeeds(needs []cellNeed) []float64 {
 }
 
 // computeSupply returns c's unnormalized share of the capacity. Capacity is measured only
-// under load and by a healthy gateway, so the relays of another cell count as at least average.
+// under load, so the relays of an idle cell count as at least average.
 func (f *fleetView) computeSupply(c *cellView) float64 {
 	relayShare := float64(c.summary.SupplyCount) / float64(f.pool.relayCount)
 	if !f.pool.isLoaded() {
 		return relayShare
 	}
 	capacity, minShare := float64(c.summary.SupplyCapacity), relayShare/maxCapacityRatio
-	if c.isSlow() || c.meanLoad <= minUtilization*capacity {
+	if c.meanLoad <= minUtilization*capacity {
 		minShare = relayShare
 	}
 	return min(max(divide(capacity, f.pool.capacity), minShare), relayShare*maxCapacityRatio)

@@ -40,6 +40,13 @@ func TestRelaysFollowLoad(t *testing.T) {
 	expectSettledCount(t, n, 80, 120)
 }
 
+func TestBacklogBesideIdleCapacityDrawsNoRelays(t *testing.T) {
+	n := startLoadedFleet(t, 4, 60)
+	g := n.Gateways[0]
+	g.Load, g.Pressure = g.Load/3, 1
+	expectSettledCount(t, n, 30, 60)
+}
+
 func TestInflatedLoadFlowsAndBacklogAtMostDoubleACell(t *testing.T) {
 	n := startLoadedFleet(t, 8, 40)
 	g := n.Gateways[0]

@@ -82,8 +82,8 @@ func TestUsersLeaveASlowGatewayAndReturnAfterIt(t *testing.T) {
 		for _, user := range n.users {
 			user.openFlow(idlePlan)
 		}
-		n.pauseRepeatedly(slow, 20*time.Second)
-		n.world.RunFor(20 * time.Second)
+		n.pauseRepeatedly(slow, 30*time.Second)
+		n.world.RunFor(30 * time.Second)
 		n.require(userCount > 0 && getCellSummary(slow).UserCount <= 1, "%d of %d users stayed", getCellSummary(slow).UserCount, userCount)
 		n.waitUntil(4*time.Minute, "the users' return", func() bool { return getCellSummary(slow).UserCount == userCount })
 		for _, f := range n.flows {
@@ -97,8 +97,8 @@ func TestSlowStandbyIsReplaced(t *testing.T) {
 		user := n.users[0]
 		gateways := user.listHomeGateways(3)
 		user.openIdleFlow()
-		n.pauseRepeatedly(gateways[1], 20*time.Second)
-		n.world.RunFor(15 * time.Second)
+		n.pauseRepeatedly(gateways[1], 30*time.Second)
+		n.world.RunFor(25 * time.Second)
 		user.openIdleFlow()
 		n.world.RunFor(time.Second)
 		gateways[0].Process.Kill()
