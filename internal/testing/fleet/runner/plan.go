@@ -43,7 +43,7 @@ func planHosts(s *scenario.Scenario, regions population.OperatorRegions) (lines 
 	isDisturbed := map[int]bool{}
 	for eventIndex, event := range s.Events {
 		for _, gatewayIndex := range population.SelectOperatorNodes(s, eventIndex, regions, nil) {
-			isDisturbed[gatewayIndex] = isDisturbed[gatewayIndex] || scenario.IsGatewayAction(event.Action)
+			isDisturbed[gatewayIndex] = isDisturbed[gatewayIndex] || scenario.IsGatewayAction(event.Action) && !scenario.IsRestartAction(event.Action)
 		}
 	}
 	for gatewayIndex := range regions.Gateways {
