@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -40,6 +41,38 @@ type EntryCell struct {
 
 // EntryRelays holds the most recently recorded cells, newest first.
 type EntryRelays []EntryCell
+
+// RecordLookup records the public relays of response.
+func (e *EntryRelays) RecordLookup(now machine.Time, response LookupResponse) {
+	e.RecordRelays(now, response.Standby.Gateway, response.Standby.Candidates)
+	e.RecordRelays(now, response.Gateway, response.Candidates)
+}
+
+// SelectList returns the relays that are most likely to run, of those that were seen from start on. The cells take turns.
+// Up to half of the relays are at HTTPSPort while there are others. An IPv4 address is preferred, because every network reaches it.
+func (e EntryRelays) SelectList(start machine.Time) identity.RelayList {
+	var atHTTPSPort, others identity.RelayList
+	for rank := range maxEntryRelaysPerCell {
+		for _, cell := range e {
+			if rank >= len(cell.Relays) || cell.Relays[rank].LastSeenAt < start {
+				continue
+			}
+			relay := &cell.Relays[rank]
+			listed := identity.ListedRelay{Key: relay.Key, Address: relay.Address}
+			if relay.Reachability != wire.ReachabilityPublic {
+				listed.Address = relay.Alternate.Address
+			}
+			if listed.Address.Port() == HTTPSPort {
+				atHTTPSPort = append(atHTTPSPort, listed)
+			} else {
+				others = append(others, listed)
+			}
+		}
+	}
+	firstCount := min(len(atHTTPSPort), identity.MaxRelayListLength/2)
+	list := slices.Concat(atHTTPSPort[:firstCount], others, atHTTPSPort[firstCount:])
+	return list[:min(len(list), identity.MaxRelayListLength)]
+}
 
 // RecordRelays notes that the public ones among candidates serve gateway now.
 func (e *EntryRelays) RecordRelays(now machine.Time, gateway wire.GatewayID, candidates []Candidate) {

@@ -163,10 +163,20 @@ func ParseNetwork(text string) (Network, error) {
 type Invitation struct {
 	Network    Network
 	Credential Credential
+	// Relays may be empty.
+	Relays RelayList
 }
 
-// Encode returns the invitation string.
+// Encode returns the invitation string, followed by any relay lists.
 func (i Invitation) Encode() string {
+	text := i.encodeCredential()
+	for _, list := range slices.Backward(slices.Collect(slices.Chunk(i.Relays, MaxRelayListLength))) {
+		text += "-" + list.String()
+	}
+	return text
+}
+
+func (i Invitation) encodeCredential() string {
 	version, certificate := i.Network.selectVersion(), &i.Credential.Certificate
 	hasCarriers := slices.ContainsFunc(i.Network.Directories, func(directory DirectoryEntry) bool { return len(directory.Carriers) > 0 })
 	if version == 1 && certificate.Issuer == 0 && !hasCarriers {
@@ -186,13 +196,17 @@ func (i Invitation) Encode() string {
 	return invitationKind.encodeString(3, content)
 }
 
-// ParseInvitation parses an invitation string.
+// ParseInvitation parses an invitation string and the relay lists around it.
 func ParseInvitation(text string) (Invitation, error) {
+	text, relays, err := cutRelayLists(text)
+	if err != nil {
+		return Invitation{}, err
+	}
 	version, reader, err := invitationKind.decodeString(text)
 	if err != nil {
 		return Invitation{}, err
 	}
-	invitation := Invitation{Network: readNetwork(version, &reader)}
+	invitation := Invitation{Network: readNetwork(version, &reader), Relays: relays}
 	var private [32]byte
 	reader.ReadInto(private[:])
 	if invitation.Credential.Key = deriveKeyPair(private); version == 1 {

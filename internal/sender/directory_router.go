@@ -156,7 +156,7 @@ func (r *directoryRouter) finishLookup(now machine.Time, lookup *routedLookup, r
 	if done := lookup.done; done != nil {
 		lookup.done = nil
 		lookup.forwarded.cancelRequest(now)
-		r.sender.entryRelays.recordLookup(now, response)
+		r.sender.entryRelays.cells.RecordLookup(now, response)
 		done(now, response, err)
 	}
 }

@@ -53,7 +53,7 @@ func (s *Sender) postponeContact(now machine.Time) machine.Time {
 // HandleContact applies a directory's answer that a carrier has brought. Call SetManifest first if it came with a manifest.
 func (s *Sender) HandleContact(now machine.Time, response discovery.LookupResponse) {
 	e := &s.entryRelays
-	if e.recordLookup(now, response); s.findForwardingConnection() != nil || s.isClosed {
+	if e.cells.RecordLookup(now, response); s.findForwardingConnection() != nil || s.isClosed {
 		return
 	}
 	if e.search == nil {

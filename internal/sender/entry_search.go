@@ -61,11 +61,6 @@ type entryRelays struct {
 // GetEntryRelays returns a copy of what a later process needs as Config.EntryRelays.
 func (s *Sender) GetEntryRelays() discovery.EntryRelays { return s.entryRelays.cells.Clone() }
 
-func (e *entryRelays) recordLookup(now machine.Time, response discovery.LookupResponse) {
-	e.cells.RecordRelays(now, response.Standby.Gateway, response.Standby.Candidates)
-	e.cells.RecordRelays(now, response.Gateway, response.Candidates)
-}
-
 // advanceEntryRelays returns its next deadline. forwarder is a connection that delivers, or nil.
 func (s *Sender) advanceEntryRelays(now machine.Time, forwarder *gatewayConnection) machine.Time {
 	e := &s.entryRelays

@@ -16,7 +16,7 @@ func BuildFeatures(handler gateway.MessageHandler) cmdline.Features {
 		NewCommands: func(p *cmdline.Program) []*cobra.Command {
 			return []*cobra.Command{
 				newUpCommand(p), newSenderCommand(p), newConnectCommand(p), newServiceCommand(p), newSupervisorCommand(), relayapp.NewCommand(p), newJoinCommand(p),
-				newGatewayCommand(p, handler), newDirectoryCommand(p), newNetworkCommand(),
+				newGatewayCommand(p, handler), newDirectoryCommand(p), newNetworkCommand(), newQRCommand(),
 			}
 		},
 		Describers: describers, ListClusterNodes: listClusterNodes,

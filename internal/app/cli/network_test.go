@@ -36,6 +36,7 @@ func initializeNetwork(t *testing.T) {
 	t.Chdir(t.TempDir())
 	t.Setenv("HOME", t.TempDir())
 	t.Setenv("LIRRA_STATE_DIR", "~/network")
+	t.Setenv("LIRRA_ENTRY_RELAYS", "false") // The directory's address is only an example.
 	expectOutput(t, "Created", "", "init")
 	expectOutput(t, "Signed", "", "add-directory", "d", "--address", "192.0.2.1:1", "--key", runCommand("", "directory", "key", "--state-dir", "d"))
 	expectOutput(t, "Signed", "", "add-gateway", "g", "--address", "192.0.2.2:1", "--region", "eu", "--key", runCommand("", "gateway", "key", "--state-dir", "g"))

@@ -63,6 +63,7 @@ func parseExpiry(text string) (time.Time, error) {
 
 func (n *networkCommands) newInviteCommand() *cobra.Command {
 	var options operator.InviteOptions
+	var hasEntryRelays bool
 	command := &cobra.Command{
 		Use: "invite {NAME | --from-file FILE}", Short: "Print a secret invitation for each new user; it works without 'publish'", Args: checkUserArguments,
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -92,6 +93,8 @@ func (n *networkCommands) newInviteCommand() *cobra.Command {
 				for index, name := range names {
 					rows[index] = []string{name, invitations[index]}
 				}
+			} else if hasEntryRelays {
+				invitations[0] = addEntryRelays(command, invitations[0])
 			}
 			if err := csv.NewWriter(command.OutOrStdout()).WriteAll(rows); err != nil {
 				return fmt.Errorf("the users are recorded, but their invitations are lost; repeat the command with --reissue: %w", err)
@@ -111,6 +114,7 @@ func (n *networkCommands) newInviteCommand() *cobra.Command {
 	command.Long = command.Short + ".\nWith --from-file it prints each name and invitation as a CSV row, and invites all of the users or none."
 	addEntryFileFlag(command, "name")
 	command.Flags().Var(config.NewValue(&options.ExpiryTime, "WHEN", "", parseExpiry), "expires", "a duration such as 30d, or a UTC date (default: never)")
+	config.AddBoolean(command.Flags(), &hasEntryRelays, "entry-relays", true, "ask a directory for relays through which the user can start if it is blocked; not with --from-file")
 	config.AddBoolean(command.Flags(), &options.Reissues, "reissue", false, "also invite users who have an invitation, and revoke that one with the next 'publish'")
 	return command
 }

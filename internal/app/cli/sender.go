@@ -82,7 +82,7 @@ func newSenderCommand(p *cmdline.Program) *cobra.Command {
 	command.AddCommand(&cobra.Command{
 		Use: "restore-network", Short: "Unblock the network after a sender with --tun has crashed", Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return system.RestoreNetwork() },
-	})
+	}, newSenderRelaysCommand(p, node))
 	return command
 }
 

@@ -16,12 +16,13 @@ import (
 )
 
 const (
-	// carrierDelay is the time after which the next carrier is tried as well.
+	// carrierDelay is the time after which the next carrier is tried as well, and relayDelay the same for a relay.
 	carrierDelay    = 500 * time.Millisecond
+	relayDelay      = 60 * time.Millisecond
 	exchangeTimeout = 20 * time.Second
 )
 
-// ErrNoCarrier means that the operator has set up no carrier.
+// ErrNoCarrier means that the operator has set up no carrier, and that the sender knows no relay.
 var ErrNoCarrier = errors.New("the network lists no carrier")
 
 // Client makes a sender's contacts. It holds no connection or goroutine between them.
@@ -32,6 +33,10 @@ type Client struct {
 	// Dialer has the resolver of the DNS carriers, and Fronts makes the requests to the HTTPS carriers.
 	Dialer net.Dialer
 	Fronts http.RoundTripper
+	// DialRelay returns a connection for discovery.SendRelayContact, which is closed when ctx ends.
+	DialRelay func(ctx context.Context, relay identity.ListedRelay) (net.Conn, error)
+	// OutdatedRevision is that of a stored manifest that is older than the invitation, or zero. Any later manifest replaces the invitation's carriers.
+	OutdatedRevision uint64
 }
 
 // route is one carrier and the key of the directory to which it leads.
@@ -40,13 +45,43 @@ type route struct {
 	directory ed25519.PublicKey
 }
 
-// listRoutes returns the carriers of the manifest and the invitation, either of which may be the newer one.
-// Fronts and zones alternate in random order, because a censor is likely to block all of one kind.
-func (c *Client) listRoutes() (routes []route) {
-	directories := c.Invitation.Network.Directories
-	if manifest := c.Store.Get(); manifest != nil {
-		directories = slices.Concat(manifest.Directories, directories)
+func (r route) isRelay() bool {
+	_, isRelay := r.carrier.(*relayCarrier)
+	return isRelay
+}
+
+// listDirectories returns those of the manifest, and those of the invitation if that may be newer.
+func (c *Client) listDirectories() []identity.DirectoryEntry {
+	switch manifest := c.Store.Get(); {
+	case manifest == nil:
+		return c.Invitation.Network.Directories
+	case manifest.GetRevision() <= c.OutdatedRevision:
+		return slices.Concat(manifest.Directories, c.Invitation.Network.Directories)
+	default:
+		return manifest.Directories
 	}
+}
+
+// listRoutes returns one front or zone, then knownRelays and the invitation's relays, and then the other fronts and zones.
+func (c *Client) listRoutes(knownRelays identity.RelayList) []route {
+	directories := c.listDirectories()
+	if len(directories) == 0 {
+		return nil
+	}
+	var relays []route
+	turn, firstIndex := make(chan struct{}, 1), rand.N(len(directories))
+	listed := slices.Concat(knownRelays, c.Invitation.Relays)
+	for index, relay := range listed {
+		if directory := directories[(firstIndex+index)%len(directories)].SigningKey; slices.Index(listed, relay) == index {
+			relays = append(relays, route{&relayCarrier{relay, directory, turn}, directory})
+		}
+	}
+	routes := listOperatorRoutes(directories)
+	return slices.Insert(routes, min(len(routes), 1), relays...)
+}
+
+// listOperatorRoutes lets fronts and zones alternate in random order, because a censor is likely to block all of one kind.
+func listOperatorRoutes(directories []identity.DirectoryEntry) (routes []route) {
 	var fronts, zones []route
 	for _, directory := range directories {
 		for _, text := range directory.Carriers {
@@ -71,10 +106,10 @@ func (c *Client) listRoutes() (routes []route) {
 }
 
 // HasCarriers reports whether LookUpCandidates has anything to try.
-func (c *Client) HasCarriers() bool { return len(c.listRoutes()) > 0 }
+func (c *Client) HasCarriers() bool { return len(c.listRoutes(nil)) > 0 }
 
-// LookUpCandidates races the carriers, and returns the first directory's answer after storing its manifest.
-func (c *Client) LookUpCandidates(ctx context.Context, lookup discovery.LookupRequest) (discovery.LookupResponse, error) {
+// LookUpCandidates races the carriers, which include knownRelays, and returns the first directory's answer after storing its manifest.
+func (c *Client) LookUpCandidates(ctx context.Context, lookup discovery.LookupRequest, knownRelays ...identity.ListedRelay) (discovery.LookupResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
 	request := Request{Certificate: c.Invitation.Credential.Certificate, UserKey: c.Invitation.Credential.Key.Public, Lookup: lookup.Append(nil)}
@@ -85,7 +120,7 @@ func (c *Client) LookUpCandidates(ctx context.Context, lookup discovery.LookupRe
 		response discovery.LookupResponse
 		err      error
 	}
-	routes := c.listRoutes()
+	routes := c.listRoutes(knownRelays)
 	if len(routes) == 0 {
 		return discovery.LookupResponse{}, ErrNoCarrier
 	}
@@ -101,7 +136,11 @@ func (c *Client) LookUpCandidates(ctx context.Context, lookup discovery.LookupRe
 				}
 				results <- result{response, err}
 			}(routes[startedCount])
-			startedCount, nextStart = startedCount+1, time.After(carrierDelay)
+			delay := carrierDelay
+			if startedCount++; startedCount < len(routes) && routes[startedCount].isRelay() {
+				delay = relayDelay
+			}
+			nextStart = time.After(delay)
 		}
 		select {
 		case <-nextStart:

@@ -113,7 +113,7 @@ func TestRoutesAlternateAndIncludeThoseOfTheInvitation(t *testing.T) {
 	manifest := identity.Manifest{Directories: []identity.DirectoryEntry{{Carriers: []string{"https://a.example", "https://b.example", "future:x"}}}}
 	client := Client{Store: identity.NewStaticManifestStore(&manifest)}
 	client.Invitation.Network.Directories = []identity.DirectoryEntry{{Carriers: []string{"https://a.example", "dns:c.example"}}}
-	if routes := client.listRoutes(); len(routes) != 3 || routes[1].carrier != dnsCarrier("c.example") || routes[0].carrier == routes[2].carrier {
+	if routes := client.listRoutes(nil); len(routes) != 3 || routes[1].carrier != dnsCarrier("c.example") || routes[0].carrier == routes[2].carrier {
 		t.Fatalf("routes = %v, expected a front, the zone and the other front", routes)
 	}
 }

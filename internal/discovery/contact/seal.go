@@ -23,9 +23,8 @@ import (
 
 const (
 	// MaxRequestSize bounds a sealed request.
-	MaxRequestSize = 512
-	// maxResponseSize bounds a sealed response. The compressed manifest of 1,200 gateways takes a quarter of it.
-	maxResponseSize = 512 << 10
+	MaxRequestSize  = discovery.MaxSealedRequestSize
+	maxResponseSize = discovery.MaxSealedResponseSize
 
 	requestLabel, responseLabel = "lirra contact request 1", "lirra contact response 1"
 )

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"time"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/tlssocket"
@@ -71,7 +72,10 @@ func (a *relayAttempt) startHandshake(now machine.Time, connection net.Conn, err
 	case err != nil:
 		a.done(now, nil, err)
 	default:
-		a.socket = tlssocket.Start(a.Context, a.Loop, adopted, a.timeout, a.runHandshake, func(now machine.Time, err error) {
+		handshake := func(transport net.Conn) (net.Conn, error) {
+			return runRelayHandshake(context.Background(), transport, a.relay, tlssocket.PurposeFrames)
+		}
+		a.socket = tlssocket.Start(a.Context, a.Loop, adopted, a.timeout, handshake, func(now machine.Time, err error) {
 			socket := a.socket
 			a.socket = nil
 			if a.recordHandshake(connection, err); err != nil {
@@ -84,16 +88,28 @@ func (a *relayAttempt) startHandshake(now machine.Time, connection net.Conn, err
 	}
 }
 
-// runHandshake accepts any certificate. A relay is not trusted, and the proof is of no use on another connection.
-func (a *relayAttempt) runHandshake(transport net.Conn) (net.Conn, error) {
-	stream, err := runPinnedHandshake(context.Background(), transport, func(*x509.Certificate) error { return nil })
+// DialRelayForContact returns a connection on which relay carries a first contact. It is closed when ctx ends.
+func (d *Dialer) DialRelayForContact(ctx context.Context, relay identity.ListedRelay) (net.Conn, error) {
+	socket, err := d.Dial(ctx, "tcp", relay.Address.String())
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	stream, err := runRelayHandshake(ctx, socket, relay.Key, tlssocket.PurposeContact)
+	d.recordHandshake(socket, err)
+	return stream, err
+}
+
+// runRelayHandshake accepts any certificate. A relay is not trusted, and the proof is of no use on another connection.
+func runRelayHandshake(ctx context.Context, transport net.Conn, relay wire.PublicKey, purpose tlssocket.Purpose) (net.Conn, error) {
+	stream, err := runPinnedHandshake(ctx, transport, func(*x509.Certificate) error { return nil })
 	if err != nil {
 		return nil, err
 	}
 	state := stream.ConnectionState()
-	proof, err := tlssocket.ComputeProof(a.relay, state.ExportKeyingMaterial)
+	preface, err := tlssocket.BuildPreface(relay, state.ExportKeyingMaterial, purpose)
 	if err == nil {
-		_, err = stream.Write(proof)
+		_, err = stream.Write(preface)
 	}
 	return stream, err
 }

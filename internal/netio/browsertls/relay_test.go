@@ -16,13 +16,14 @@ import (
 
 	"go.uber.org/goleak"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/tlssocket"
 	"lirra.example/lirra/internal/wire"
 )
 
-const testTimeout = 30 * time.Second
+const testTimeout, contactResponseSize = 30 * time.Second, 8 << 20
 
 var relayKey = wire.PublicKey{1, 2, 3}
 
@@ -70,6 +71,7 @@ func (e *streamEnd) HandleSocketEvents(machine.Time, machine.SocketEvents) {
 func startEchoRelay(t *testing.T) (*netio.Loop, netip.AddrPort) {
 	loop := requireValue(netio.NewLoop(netio.LoopConfig{}))
 	server := requireValue(tlssocket.NewServer(loop, relayKey))
+	server.ServeContact = func(stream io.ReadWriter) { _, _ = stream.Write(make([]byte, contactResponseSize)) }
 	listener := requireValue(loop.ListenTCP(netip.MustParseAddrPort("127.0.0.1:0"), func(now machine.Time, socket machine.Socket, remote netip.AddrPort) {
 		if secured := server.Accept(t.Context(), now, socket, remote.Addr()); secured != nil {
 			secured.SetHandler(&streamEnd{socket: secured, isEcho: true})
@@ -127,7 +129,7 @@ func TestRelaySendsNothingWithoutTheProofOfItsKey(t *testing.T) {
 	}
 	first, second := connect(), connect()
 	state := first.ConnectionState()
-	request := append(requireValue(tlssocket.ComputeProof(relayKey, state.ExportKeyingMaterial)), "request"...)
+	request := append(requireValue(tlssocket.BuildPreface(relayKey, state.ExportKeyingMaterial, tlssocket.PurposeFrames)), "request"...)
 	requireValue(first.Write(request))
 	requireValue(io.ReadFull(first, make([]byte, len("request"))))
 	requireValue(second.Write(request))
@@ -174,5 +176,13 @@ func TestCanceledAndSilentDialsReleaseTheirSockets(t *testing.T) {
 			t.Errorf("isCanceled = %t: the server's read ended with %v, and %d results remain", isCanceled, err, len(results))
 		}
 		_ = server.Close()
+	}
+}
+
+func TestContactGetsAResponseLargerThanTheBuffers(t *testing.T) {
+	_, address := startEchoRelay(t)
+	stream := requireValue(NewDialer(&netio.NAT64{}, 0).DialRelayForContact(t.Context(), identity.ListedRelay{Key: relayKey, Address: address}))
+	if count, err := io.ReadFull(stream, make([]byte, contactResponseSize)); err != nil {
+		t.Errorf("received %d bytes and %v", count, err)
 	}
 }

@@ -34,17 +34,26 @@ var (
 	hostHandshakeLimit = machine.RateLimit{PerSecond: 2, Burst: 32}
 )
 
-var errWrongProof = errors.New("the peer does not know the relay's key")
+var errNoFrames = errors.New("the connection carries no frames")
 
 // Exporter is the ExportKeyingMaterial method of a TLS connection's state.
 type Exporter func(label string, context []byte, length int) ([]byte, error)
 
-// ComputeProof returns a sender's first bytes. They show that it knows the relay's public key, and are valid for that connection only.
-func ComputeProof(relay wire.PublicKey, export Exporter) ([]byte, error) {
+// Purpose is what a sender's connection to a relay carries.
+type Purpose byte
+
+// The purposes of a connection.
+const (
+	PurposeFrames Purpose = iota
+	PurposeContact
+)
+
+// BuildPreface returns a sender's first bytes: a proof that it knows the relay's public key, which is valid for that connection only, and purpose.
+func BuildPreface(relay wire.PublicKey, export Exporter, purpose Purpose) ([]byte, error) {
 	material, err := export(proofLabel, nil, sha256.Size)
 	proof := hmac.New(sha256.New, relay[:])
 	proof.Write(material)
-	return proof.Sum(nil), err
+	return append(proof.Sum(nil), byte(purpose)), err
 }
 
 // NewCertificate returns a certificate without names for a new P-256 key, which browsers accept, unlike Ed25519.
@@ -67,6 +76,9 @@ func NewCertificate(issuerKey any) (tls.Certificate, error) {
 
 // Server is a relay's side. A stranger can finish the handshake, and then gets no byte.
 type Server struct {
+	// ServeContact, unless nil, serves a connection with PurposeContact, on a goroutine.
+	ServeContact func(stream io.ReadWriter)
+
 	loop   Loop
 	relay  wire.PublicKey
 	config *tls.Config
@@ -97,16 +109,20 @@ func (s *Server) Accept(ctx context.Context, now machine.Time, socket machine.So
 }
 
 func (s *Server) runHandshake(transport net.Conn) (net.Conn, error) {
-	stream, received := tls.Server(transport, s.config), make([]byte, sha256.Size)
+	stream, received := tls.Server(transport, s.config), make([]byte, sha256.Size+1)
 	if _, err := io.ReadFull(stream, received); err != nil {
 		return nil, err
 	}
 	state := stream.ConnectionState()
-	expected, err := ComputeProof(s.relay, state.ExportKeyingMaterial)
-	if err != nil || !hmac.Equal(received, expected) {
-		// A reset after a fixed number of bytes would identify a relay.
-		_, _ = io.Copy(io.Discard, io.LimitReader(transport, maxOutputSize))
-		return nil, errWrongProof
+	purpose := Purpose(received[sha256.Size])
+	switch expected, err := BuildPreface(s.relay, state.ExportKeyingMaterial, purpose); {
+	case err != nil || !hmac.Equal(received, expected):
+	case purpose == PurposeFrames:
+		return stream, nil
+	case purpose == PurposeContact && s.ServeContact != nil:
+		s.ServeContact(stream)
 	}
-	return stream, nil
+	// The peer closes first. A reset would discard a response, and one after a fixed number of bytes would identify a relay.
+	_, _ = io.Copy(io.Discard, io.LimitReader(transport, maxOutputSize))
+	return nil, errNoFrames
 }

@@ -35,17 +35,17 @@ type Socket struct {
 	// output holds the records that the underlying socket has not taken.
 	output []byte
 
-	// ctx ends with the handshake's timeout or the socket's release. readable wakes the handshake's goroutine.
+	// ctx ends with the handshake's timeout or the socket's release. events wakes the handshake's goroutine.
 	ctx        context.Context
 	cancel     context.CancelFunc
-	readable   chan struct{}
+	events     chan struct{}
 	isReleased bool
 }
 
 // Start takes ownership of socket and starts handshake, which fails when ctx ends or after timeout. Unless the result has been
 // released by then, done is called on the loop with the handshake's error. done may be nil. Call Start on the loop.
 func Start(ctx context.Context, loop Loop, socket machine.Socket, timeout time.Duration, handshake HandshakeFunc, done func(now machine.Time, err error)) *Socket {
-	s := &Socket{Socket: socket, loop: loop, readable: make(chan struct{}, 1)}
+	s := &Socket{Socket: socket, loop: loop, events: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithTimeout(ctx, timeout)
 	socket.SetHandler(s)
 	go func() {
@@ -81,7 +81,7 @@ func (s *Socket) HandleSocketEvents(now machine.Time, events machine.SocketEvent
 	}
 	if s.stream == nil && s.err == nil {
 		select {
-		case s.readable <- struct{}{}:
+		case s.events <- struct{}{}:
 		default:
 		}
 	} else if s.handler != nil {

@@ -1,6 +1,7 @@
 package tlssocket
 
 import (
+	"cmp"
 	"errors"
 	"net"
 	"os"
@@ -13,15 +14,24 @@ import (
 // block. Afterwards they come from the loop, and a read that would block times out, which a TLS connection survives.
 type transport struct{ socket *Socket }
 
-// callOnLoop runs operation for the handshake's goroutine.
+// callOnLoop runs operation for the handshake's goroutine, and repeats it after each event of the socket while it would block.
 func (t transport) callOnLoop(operation func() error) error {
-	err := net.ErrClosed
-	t.socket.loop.Call(func(machine.Time) {
-		if !t.socket.isReleased {
-			err = operation()
+	for s := t.socket; ; {
+		err := net.ErrClosed
+		s.loop.Call(func(machine.Time) {
+			if !s.isReleased {
+				err = operation()
+			}
+		})
+		if !errors.Is(err, machine.ErrWouldBlock) {
+			return err
 		}
-	})
-	return err
+		select {
+		case <-s.events:
+		case <-s.ctx.Done():
+			return errHandshakeTimeout
+		}
+	}
 }
 
 func (t transport) Read(buffer []byte) (count int, err error) {
@@ -36,16 +46,8 @@ func (t transport) Read(buffer []byte) (count int, err error) {
 		}
 		return count, err
 	}
-	for {
-		if err = t.callOnLoop(read); !errors.Is(err, machine.ErrWouldBlock) {
-			return count, err
-		}
-		select {
-		case <-s.readable:
-		case <-s.ctx.Done():
-			return 0, errHandshakeTimeout
-		}
-	}
+	err = t.callOnLoop(read)
+	return count, err
 }
 
 var (
@@ -68,7 +70,12 @@ func (t transport) Write(records []byte) (int, error) {
 	if s.stream != nil {
 		return len(records), enqueue()
 	}
-	return len(records), t.callOnLoop(func() error { return errors.Join(enqueue(), s.flushOutput()) })
+	return len(records), t.callOnLoop(func() error {
+		if err := s.flushOutput(); err != nil || len(s.output) > 0 {
+			return cmp.Or(err, machine.ErrWouldBlock)
+		}
+		return errors.Join(enqueue(), s.flushOutput())
+	})
 }
 
 // Close does nothing: only the Socket's owner releases it.

@@ -149,7 +149,9 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 			}
 		}()
 	}
-	senderConfig.RequestContact = contacts.requestContact
+	senderConfig.RequestContact = func(lookup discovery.LookupRequest) {
+		contacts.requestContact(contactRequest{lookup, client.sender.GetEntryRelays().SelectList(0)})
+	}
 	senderConfig.Masks = mask.NewSenderLayer(endpoint, [32]byte{})
 	senderConfig.Ports = nat.NewPortSet(senderConfig.Masks, senderConfig.Masks)
 	relayDialer := &browsertls.RelayDialer{Dialer: dialer, Context: lifetime, Loop: loop, GetKey: senderConfig.Masks.GetRelayKey}

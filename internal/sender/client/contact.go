@@ -5,7 +5,8 @@ import (
 	"errors"
 	"log/slog"
 	"net"
-	"net/http"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"lirra.example/lirra/internal/discovery/contact"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/netio/browsertls"
 	"lirra.example/lirra/internal/sender"
 )
 
@@ -25,6 +27,12 @@ const (
 	minContactInterval, maxContactInterval = 2 * time.Second, time.Minute
 )
 
+type contactRequest struct {
+	lookup discovery.LookupRequest
+	// knownRelays can carry the lookup even if they now serve a gateway that the sender's manifest lacks.
+	knownRelays identity.RelayList
+}
+
 // contactRunner makes a sender's contacts through carriers, one at a time.
 type contactRunner struct {
 	contact.Client
@@ -33,17 +41,23 @@ type contactRunner struct {
 	hasConnected atomic.Bool
 	// isFirstStartBlocked is set once a first start has turned to the carriers.
 	isFirstStartBlocked atomic.Bool
-	requests            chan discovery.LookupRequest
+	requests            chan contactRequest
 	responses           chan discovery.LookupResponse
 	// firstError receives the result of a first start's first contact.
 	firstError chan error
 }
 
-func newContactRunner(config Config, store *identity.ManifestStore, invitation identity.Invitation, fronts http.RoundTripper, logger *slog.Logger) *contactRunner {
-	return &contactRunner{
-		Client: contact.Client{Store: store, Invitation: invitation, Dialer: config.newDialer(), Fronts: fronts}, logger: logger,
-		requests: make(chan discovery.LookupRequest), responses: make(chan discovery.LookupResponse, 1), firstError: make(chan error, 1),
+func newContactRunner(config Config, store *identity.ManifestStore, invitation identity.Invitation, dialer *browsertls.Dialer, logger *slog.Logger) *contactRunner {
+	r := &contactRunner{
+		Client: contact.Client{Store: store, Invitation: invitation, Dialer: config.newDialer(), Fronts: dialer, DialRelay: dialer.DialRelayForContact}, logger: logger,
+		requests: make(chan contactRequest), responses: make(chan discovery.LookupResponse, 1), firstError: make(chan error, 1),
 	}
+	// A manifest has no time, but it is no newer than its file.
+	file, err := os.Stat(filepath.Join(config.StateDirectory, identity.ManifestFileName))
+	if store.Get() != nil && (err != nil || file.ModTime().Before(invitation.Credential.Certificate.IssueTime.Time())) {
+		r.OutdatedRevision = store.Get().GetRevision()
+	}
+	return r
 }
 
 // observeDials returns a dial that sets hasConnected.
@@ -57,8 +71,8 @@ func (r *contactRunner) observeDials(dial discovery.DialFunc) discovery.DialFunc
 	}
 }
 
-// requestContact is sender.Config.RequestContact. It drops request while another contact is in progress.
-func (r *contactRunner) requestContact(request discovery.LookupRequest) {
+// requestContact drops request while another contact is in progress.
+func (r *contactRunner) requestContact(request contactRequest) {
 	select {
 	case r.requests <- request:
 	default:
@@ -70,7 +84,7 @@ func (r *contactRunner) runContacts(ctx context.Context) {
 	if r.Store.Get() == nil && r.HasCarriers() && sleep(ctx, firstContactDelay) && (!r.hasConnected.Load() || sleep(ctx, connectedContactDelay)) {
 		r.isFirstStartBlocked.Store(r.Store.Get() == nil)
 		for interval := minContactInterval; r.Store.Get() == nil; interval = min(2*interval, maxContactInterval) {
-			err := r.makeContact(ctx, sender.BuildContactRequest())
+			err := r.makeContact(ctx, contactRequest{lookup: sender.BuildContactRequest()})
 			if interval == minContactInterval {
 				r.firstError <- err
 			}
@@ -89,8 +103,8 @@ func (r *contactRunner) runContacts(ctx context.Context) {
 	}
 }
 
-func (r *contactRunner) makeContact(ctx context.Context, request discovery.LookupRequest) error {
-	response, err := r.LookUpCandidates(ctx, request)
+func (r *contactRunner) makeContact(ctx context.Context, request contactRequest) error {
+	response, err := r.LookUpCandidates(ctx, request.lookup, request.knownRelays...)
 	if err == nil && r.Store.Get() == nil {
 		err = errors.New("the directory's answer has no manifest that the invitation admits")
 	}
