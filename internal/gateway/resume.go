@@ -60,12 +60,28 @@ func (g *Gateway) IsResumingUser(user wire.UserID) bool {
 	return g.config.Table != nil && g.config.Table.HasInheritedUser(user)
 }
 
-// trimHeldState gives an inherited flow as long as that of a silent session, because its sender's link may be down.
-func (s *shard) trimHeldState(now machine.Time) {
-	if holder := s.getHolder(); holder != nil {
-		holder.arena.Expire(now, flowTimeout-trimInterval)
-		holder.arena.Trim()
+// maintainHeldState runs at the shard's start, and then once per trimInterval.
+func (s *shard) maintainHeldState(now machine.Time) {
+	holder := s.getHolder()
+	if holder == nil {
+		return
 	}
+	// An inherited flow waits as long as that of a silent session, because its sender's link may be down.
+	holder.arena.Expire(now, flowTimeout-trimInterval)
+	holder.arena.Trim()
+	if s.index == 0 {
+		s.gateway.saveRelays(now)
+	}
+}
+
+// saveRelays writes the registry's checkpoint. Its first call restores that of the previous process.
+func (g *Gateway) saveRelays(now machine.Time) {
+	table := g.config.Table
+	if g.checkpoint == nil {
+		g.registry.RestoreCheckpoint(now, table.LoadCheckpoint())
+	}
+	g.checkpoint = g.registry.AppendCheckpoint(now, g.checkpoint[:0], hold.MaxCheckpointSize)
+	table.SaveCheckpoint(g.checkpoint)
 }
 
 // holdSession records a new session before its sender can know of it.
@@ -84,7 +100,7 @@ func (s *shard) sendReset(source netip.AddrPort, route wire.Route, datagram []by
 	s.host.Send(source, appendReset(s.host.GetSendBuffer(), route, wire.GetPacketTag(datagram), gateway.config.Key.Signing))
 }
 
-// AnnounceRestart tells the senders to resume their flows with the next process, and accepts no further session.
+// AnnounceRestart needs Config.Table. It tells the senders to resume their flows with the next process, and accepts no further session.
 // The other shards do so at their next callback. The process must then end without Close.
 func (g *Gateway) AnnounceRestart(now machine.Time) {
 	g.isRestarting.Store(true)
@@ -93,6 +109,7 @@ func (g *Gateway) AnnounceRestart(now machine.Time) {
 		shard.host.Post(shard.abandonSessions)
 	}
 	g.shards[0].abandonSessions(now)
+	g.saveRelays(now)
 }
 
 func (s *shard) abandonSessions(now machine.Time) {

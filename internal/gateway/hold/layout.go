@@ -45,8 +45,18 @@ type tableHeader struct {
 	layout       atomic.Uint64
 	segmentCount atomic.Uint64
 	// manifestMark is zero, or one more than the version of the manifest with which the last process served.
-	manifestMark atomic.Uint64
-	lastSerial   uint64
+	manifestMark    atomic.Uint64
+	lastSerial      uint64
+	checkpointIndex atomic.Uint64
+	checkpoints     [2]checkpoint
+}
+
+// MaxCheckpointSize holds about 4,000 relays.
+const MaxCheckpointSize = SegmentSize/2 - 1024
+
+type checkpoint struct {
+	size, checksum uint32
+	data           [MaxCheckpointSize]byte
 }
 
 // The states of a record. They are far apart, so that damage is unlikely to turn one into another.

@@ -32,6 +32,8 @@ type Channel struct {
 	sendCounter, receiveCounter uint64
 	forgeryCount                uint64
 	nonce                       [chacha20poly1305.NonceSize]byte
+	// keys are those of sendCipher and receiveCipher.
+	keys [2][32]byte
 }
 
 func newChannel(handshakeHash []byte, sendKey, receiveKey [32]byte) (*Channel, error) {
@@ -41,7 +43,7 @@ func newChannel(handshakeHash []byte, sendKey, receiveKey [32]byte) (*Channel, e
 		return nil, err
 	}
 	id := max(1, ChannelID(binary.BigEndian.Uint32(handshakeHash)))
-	return &Channel{id: id, sendCipher: sendCipher, receiveCipher: receiveCipher}, nil
+	return &Channel{id: id, sendCipher: sendCipher, receiveCipher: receiveCipher, keys: [2][32]byte{sendKey, receiveKey}}, nil
 }
 
 // GetID returns the identifier that both ends derived.
