@@ -46,7 +46,7 @@ func (r *Registry) RestoreCheckpoint(now machine.Time, checkpoint []byte) {
 		relay.ID, relay.Address, relay.rtt = wire.DeriveRelayID(relay.key), reader.ReadAddress(), time.Duration(reader.ReadVarint())
 		for index := range relay.endpoints {
 			endpoint := &relay.endpoints[index]
-			if endpoint.Reachability = wire.Reachability(reader.ReadUint(1)); endpoint.Address.UnmarshalBinary(reader.ReadShortBytes()) != nil || endpoint.Reachability > wire.ReachabilityNone {
+			if endpoint.Reachability = wire.Reachability(reader.ReadUint(1)); endpoint.Address.UnmarshalBinary(reader.ReadShortBytes()) != nil || endpoint.Reachability >= wire.ReachabilityNone && endpoint.Address.IsValid() {
 				reader.Fail()
 			}
 		}

@@ -2,6 +2,7 @@ package systemtest
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/deployment"
 	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/relaywire"
 )
 
 // systemCallSteps are the points at which a simulated gateway can crash.
@@ -117,4 +119,79 @@ func TestIdleFlowSurvivesAnUpgradeAtLongRoundTrips(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRelaysStayRegisteredThroughCrashesWithoutDirectories(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		n, g, user := newRestartNetwork(t, networkConfig{seed: seed})
+		idle := user.openIdleFlow()
+		n.world.RunFor(maxStall)
+		n.deployment.Directories[0].Process.Kill()
+		// The type, the channel and the counter determine the key and the nonce.
+		const sealedHeaderSize = 10
+		headers, filter := map[string]bool{}, n.world.Filter
+		n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+			if source == g.Address && relaywire.ParseChannelID(datagram) != 0 {
+				n.requireSafety(!headers[string(datagram[:sealedHeaderSize])], "nonce reuse on a relay's channel")
+				headers[string(datagram[:sealedHeaderSize])] = true
+			}
+			n.require(wire.Type(datagram[0]) != relaywire.TypeRegisterReply, "a relay has registered again")
+			return filter(source, destination, datagram)
+		}
+		for range 3 {
+			n.world.RunFor(2 * time.Second)
+			g.Crash(deployment.RestartDelay)
+		}
+		idle.expectEcho()
+		user.openFlow(planDownload(100_000)).expectSuccess(maxStall)
+		n.require(len(headers) > len(n.relays), "the gateway has sealed only %d datagrams", len(headers))
+	})
+}
+
+// The faults may break flows, but the checks of bytes, endings, stalls and connects still apply.
+func TestCrashesAmongRandomFaults(t *testing.T) {
+	runSeeds(t, 40, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed, shardCount: 1 + int(seed%3)})
+		n.usesFastOpen = n.drawChance(0.3)
+		n.runRandomFaults(func(user *userNode) {
+			user.scheduleRandomFlow(0)
+			if g := n.deployment.Gateways[0]; n.drawChance(0.3) {
+				restart := drawOne(n, g.Crash, g.Upgrade)
+				n.world.Schedule(drawBetween(n, 0, time.Second), func(machine.Time) {
+					for _, other := range n.users {
+						other.allowFailures(maxStall)
+					}
+					restart(drawOne(n, deployment.RestartDelay, deployment.RestartDelay, 3*time.Second, 8*time.Second))
+				})
+			}
+		})
+	})
+}
+
+func TestIdleFlowSurvivesACrashDuringItsSendersOutage(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		n, g, user := newRestartNetwork(t, networkConfig{seed: seed})
+		idle := user.openIdleFlow()
+		n.world.RunFor(maxStall)
+		user.changeAddress(15 * time.Second)
+		n.world.RunFor(time.Second)
+		g.Crash(deployment.RestartDelay)
+		n.world.RunFor(25 * time.Second)
+		idle.expectEcho()
+	})
+}
+
+func TestDamagedTableResetsFlowsAndRepeatsNoOpen(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		n, g, user := newRestartNetwork(t, networkConfig{seed: seed})
+		idle, early := user.openIdleFlow(), user.openEarlyFlow(planDownload(1_000_000))
+		early.waitUntil(maxStall, "the connect", func() bool { return early.origin.socket != nil })
+		user.allowFailures(0)
+		g.Crash(deployment.RestartDelay)
+		g.ExpectsDamage = true
+		clear(drawOne(n, g.GetSegments()...)[:16])
+		idle.expectEnd(maxStall, wire.ReasonSessionLost)
+		early.expectEnd(maxStall, wire.ReasonSessionLost)
+		n.expectNoLeak()
+	})
 }
