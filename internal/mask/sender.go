@@ -50,6 +50,13 @@ func (l *SenderLayer) SetRelayKey(address netip.AddrPort, relay wire.PublicKey) 
 	}
 }
 
+// KeepKey counts as a use of the key of address. l may be nil.
+func (l *SenderLayer) KeepKey(address netip.AddrPort) {
+	if l != nil {
+		l.findKeys(address)
+	}
+}
+
 func (l *SenderLayer) findKeys(address netip.AddrPort) *relayKeys {
 	keys := l.relays[address]
 	if keys != nil {

@@ -44,9 +44,12 @@ func (t *LifetimeTest) Postpone(now machine.Time) {
 	}
 }
 
+// IsDue reports whether Advance would start a test.
+func (t *LifetimeTest) IsDue(now machine.Time) bool { return now >= t.requestTime }
+
 // Advance starts a test if one is due, and returns the time of the next.
 func (t *LifetimeTest) Advance(now machine.Time, host machine.Host, random *rand.Rand, manifest *identity.Manifest, family wire.IPVersion) machine.Time {
-	if now < t.requestTime {
+	if !t.IsDue(now) {
 		return t.requestTime
 	}
 	t.failureCount = min(t.failureCount+1, maxRetryFactor)

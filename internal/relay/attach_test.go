@@ -145,6 +145,7 @@ func TestIntroductionOpensNATOnlyToPublicAddresses(t *testing.T) {
 func FuzzUnauthenticatedDatagram(fuzz *testing.F) {
 	for _, datagram := range [][]byte{
 		nil, wire.Route{Type: wire.TypeData}.Append(nil), wire.Signal{Type: wire.TypeAttach}.Append(nil),
+		wire.Signal{Type: wire.TypeAttach, Gateway: 1, Packet: string(wire.Route{Type: wire.TypeData}.Append(nil))}.Append(nil),
 		wire.Signal{Type: wire.TypeReceiptRequest}.Append(nil), wire.Signal{Type: wire.TypeDetach}.Append(nil),
 	} {
 		fuzz.Add(datagram)

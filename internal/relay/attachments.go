@@ -16,9 +16,12 @@ const (
 	unconfirmedTimeout = 10 * time.Second
 	sweepInterval      = time.Second
 	minSlotCount       = 8
+	// maxProvisionalCount bounds the attachments without a verified address. Further senders need a second round trip.
+	maxProvisionalCount = 256
 )
 
 // attachment connects one sender to the gateway. The queues hold both addresses.
+// That of the sender is zero while the attachment is provisional, which means that no cookie has returned.
 type attachment struct {
 	toSender, toGateway packetQueue
 	lastSenderTime      machine.Time
@@ -29,7 +32,13 @@ type attachment struct {
 	token       wire.AttachToken
 	// closeTime is set once the sender has been told that the relay leaves.
 	closeTime machine.Time
+	// unverified is the source of the last forwarded Attach without a valid cookie. It gets copies of
+	// the gateway's datagrams up to unverifiedBytes, which is what remains of the size of that request.
+	unverified      netip.AddrPort
+	unverifiedBytes int
 }
+
+func (a *attachment) isProvisional() bool { return !a.toSender.destination.IsValid() }
 
 func (a *attachment) isClosing() bool { return a.closeTime != 0 }
 
@@ -37,7 +46,7 @@ func (a *attachment) getExpiryTime() machine.Time {
 	switch {
 	case a.isClosing():
 		return a.closeTime
-	case a.isConfirmed:
+	case a.isConfirmed && !a.isProvisional():
 		return a.lastSenderTime.Add(idleTimeout)
 	default:
 		return a.lastSenderTime.Add(unconfirmedTimeout)
@@ -54,15 +63,16 @@ type attachmentTable struct {
 	byToken   map[wire.AttachToken]*attachment
 	countByIP map[netip.Addr]int
 	// dominantIPCount is the number of IP addresses above getFairIPShare.
-	dominantIPCount int
-	sweepTime       machine.Time
+	dominantIPCount, provisionalCount int
+	sweepTime                         machine.Time
 }
 
 func newAttachmentTable(limit int, firstID wire.AttachmentID) attachmentTable {
 	return attachmentTable{limit: limit, nextID: firstID, sweepTime: machine.Never}
 }
 
-func (t *attachmentTable) getCount() int { return len(t.byToken) }
+// getCount omits the provisional attachments.
+func (t *attachmentTable) getCount() int { return len(t.byToken) - t.provisionalCount }
 
 // getFairIPShare returns the number of attachments that one IP address keeps
 // when the table is full and other addresses ask for room.
@@ -96,11 +106,12 @@ func (t *attachmentTable) iterate() iter.Seq[*attachment] {
 	}
 }
 
-func (t *attachmentTable) add(now machine.Time, token wire.AttachToken, sender, gateway netip.AddrPort) *attachment {
+// add returns a provisional attachment.
+func (t *attachmentTable) add(now machine.Time, token wire.AttachToken, gateway netip.AddrPort) *attachment {
 	if t.byToken == nil {
 		t.byToken, t.countByIP = map[wire.AttachToken]*attachment{}, map[netip.Addr]int{}
 	}
-	if 2*t.getCount() >= len(t.slots) {
+	if 2*len(t.byToken) >= len(t.slots) {
 		existing := t.iterate()
 		t.slots = make([]*attachment, max(minSlotCount, 2*len(t.slots)))
 		for a := range existing {
@@ -111,10 +122,10 @@ func (t *attachmentTable) add(now machine.Time, token wire.AttachToken, sender, 
 		t.nextID++
 	}
 	added := &attachment{id: t.nextID, token: token, lastSenderTime: now}
-	added.toSender.destination, added.toGateway.destination = sender, gateway
+	added.toGateway.destination = gateway
 	t.nextID++
 	*t.getSlot(added.id), t.byToken[token] = added, added
-	t.adjustIPCount(sender.Addr(), 1)
+	t.provisionalCount++
 	t.sweepTime = min(t.sweepTime, added.getExpiryTime())
 	return added
 }
@@ -122,7 +133,7 @@ func (t *attachmentTable) add(now machine.Time, token wire.AttachToken, sender, 
 func (t *attachmentTable) move(a *attachment, sender netip.AddrPort) {
 	t.adjustIPCount(a.toSender.destination.Addr(), -1)
 	t.adjustIPCount(sender.Addr(), 1)
-	a.toSender.destination = sender
+	a.toSender.destination, a.unverifiedBytes = sender, 0
 }
 
 // remove frees a's slot. The shaper still sends the packets that a has queued.
@@ -133,6 +144,10 @@ func (t *attachmentTable) remove(a *attachment) {
 }
 
 func (t *attachmentTable) adjustIPCount(ip netip.Addr, delta int) {
+	if !ip.IsValid() {
+		t.provisionalCount += delta
+		return
+	}
 	before := t.countByIP[ip]
 	if share := t.getFairIPShare(); (before > share) != (before+delta > share) {
 		t.dominantIPCount += delta
@@ -151,7 +166,7 @@ func (t *attachmentTable) removeExpired(now machine.Time) {
 			earliest = min(earliest, expiryTime)
 		}
 	}
-	if t.sweepTime = max(earliest, now.Add(sweepInterval)); t.getCount() == 0 {
+	if t.sweepTime = max(earliest, now.Add(sweepInterval)); len(t.byToken) == 0 {
 		*t = newAttachmentTable(t.limit, t.nextID)
 	}
 }

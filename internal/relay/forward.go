@@ -40,9 +40,16 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 	case a == nil:
 		return false
 	case source == a.toGateway.destination:
+		if len(datagram) <= a.unverifiedBytes {
+			a.unverifiedBytes -= len(datagram)
+			r.sendUnqueued(now, a.unverified, datagram)
+		}
 		if !a.isConfirmed {
 			a.isConfirmed = true
 			r.recordServedSender(a)
+		}
+		if a.isProvisional() {
+			return true
 		}
 		a.receivedBytes += uint64(len(datagram))
 		output = &a.toSender
@@ -53,19 +60,34 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 	default:
 		return false
 	}
+	r.enqueueDatagram(now, output, datagram)
+	return true
+}
+
+// forwardAttachPacket forwards the packet of an Attach, whose sender may not know the ID of a yet.
+func (r *Relay) forwardAttachPacket(now machine.Time, a *attachment, packet string) {
+	datagram := []byte(packet)
+	if route, err := wire.ParseRoute(datagram); err == nil {
+		route.Attachment = a.id
+		route.Append(datagram[:0])
+		r.enqueueDatagram(now, &a.toGateway, datagram)
+	}
+}
+
+// enqueueDatagram sends datagram at once if no other waits and the rate allows it.
+func (r *Relay) enqueueDatagram(now machine.Time, output *packetQueue, datagram []byte) {
 	if len(datagram) >= minDataSize {
 		r.activity.lastDataTime = now
 	}
 	if r.counters.TrafficBytes > r.trafficLimit {
 		r.counters.DroppedPackets++
-		return true
+		return
 	}
 	if r.shaper.isEmpty() && r.shaper.takeTokens(now, getLinkSize(output.destination, datagram)) {
 		r.sendForwarded(output.destination, datagram)
 	} else {
 		r.counters.DroppedPackets += uint64(r.shaper.enqueue(output, datagram))
 	}
-	return true
 }
 
 // drainShaper sends the queued packets that the rate allows and returns the time of the next one.

@@ -14,7 +14,11 @@ func (r *Relay) identifySender(a *attachment) uint64 {
 	return r.mac.Compute(address, 0, 0)
 }
 
+// recordServedSender counts the sender of an attachment that has a verified address and a datagram from the gateway.
 func (r *Relay) recordServedSender(a *attachment) {
+	if !a.isConfirmed || a.isProvisional() {
+		return
+	}
 	sender := r.identifySender(a)
 	if _, isKnown := r.servedSenders.Get(sender); !isKnown {
 		r.servedSenders.Put(sender, struct{}{})

@@ -53,8 +53,18 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 	if !r.takeReplyToken(now, budget, source) || answerSize > 0 && !budget.padded.Take(now, r.admission.paddedLimit, 1) {
 		return true
 	}
-	if answer := r.answerRequest(now, source, request, isVerified); answer.Type != 0 {
-		r.sendUnqueued(now, source, wire.AppendPadding(answer.Append(r.host.GetSendBuffer()), answerSize))
+	answer := r.answerRequest(now, source, request, isVerified)
+	if answer.Type == 0 {
+		return true
+	}
+	encoded := wire.AppendPadding(answer.Append(r.host.GetSendBuffer()), answerSize)
+	remainingBytes := len(datagram) - len(encoded)
+	r.sendUnqueued(now, source, encoded)
+	if a := r.attachments.byToken[request.Token]; answer.IsProvisional {
+		a.unverified, a.unverifiedBytes = source, remainingBytes
+		r.forwardAttachPacket(now, a, request.Packet)
+	} else if answer.Type == wire.TypeAttached {
+		r.forwardAttachPacket(now, a, request.Packet)
 	}
 	return true
 }
@@ -66,12 +76,12 @@ func (r *Relay) answerRequest(now machine.Time, source netip.AddrPort, request w
 		return buildDetached(request.Token, wire.DetachLeaving)
 	case request.Type == wire.TypeAddressRequest:
 		return wire.Signal{Type: wire.TypeAddressResponse, Token: request.Token, ObservedAddress: source}
-	case existing == nil && request.Type == wire.TypeAttach:
+	case request.Type == wire.TypeAttach && (existing == nil || existing.isProvisional()):
 		return r.admitSender(now, source, request, isVerified)
 	case existing == nil:
 		return buildDetached(request.Token, wire.DetachUnknown)
 	case !isVerified:
-		return r.buildChallenge(now, source, request.Token)
+		return r.challengeRequest(now, source, request)
 	case request.Type == wire.TypeAttach:
 		existing.lastSenderTime = now
 		r.attachments.move(existing, source)
@@ -82,7 +92,7 @@ func (r *Relay) answerRequest(now machine.Time, source netip.AddrPort, request w
 	}
 }
 
-// admitSender answers an Attach with an unknown token.
+// admitSender answers an Attach whose token has no verified attachment.
 func (r *Relay) admitSender(now machine.Time, source netip.AddrPort, request wire.Signal, isVerified bool) wire.Signal {
 	if r.standby != nil && request.Gateway == r.standby.gateway.ID {
 		if !isVerified {
@@ -96,17 +106,39 @@ func (r *Relay) admitSender(now machine.Time, source netip.AddrPort, request wir
 	case request.Gateway != r.link.gateway.ID:
 		return buildDetached(request.Token, wire.DetachWrongGateway)
 	case !isVerified && !r.attachments.isFull():
-		return r.buildChallenge(now, source, request.Token)
+		return r.challengeRequest(now, source, request)
 	case !isVerified || !r.reserveSlot(now, source):
 		r.counters.RefusedAttachCount++
 		return buildDetached(request.Token, wire.DetachFull)
 	default:
-		if r.attachments.getCount() == 0 {
-			r.link.isHeartbeatRequested = true
-		}
-		r.activity.lastDataTime = now
-		return buildAttached(r.attachments.add(now, request.Token, source, r.link.address))
+		a := r.findOrAddAttachment(now, request.Token)
+		a.lastSenderTime = now
+		r.attachments.move(a, source)
+		r.recordServedSender(a)
+		return buildAttached(a)
 	}
+}
+
+// findOrAddAttachment returns the attachment of token. A new one is provisional.
+func (r *Relay) findOrAddAttachment(now machine.Time, token wire.AttachToken) *attachment {
+	if existing := r.attachments.byToken[token]; existing != nil {
+		return existing
+	}
+	if r.attachments.getCount() == 0 {
+		r.link.isHeartbeatRequested = true
+	}
+	r.activity.lastDataTime = now
+	return r.attachments.add(now, token, r.link.address)
+}
+
+// challengeRequest answers a request from an unverified address. A verified address of
+// the same attachment keeps its traffic until the cookie returns, so a copied request diverts nothing.
+func (r *Relay) challengeRequest(now machine.Time, source netip.AddrPort, request wire.Signal) wire.Signal {
+	challenge := r.buildChallenge(now, source, request.Token)
+	if table := &r.attachments; request.Packet != "" && (table.byToken[request.Token] != nil || table.provisionalCount < maxProvisionalCount) {
+		challenge.IsProvisional, challenge.Attachment = true, r.findOrAddAttachment(now, request.Token).id
+	}
+	return challenge
 }
 
 func (r *Relay) computeCookie(issueTime machine.Time, sender netip.AddrPort, token wire.AttachToken) wire.Cookie {
@@ -138,7 +170,9 @@ func (r *Relay) sendSignal(now machine.Time, destination netip.AddrPort, signal 
 // forwarded for LeaveDuration.
 func (r *Relay) closeAttachments(now machine.Time) {
 	for a := range r.attachments.iterate() {
-		if !a.isClosing() {
+		if a.isProvisional() {
+			r.attachments.remove(a)
+		} else if !a.isClosing() {
 			a.closeTime = now.Add(LeaveDuration)
 			r.attachments.sweepTime = min(r.attachments.sweepTime, a.closeTime)
 			r.sendSignal(now, a.toSender.destination, buildDetached(a.token, wire.DetachLeaving))

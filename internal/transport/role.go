@@ -66,6 +66,7 @@ var (
 type SenderSession struct {
 	Session
 	liveness liveness
+	attacher Attacher
 }
 
 // NewSenderSession returns a session without paths.

@@ -49,6 +49,8 @@ func (t Type) IsForwarded() bool { return t >= TypeData && t < TypeAttach }
 const (
 	// RouteSize is the encoded size of a Route.
 	RouteSize = 7
+	// SessionIndex locates the session ID.
+	SessionIndex = 3
 	// ShardByteIndex locates the low byte of the session ID. A forwarded datagram
 	// belongs to the gateway shard numbered by that byte modulo the shard count,
 	// and every other datagram to shard 0.

@@ -37,6 +37,15 @@ const (
 // without having verified their source address. No answer is larger.
 const signalRequestSize = 32
 
+const (
+	// MaxAttachPacketSize is the size of the largest Signal.Packet. It covers a handshake request and a small probe.
+	MaxAttachPacketSize = 400
+	// packetAttachSize is the least size of an Attach with a Packet, so that a Challenge and the answer to a small probe together are no larger.
+	packetAttachSize = 160
+	// attachTrailerSize zeros follow a Packet.
+	attachTrailerSize = 6
+)
+
 // Signal is a datagram between a sender and a relay or directory.
 // Every type carries Token; the comment on each other field lists its types.
 type Signal struct {
@@ -46,8 +55,12 @@ type Signal struct {
 	Gateway GatewayID
 	// Cookie (Challenge, Attach) is zero in a first Attach.
 	Cookie Cookie
-	// Attachment (Attached) goes into the Route of forwarded datagrams.
+	// Packet (Attach) is empty, or a datagram that the relay forwards to the gateway with the ID of the attachment.
+	Packet string
+	// Attachment (Attached, Challenge with IsProvisional) goes into the Route of forwarded datagrams.
 	Attachment AttachmentID
+	// IsProvisional (Challenge) means that the relay has forwarded the request's Packet, and passes on the gateway's answer.
+	IsProvisional bool
 	// ObservedAddress (Attached, AddressResponse) is the request's source address.
 	ObservedAddress netip.AddrPort
 	// Cause (Detached) explains the detachment.
@@ -78,8 +91,13 @@ func (s Signal) Append(buffer []byte) []byte {
 	switch s.Type {
 	case TypeAttach:
 		buffer = AppendUint(AppendUint(buffer, uint64(s.Gateway), 4), uint64(s.Cookie), 8)
+		if buffer = append(AppendUint(buffer, uint64(len(s.Packet)), 2), s.Packet...); s.Packet != "" {
+			buffer = AppendPadding(buffer, max(start+packetAttachSize, len(buffer)+attachTrailerSize))
+		}
 	case TypeChallenge:
-		buffer = AppendUint(buffer, uint64(s.Cookie), 8)
+		if buffer = AppendUint(buffer, uint64(s.Cookie), 8); s.IsProvisional {
+			buffer = AppendUint(append(buffer, 1), uint64(s.Attachment), 2)
+		}
 	case TypeAttached:
 		buffer = AppendAddress(AppendUint(buffer, uint64(s.Attachment), 2), s.ObservedAddress)
 	case TypeDetached:
@@ -108,8 +126,13 @@ func ParseSignal(datagram []byte) (Signal, error) {
 	switch s.Type {
 	case TypeAttach:
 		s.Gateway, s.Cookie = GatewayID(reader.ReadUint(4)), Cookie(reader.ReadUint(8))
+		if s.Packet = string(reader.ReadBytes(int(reader.ReadUint(2)))); len(s.Packet) > MaxAttachPacketSize {
+			reader.Fail()
+		}
 	case TypeChallenge:
-		s.Cookie = Cookie(reader.ReadUint(8))
+		if s.Cookie = Cookie(reader.ReadUint(8)); reader.Len() > 0 && reader.ReadUint(1) == 1 {
+			s.IsProvisional, s.Attachment = true, AttachmentID(reader.ReadUint(2))
+		}
 	case TypeAttached:
 		s.Attachment, s.ObservedAddress = AttachmentID(reader.ReadUint(2)), reader.ReadAddress()
 	case TypeDetached:

@@ -36,7 +36,7 @@ type Observation struct {
 type Decision struct {
 	// CloseReason removes the relay unless it is PathOpen. PathRetired does not quarantine it.
 	CloseReason wire.PathCloseReason
-	// NeedsReceipt asks for a receipt although the path is healthy.
+	// NeedsReceipt asks for a receipt.
 	NeedsReceipt bool
 }
 

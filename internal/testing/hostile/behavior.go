@@ -22,7 +22,9 @@ type interception struct {
 	datagram    []byte
 }
 
-func (i interception) isToUser() bool { return i.destination == i.address }
+func (i interception) isToUser() bool {
+	return i.destination == i.address || i.destination == i.previousAddress
+}
 
 // behavior replaces the forwarding of one datagram. It must not retain the datagram.
 type behavior func(w *Wrapper, intercepted interception)

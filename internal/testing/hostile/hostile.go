@@ -64,10 +64,11 @@ type pair struct {
 }
 
 type attachment struct {
-	pair    *pair
-	token   wire.AttachToken
-	address netip.AddrPort
-	gateway wire.GatewayID
+	pair  *pair
+	token wire.AttachToken
+	// address is that of the latest Attach that the relay has accepted, and previousAddress the other one before it.
+	address, previousAddress netip.AddrPort
+	gateway                  wire.GatewayID
 }
 
 // Wrapper sits between a relay and its host. It is the relay's machine.Host and the host's machine.Machine.
@@ -142,7 +143,7 @@ func (w *Wrapper) Send(destination netip.AddrPort, datagram []byte) {
 	if w.isInHeartbeatGap(datagram) {
 		return
 	}
-	if hasType(datagram, wire.TypeAttached) {
+	if hasType(datagram, wire.TypeAttached) || hasType(datagram, wire.TypeChallenge) {
 		w.recordAttachment(destination, datagram)
 	} else if route, err := wire.ParseRoute(datagram); err == nil && w.behavior != nil {
 		if current, found := w.attachments[route.Attachment]; found {
@@ -160,9 +161,9 @@ func (w *Wrapper) Send(destination netip.AddrPort, datagram []byte) {
 	w.Host.Send(destination, datagram)
 }
 
-func (w *Wrapper) recordAttachment(address netip.AddrPort, attached []byte) {
-	signal, err := wire.ParseSignal(attached)
-	if err != nil {
+func (w *Wrapper) recordAttachment(address netip.AddrPort, answer []byte) {
+	signal, err := wire.ParseSignal(answer)
+	if err != nil || signal.Type == wire.TypeChallenge && !signal.IsProvisional {
 		return
 	}
 	user := w.attachingUser
@@ -172,7 +173,11 @@ func (w *Wrapper) recordAttachment(address netip.AddrPort, attached []byte) {
 	if w.pairs[user] == nil {
 		w.pairs[user] = &pair{user: user, isVictim: w.config.IsVictim == nil || w.config.IsVictim(int(user.Index))}
 	}
-	w.attachments[signal.Attachment] = attachment{w.pairs[user], signal.Token, address, w.attachingGateway}
+	previous := w.attachments[signal.Attachment]
+	if previous.address != address {
+		previous.previousAddress = previous.address
+	}
+	w.attachments[signal.Attachment] = attachment{w.pairs[user], signal.Token, address, previous.previousAddress, w.attachingGateway}
 }
 
 func (w *Wrapper) isAffected(intercepted interception) bool {

@@ -161,10 +161,8 @@ func (r *relayNode) recordDrop(now machine.Time, drop hostile.Drop) {
 // packetIdentity holds what determines a packet's key and nonce.
 type packetIdentity struct {
 	source role
-	header [wire.PacketHeaderSize - sessionIDIndex]byte
+	header [wire.PacketHeaderSize - wire.SessionIndex]byte
 }
-
-const sessionIDIndex = 3
 
 // datagramMonitor observes every datagram that leaves a node's link.
 type datagramMonitor struct {
@@ -181,6 +179,14 @@ func newDatagramMonitor() datagramMonitor {
 	return datagramMonitor{packets: map[packetIdentity]bool{}, extraCounts: map[uint32]int{}, forgedSourceCredit: map[netip.AddrPort]int{}}
 }
 
+// unwrapPacket returns the packet of an Attach that has one, and any other datagram unchanged.
+func unwrapPacket(datagram []byte) []byte {
+	if signal, err := wire.ParseSignal(datagram); err == nil && signal.Packet != "" {
+		return []byte(signal.Packet)
+	}
+	return datagram
+}
+
 func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []byte) {
 	const fnvPrime = 1099511628211
 	m := &n.monitor
@@ -190,18 +196,19 @@ func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []b
 		// A handshake is resent unchanged, and an earlier extra copy must not exempt it from the eviction check.
 		delete(m.extraCounts, crc32.ChecksumIEEE(datagram))
 	}
+	datagram = unwrapPacket(datagram)
 	route, err := wire.ParseRoute(datagram)
 	switch sourceRole, destinationRole := getRole(source), getRole(destination); {
 	case destinationRole == roleForgedSource:
 		m.forgedSourceCredit[destination] -= len(datagram)
-		n.requireSafety(err != nil && m.forgedSourceCredit[destination] >= 0, "amplification: %v sent %d bytes of type %#x to a forged source",
+		n.requireSafety(m.forgedSourceCredit[destination] >= 0, "amplification: %v sent %d bytes of type %#x to a forged source",
 			source, len(datagram), datagram[0])
 	case err != nil:
 	case sourceRole == roleRelay && destinationRole != roleGateway && destinationRole != roleUser, sourceRole != roleRelay && destinationRole != roleRelay:
 		n.requireSafety(false, "misrouted datagram from %v to %v", source, destination)
 	case route.Type == wire.TypeData && sourceRole != roleRelay:
 		identity := packetIdentity{source: sourceRole}
-		copy(identity.header[:], datagram[sessionIDIndex:])
+		copy(identity.header[:], datagram[wire.SessionIndex:])
 		n.requireSafety(!m.packets[identity], "nonce reuse")
 		m.packets[identity] = true
 	}

@@ -95,7 +95,7 @@ func (f *forger) floodPadding() {
 			header := wire.Route{Type: wire.TypeData, Attachment: path.Attachment, Session: f.session.ID}.Append(f.host.GetSendBuffer())
 			header = wire.AppendUint(wire.AppendUint(header, uint64(path.ID), 2), number, 3)
 			nonce := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(path.ID)), uint64(path.Relay)^number)
-			f.masks.Send(path.Address, f.Seal(header, nonce, append([]byte{byte(wire.FramePing)}, make([]byte, wire.MaxPayloadSize-1)...), header))
+			f.masks.Send(path.Address, f.Seal(header, nonce, append([]byte{byte(wire.FramePing)}, make([]byte, wire.MaxPayloadSize-1)...), header[wire.SessionIndex:]))
 		}
 	})
 }

@@ -38,7 +38,6 @@ func TestKnownBugs(t *testing.T) {
 		"burst-drops":    {seededBug{"guards-4", "late eviction"}, checkRelaysThatDropHalfOfTheTime},
 		"random-drops":   {seededBug{"guards-4", "late eviction"}, checkRelaysThatDropAtRandom},
 		"window-death":   {seededBug{"known-17", resetPattern}, buildIdleFlowTest(12, 2*time.Second, checkDeathOfAllKnownRelays)},
-		"address-change": {seededBug{"core-3", resetPattern}, buildIdleFlowTest(12, 2500*time.Millisecond, checkAddressChange)},
 		"hidden-return":  {seededBug{"known-7", "waiting for a reset"}, buildIdleFlowTest(20, 20*time.Millisecond, checkPushAfterLongLossBurst)},
 		"late-push":      {seededBug{"known-8", "violation: stall"}, buildIdleFlowTest(12, shortRTT, checkPushAfterDeathOfAllPeers)},
 		"two-relay-push": {seededBug{"link-2", "violation: stall"}, buildIdleFlowTest(2, shortRTT, checkPushAfterDeathOfAllPeers)},

@@ -20,7 +20,7 @@ func (n *network) dropAtRelays(relays []*relayNode, isDropped func(source role, 
 	}
 	n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
 		now, record := n.world.Now(), records[destination.Addr()]
-		if record == nil || !wire.Type(datagram[0]).IsForwarded() {
+		if datagram = unwrapPacket(datagram); record == nil || !wire.Type(datagram[0]).IsForwarded() {
 			return true
 		}
 		age := now.Sub(record.firstTime)

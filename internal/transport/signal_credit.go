@@ -1,0 +1,49 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+)
+
+// minOutageQueue is the queueing delay of the gateway's packets that explains an outage during which they arrive.
+const minOutageQueue = time.Second
+
+// Credit pays for a sender's signals: that of its session, or one of its own while it has none. The zero value is full.
+type Credit credit
+
+// GetCredit returns the credit that also pays for the session's polls and probes.
+func (s *SenderSession) GetCredit() *Credit { return (*Credit)(&s.loop.credit) }
+
+// GetTime returns from when Take succeeds. Only an urgent signal may use the credit that is reserved for polls.
+func (c *Credit) GetTime(isUrgent bool) machine.Time {
+	if isUrgent {
+		return (*credit)(c).getTime(1)
+	}
+	return (*credit)(c).getSpareTime()
+}
+
+// Take pays for one signal, and reports whether the credit allowed that.
+func (c *Credit) Take(now machine.Time, isUrgent bool) bool {
+	isPaid := now >= c.GetTime(isUrgent)
+	if isPaid {
+		c.Earn(now, -1)
+	}
+	return isPaid
+}
+
+// Earn adds the cost of signalCount signals.
+func (c *Credit) Earn(now machine.Time, signalCount int) { (*credit)(c).add(now, float64(signalCount)) }
+
+// IsLinkCongested reports whether the gateway's last acknowledgment has shown a queue or a shared bottleneck.
+// Silence is then no sign that the sender's link is down, and more signals would prolong it.
+func (s *SenderSession) IsLinkCongested() bool { return s.liveness.isCongested }
+
+// recordAckDelay follows each acknowledgment. One that has waited for the end of a pause says nothing about the link.
+func (s *SenderSession) recordAckDelay(now machine.Time) {
+	l, queueDelay := &s.liveness, now.Sub(max(s.peer.ackSentAt, s.Host.GetLastPause().End))-s.GetBaseRTT()
+	l.isCongested = s.HasBottleneck() || queueDelay > maxDelayVariation || s.monitor.outageSince != 0 && queueDelay > minOutageQueue
+	if l.isCongested && l.state == sessionLinkDown {
+		s.RecordLinkRoundTrip(now, l.linkDownAt)
+	}
+}
