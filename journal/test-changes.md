@@ -353,3 +353,8 @@ Only `TestScenariosWithKnownIssues/known-9` existed at `de06272` and has its fir
 The reviewer's own changes above have no second reviewer. A tester checked one more by reading: `kill-all-*` and `stop-all-*` now run in a cell of 80 relays, because a window can hold all 32.
 Two tests of early replies now wait for the sender's move to its nearest region, because they paused or killed a gateway that it had just left.
 `lirra-audit` kills a window in cells of about 27 relays, and needs the same change.
+
+## `TestKnownBugs/burst-drops` understated its bug
+
+With the short attach, its known failures rose from 18% to 85%. The test began to drop at once, while the droppers' paths were still validating, so most of them never carried data.
+It now waits 20 ms. `281441b` then fails 263 of 300 seeds, which is the case's new line. Someone other than the attach's author measured that.

@@ -56,6 +56,7 @@ func (n *network) checkPartialDroppers(isDropped func(source role, size int) boo
 	}
 	n.world.RunFor(3 * time.Second)
 	f := n.addUser(link.Config{Delay: time.Millisecond}).openIdleFlow()
+	n.world.RunFor(20 * time.Millisecond) // A path that is still validating at the first drop never carries data.
 	n.dropAtRelays(n.relays[:3], isDropped)
 	for range 120 {
 		f.client.expectDelivery(3000, maxStall)
