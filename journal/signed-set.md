@@ -42,12 +42,12 @@ A repeated rotation with only the used `next-root.key` cannot be accepted as a n
 |---|---|
 | First version | 0.17 to 0.18 s |
 | No hash per record, no second sort, a streamed write | 0.11 to 0.12 s |
-| Also a streamed read and preallocated lists | 0.07 to 0.09 s, and 0.09 to 0.10 s beside other tests on the same two cores |
+| Also a streamed read and preallocated lists | 0.07 to 0.09 s, and 0.09 to 0.10 s in later runs on a busier host |
 
 About 40% of it is the kernel's, mostly for page faults. Turning the garbage collector off gained nothing measurable. The records added 33 kB to the OpenWrt relay;
 with a store that ignores them, it is 66 kB smaller than before. `users.db` has 752 MB for 1.5 million users, three times `users.json`.
 
-Seeds 20,000 to 29,999 of `TestRandomHistoriesLoseNoPublishedChange` have 48 steps each, with their files on tmpfs. The histories stop nodes and replace their disks, but cut no write short.
+Seeds 20,000 to 29,999 of `TestRandomHistoriesLoseNoPublishedChange` passed, with 48 steps each and their files on tmpfs. They published 44,617 commands that no later one could end, including changes of the manifest. 44,493 kept a disk, and all of those ended on every node. The histories stop nodes and replace their disks, but cut no write short.
 
 A rolling upgrade of three directories and three gateways from `de06272` left every node's state equal after each step. Each node was killed twice, all had a stale `--manifest`,
 and one an unpublished fork with a higher serial. 180 SIGKILLs of `invite` lost no user; 65 of them left both `users.json` and `users.db`.
