@@ -24,7 +24,7 @@ const (
 //
 // It replaces the default port if only another one gets answers: a NAT that has created a
 // broken entry, for example while it reloaded its rules, keeps it for as long as retries refresh it.
-// It also holds the ports of traversals, each of which reaches one peer.
+// It also holds the ports of traversals, each of which reaches one peer, and a spare port against filters.
 type PortSet struct {
 	machine.Host
 	// ReturnsToFirstPort ends each replacement once the broken entries have expired. A relay needs that
@@ -38,6 +38,10 @@ type PortSet struct {
 	replacement, trial                machine.Port
 	now, replacementTime, trialTime   machine.Time
 	unansweredCount, trialAnswerCount int
+
+	// spare was last used at spareTime. previous is the replacement before the current one.
+	spare, previous machine.Port
+	spareTime       machine.Time
 
 	// traversalPorts wait for the first datagram from traversalPeer.
 	traversalPorts []machine.Port
@@ -106,6 +110,24 @@ func (s *PortSet) handleTrialDatagram(now machine.Time, _ netip.AddrPort, datagr
 	s.endTrial()
 }
 
+// SendFromSparePort sends datagram from a port that has carried little else. Its answers arrive like all others.
+func (s *PortSet) SendFromSparePort(destination netip.AddrPort, datagram []byte) {
+	if s.spareTime = s.now; s.spare == nil {
+		s.spare, _ = s.opener.OpenPort(s.HandleDatagram) // Without a port, the request counts as lost.
+	}
+	if s.spare != nil {
+		s.spare.Send(destination, datagram)
+	}
+}
+
+// UseSparePort makes the spare port, if there is one, the default port. The previous one still receives.
+func (s *PortSet) UseSparePort() {
+	if s.spare != nil {
+		closePort(&s.previous)
+		s.previous, s.replacement, s.replacementTime, s.spare = s.replacement, s.spare, s.now, nil
+	}
+}
+
 func (s *PortSet) endTrial() {
 	closePort(&s.trial)
 	s.unansweredCount, s.trialAnswerCount = 0, 0
@@ -123,6 +145,9 @@ func (s *PortSet) HandleDatagram(now machine.Time, source netip.AddrPort, datagr
 func (s *PortSet) Advance(now machine.Time) machine.Time {
 	if s.now = now; s.replacement != nil && s.ReturnsToFirstPort && now.Sub(s.replacementTime) >= staleEntryLifetime {
 		closePort(&s.replacement)
+	}
+	if now.Sub(s.spareTime) >= trialTimeout {
+		closePort(&s.spare)
 	}
 	return s.inner.Advance(now)
 }
