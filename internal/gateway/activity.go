@@ -62,12 +62,12 @@ func (a *userActivity) addTraffic(now machine.Time, sample trafficSample, isBack
 	}
 }
 
-// getRate returns the recent rate of both directions together.
-func (a *userActivity) getRate(now machine.Time) wire.Rate {
+// getRecentBytes returns the traffic of about the last activityTimeConstant, in both directions together.
+func (a *userActivity) getRecentBytes(now machine.Time) float64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.decaySums(now)
-	return wire.Rate((a.sentBytes + a.receivedBytes) / activityTimeConstant.Seconds())
+	return a.sentBytes + a.receivedBytes
 }
 
 func (a *userActivity) addError(now machine.Time, reason wire.Reason) {
@@ -97,6 +97,9 @@ func (a *userActivity) buildReport(now machine.Time) discovery.UserReport {
 
 // recordTraffic moves the session's sample to its user.
 func (s *session) recordTraffic(now machine.Time) {
+	if s.user != nil && s.traffic.receivedBytes > 0 {
+		s.user.activeAt.Store(int64(now))
+	}
 	if s.user != nil && s.traffic.sentBytes+s.traffic.receivedBytes > 0 {
 		s.user.activity.addTraffic(now, s.traffic, s.traffic.startTime != 0 && s.GetBacklogDuration(now) > backlogDelay)
 	}

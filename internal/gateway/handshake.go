@@ -120,17 +120,13 @@ func (s *shard) startHandshakes(now machine.Time) {
 }
 
 func (s *shard) runHandshake(now machine.Time, pending *pendingHandshake) {
-	gateway, refusal := s.gateway, wire.ReasonNone
-	if gateway.isDraining.Load() {
-		refusal = wire.ReasonDraining
-	} else if gateway.sessionCount.Load() >= int64(gateway.config.Limits.MaxSessionCount) {
-		refusal = wire.ReasonOverloaded
-	}
+	gateway := s.gateway
+	checkUser := func(user wire.UserID) handshake.Refusal { return gateway.admitSession(now, user) }
 	id, seed := s.drawSessionID(), s.entropy.DrawSeed()
 	var acceptance handshake.Acceptance
 	var err error
 	s.host.Offload(func() {
-		acceptance, err = handshake.Respond(gateway.getWallTime(now), gateway.config.Key.Exchange, gateway.manifest.Load(), pending.request, id, refusal, seed)
+		acceptance, err = handshake.Respond(gateway.getWallTime(now), gateway.config.Key.Exchange, gateway.manifest.Load(), pending.request, id, checkUser, seed)
 		clear(seed[:])
 	}, func(now machine.Time) {
 		queue := &s.handshakes
@@ -145,6 +141,7 @@ func (s *shard) runHandshake(now machine.Time, pending *pendingHandshake) {
 		s.totals.HandshakeCount++
 		if acceptance.Reason == wire.ReasonNone {
 			s.addSession(now, id, acceptance)
+			s.sessionsByID[id].sendIdleBudget(now)
 		}
 		pending.response, pending.expiresAt = acceptance.Response, now.Add(handshakeLifetime/2)
 		queue.answered = append(queue.answered, pending)

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"math"
 	"sync"
 
 	"lirra.example/lirra/internal/gateway/relaystate"
@@ -15,111 +14,94 @@ const (
 	minSaturatedSessionCount  = 16
 	// From scarcePressure on every reachable relay is busy, so redundancy displaces data.
 	scarcePressure = 0.35
-	// Refusals start above a pressure of 1, and then hold it at targetPressure, where accepted streams keep up.
-	targetPressure = 0.5
-	// Refusals end below minPressure.
-	minPressure = targetPressure / 3
+	// Saturation starts above a pressure of 1, and ends below minPressure.
+	minPressure = 1.0 / 6
+	// Below saturatedLoadShare of the capacity, the backlog has another cause than the relays, and refusals would help nobody.
+	saturatedLoadShare = 0.65
 	// ampleSessionRate is the share at which a backlogged session is served well, however many there are.
 	ampleSessionRate = 4 * wire.Mbit
-	// lightShare is the part of an equal share of the load below which a user is a lightUser.
-	lightShare = 0.3
 	// Below uploadLoadShare of the capacity, uploads wait for their users' links and are no backlog of the cell.
 	uploadLoadShare = 0.75
-	// The gains of the controller, per update, for the excess backlog and for its change.
-	integralGain     = 0.03
-	proportionalGain = 2.5
-	minOpenRate      = 1
-	minOpenBurst     = 16
-	// onsetUpdateCount is the 4 s for which a burst, or the end of a pause, may exceed a pressure of 1 without refusals.
+	// onsetUpdateCount is the 4 s for which a burst, or the end of a pause, may exceed a pressure of 1 without saturation.
 	onsetUpdateCount = 16
 )
 
-// userClass orders the users of a saturated cell for admission.
-type userClass uint8
+// cellDemand is what the sessions ask of the relays.
+type cellDemand struct {
+	// backloggedCount counts the sessions whose data waits, and accessLimitedCount those of them that may wait for the users' own links.
+	backloggedCount, accessLimitedCount int
+	// Of the sessions that wait for relays, responseCount have a response or a short message, and shortCount the latter.
+	responseCount, shortCount int
+	// responseRate is the sum of the delivery rates of those in responseCount.
+	responseRate wire.Rate
+	// uploadingCount counts the other sessions whose sender has a backlog.
+	uploadingCount int
+	// dataBytes and youngBytes are the cumulative counters of transport.Resources.
+	dataBytes, youngBytes int64
+}
 
-const (
-	// lightUser has recently used less than its share, and is always admitted.
-	lightUser userClass = iota
-	// heavyUser gets the rate of new flows that light users leave.
-	heavyUser
-	// backloggedUser already waits for capacity, and is refused first.
-	backloggedUser
-)
+func (d *cellDemand) add(other cellDemand) {
+	d.backloggedCount += other.backloggedCount
+	d.accessLimitedCount += other.accessLimitedCount
+	d.responseCount += other.responseCount
+	d.shortCount += other.shortCount
+	d.responseRate += other.responseRate
+	d.uploadingCount += other.uploadingCount
+	d.dataBytes += other.dataBytes
+	d.youngBytes += other.youngBytes
+}
 
-// overloadController limits the rate of new flows in a saturated cell to what
-// keeps its backlog constant. Refusals end when demand halves, and not only
-// once the backlog has drained.
+// overloadController decides whether the cell is saturated. Only then does it limit new flows. It is safe for concurrent use.
 type overloadController struct {
 	mutex sync.Mutex
-	// limit is zero unless the cell is saturated.
-	limit  machine.RateLimit
-	bucket machine.TokenBucket
-	// lightRate is the recent rate below which a user is a lightUser. It is zero while limit is.
-	lightRate wire.Rate
 	// pressure is the backlog relative to that of a saturated cell.
-	pressure float64
+	pressure      float64
+	hasSaturation bool
 	// excessCount counts the consecutive updates with a pressure above 1.
 	excessCount int
-	// reliefCount counts the consecutive updates in which the cell needed no refusals.
-	reliefCount   int
-	admittedCount int
-	admittedRate  float64
-	// onsetRate is admittedRate at the start of the refusals.
-	onsetRate float64
-	// attemptRate includes refused flows, and meanAttemptRate is its mean over about 16 s.
-	attemptCount                 int
-	attemptRate, meanAttemptRate float64
+	// reliefCount counts the consecutive updates in which the relays had room.
+	reliefCount int
+	// hasWaitingUsers is set while new users wait for their admission. The backlog is then no burst, and will grow.
+	hasWaitingUsers bool
+	flows           flowAdmission
 }
 
 func (c *overloadController) isSaturated() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.limit.PerSecond > 0
+	return c.hasSaturation
 }
 
-// update adapts the limit. expectsRelays is set while other cells can give relays to this one.
+// update runs every relaystate.UpdateInterval. expectsRelays is set while other cells can give relays to this one.
 func (c *overloadController) update(totals relaystate.Totals, status Status, expectsRelays bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	backloggedCount := status.backloggedCount
+	demand := status.demand
+	backloggedCount := demand.backloggedCount
 	if float64(totals.Load) > uploadLoadShare*float64(totals.Capacity) {
-		backloggedCount += status.uploadingCount
+		backloggedCount += demand.uploadingCount
 	}
 	saturatedCount := minSaturatedSessionCount + saturatedSessionsPerRelay*float64(totals.RelayCount)
-	change := (float64(backloggedCount)/saturatedCount - c.pressure) / 4
-	c.pressure += change
-	c.admittedRate += (float64(c.admittedCount)/relaystate.UpdateInterval.Seconds() - c.admittedRate) / 16
-	c.attemptRate += (float64(c.attemptCount)/relaystate.UpdateInterval.Seconds() - c.attemptRate) / 4
-	c.meanAttemptRate += (c.attemptRate - c.meanAttemptRate) / 64
-	c.admittedCount, c.attemptCount = 0, 0
-
-	hasDemandEnded := c.attemptRate < c.meanAttemptRate/2 && (c.pressure < 1 || change < 0)
-	if c.excessCount++; c.pressure <= 1 || hasDemandEnded {
+	c.pressure += (float64(backloggedCount)/saturatedCount - c.pressure) / 4
+	if c.excessCount++; c.pressure <= 1 {
 		c.excessCount = 0
 	}
-	lacksCapacity := totals.Load > totals.Capacity/2 && totals.Load < ampleSessionRate.Scale(max(float64(backloggedCount), saturatedCount))
+	lacksCapacity := totals.Load > totals.Capacity.Scale(saturatedLoadShare) && totals.Load < ampleSessionRate.Scale(max(float64(backloggedCount), saturatedCount))
 	// Refusals cannot reduce the backlog of sessions that wait for their own links, so that backlog must not sustain them below the pressure of their onset.
-	hasBacklog := c.pressure > 1 || float64(backloggedCount-status.accessLimitedCount)/saturatedCount >= minPressure
+	hasBacklog := c.pressure > 1 || float64(backloggedCount-demand.accessLimitedCount)/saturatedCount >= minPressure
 	if c.reliefCount++; lacksCapacity && hasBacklog {
 		c.reliefCount = 0
 	}
+	isStarting := (c.excessCount > c.getOnsetCount(expectsRelays) || c.hasWaitingUsers && c.pressure > scarcePressure) && lacksCapacity
+	c.hasSaturation = (c.hasSaturation || isStarting) && c.pressure >= minPressure && c.reliefCount <= onsetUpdateCount
+	c.flows.isBelowMinRate = totals.Load < minSessionRate.Scale(c.pressure*saturatedCount)
+	c.flows.update(demand, saturatedCount, c.pressure, status.activeSessionCount)
+}
 
-	rate := c.limit.PerSecond
-	switch {
-	case rate == 0 && c.excessCount > c.getOnsetCount(expectsRelays) && lacksCapacity:
-		c.onsetRate = c.admittedRate
-		rate = c.admittedRate * math.Exp(-proportionalGain*(min(c.pressure, 1.2)-targetPressure))
-	case rate == 0 || c.pressure < minPressure || hasDemandEnded || c.reliefCount > onsetUpdateCount:
-		c.limit, c.lightRate = machine.RateLimit{}, 0
-		return
-	default:
-		rate *= max(1-integralGain*(c.pressure-targetPressure)-proportionalGain*change, 0.5)
-	}
-	// A large backlog drives rate to minOpenRate, from which multiplicative steps would recover long after the backlog.
-	headroom := 1 - c.pressure
-	rate = max(min(rate, 2*c.admittedRate), minOpenRate, c.onsetRate*headroom*headroom*headroom)
-	c.limit = machine.RateLimit{PerSecond: rate, Burst: 2*rate + minOpenBurst}
-	c.lightRate = wire.Rate(lightShare * float64(totals.Load) / float64(max(status.activeSessionCount, 1)) / max(c.pressure, 1))
+func (c *overloadController) setWaitingUsers(hasWaitingUsers bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.hasWaitingUsers = hasWaitingUsers
 }
 
 // getOnsetCount postpones refusals while moves to other cells may make them unnecessary.
@@ -136,24 +118,14 @@ func (c *overloadController) getPressure() float64 {
 	return c.pressure
 }
 
-func (c *overloadController) getLightRate() wire.Rate {
+// admitFlow reports whether a new flow fits.
+func (c *overloadController) admitFlow(now machine.Time, open openAttempt) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.lightRate
-}
-
-// admit reports whether a new flow of a user in class fits.
-func (c *overloadController) admit(now machine.Time, class userClass) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.attemptCount++
-	if c.limit.PerSecond > 0 {
-		c.bucket.ClampDeficit(now, c.limit)
-		isReserved := class == backloggedUser && now < c.bucket.GetAvailableTime(c.limit, c.limit.Burst/4)
-		if hasToken := !isReserved && c.bucket.Take(now, c.limit, 1); !hasToken && class != lightUser {
-			return false
-		}
+	if c.flows.attemptCount++; c.hasSaturation && !c.flows.takeOpen(now, open) {
+		open.account.recordRefusal(now)
+		return false
 	}
-	c.admittedCount++
+	c.flows.recordOpen(now, open.account)
 	return true
 }

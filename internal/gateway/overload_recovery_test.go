@@ -17,7 +17,7 @@ type cellState struct {
 func (s cellState) runController(controller *overloadController, duration time.Duration) {
 	for range duration / relaystate.UpdateInterval {
 		totals := relaystate.Totals{Capacity: s.capacityMbit * wire.Mbit, Load: s.loadMbit * wire.Mbit, RelayCount: 16}
-		controller.update(totals, Status{backloggedCount: s.backloggedCount, accessLimitedCount: s.accessLimitedCount, activeSessionCount: 8}, false)
+		controller.update(totals, Status{demand: cellDemand{backloggedCount: s.backloggedCount, accessLimitedCount: s.accessLimitedCount}, activeSessionCount: 8}, false)
 	}
 }
 

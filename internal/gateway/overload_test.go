@@ -9,9 +9,11 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// cellModel finishes 400 flows per second, and counts each unfinished one as a backlogged session.
+// cellModel finishes 400 young flows per second, and counts each unfinished one as a session with a waiting response.
+// Its users are heavy, and open no isolated flows.
 type cellModel struct {
 	controller    overloadController
+	sentBytes     int64
 	now           machine.Time
 	backlog       int
 	expectsRelays bool
@@ -22,14 +24,18 @@ func (m *cellModel) offerFlows(openRate int, duration time.Duration) (refusedCou
 	for range duration / relaystate.UpdateInterval {
 		m.now = m.now.Add(relaystate.UpdateInterval)
 		for range openRate / 4 {
-			if m.controller.admit(m.now, heavyUser) {
+			account := openAccount{admittedAt: m.now}
+			account.isolatedOpens.Take(m.now, isolatedOpenLimit, isolatedOpenLimit.Burst)
+			if m.controller.admitFlow(m.now, openAttempt{account: &account, userBytes: 1 << 20}) {
 				m.backlog++
 			} else {
 				refusedCount++
 			}
 		}
+		m.sentBytes += int64(min(m.backlog, 100)) * 250_000
 		m.backlog = max(m.backlog-100, 0)
-		m.controller.update(relaystate.Totals{Capacity: 1000 * wire.Mbit, Load: 900 * wire.Mbit, RelayCount: 1000}, Status{backloggedCount: m.backlog, activeSessionCount: 3000}, m.expectsRelays)
+		demand := cellDemand{backloggedCount: m.backlog, responseCount: m.backlog, responseRate: 800 * wire.Mbit, dataBytes: m.sentBytes, youngBytes: m.sentBytes}
+		m.controller.update(relaystate.Totals{Capacity: 1000 * wire.Mbit, Load: 900 * wire.Mbit, RelayCount: 1000}, Status{demand: demand, activeSessionCount: 3000}, m.expectsRelays)
 	}
 	return refusedCount
 }

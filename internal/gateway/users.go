@@ -28,10 +28,13 @@ const (
 type user struct {
 	relaystate.User
 	flowCount, busySessionCount atomic.Int64
-	activity                    userActivity
-	backlog                     backlogVote
-	offers                      offer.Account
-	memory                      flows.MemoryAccount
+	// activeAt is the machine.Time of the user's admission, or of its last packet.
+	activeAt atomic.Int64
+	activity userActivity
+	backlog  backlogVote
+	opens    openAccount
+	offers   offer.Account
+	memory   flows.MemoryAccount
 	// pacer enforces Limits.UserRate, and datagramPacer the half of it that outgoing datagrams may take from streams.
 	pacer, datagramPacer congestion.Pacer
 	waitingLimiterCount  atomic.Int64
@@ -49,18 +52,40 @@ type userTable struct {
 	expireAt machine.Time
 	// connectedCount counts the users who have a session.
 	connectedCount atomic.Int64
+	admission      sessionAdmission
+}
+
+// admitUser returns zero if the user may have a session, or else its retry time. An admission outlasts the user's
+// silence by flowTimeout, so neither a reconnect nor a replayed handshake counts as an arrival.
+func (t *userTable) admitUser(now machine.Time, id wire.UserID, rate wire.Rate) (retryAfter time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if entry := t.users[id]; entry != nil && now.Sub(machine.Time(entry.activeAt.Load())) < flowTimeout {
+		return 0
+	}
+	if retryAfter = t.admission.admitArrival(now); retryAfter == 0 {
+		entry := t.findOrCreateUser(id, rate)
+		entry.leftAt = now
+		entry.activeAt.Store(int64(now))
+	}
+	return retryAfter
+}
+
+func (t *userTable) findOrCreateUser(id wire.UserID, rate wire.Rate) *user {
+	entry := t.users[id]
+	if entry == nil {
+		entry = &user{User: relaystate.User{ID: id}}
+		entry.pacer.SetRate(rate)
+		entry.datagramPacer.SetRate((rate + 1) / 2)
+		t.users[id] = entry
+	}
+	return entry
 }
 
 func (t *userTable) addSession(added *session, rate wire.Rate) *user {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	entry := t.users[added.userID]
-	if entry == nil {
-		entry = &user{User: relaystate.User{ID: added.userID}}
-		entry.pacer.SetRate(rate)
-		entry.datagramPacer.SetRate((rate + 1) / 2)
-		t.users[added.userID] = entry
-	}
+	entry := t.findOrCreateUser(added.userID, rate)
 	if len(entry.sessions) == maxUserSessionCount {
 		index := max(0, slices.IndexFunc(entry.sessions, func(other *session) bool { return other.admittedFlowCount.Load() == 0 }))
 		oldest := entry.sessions[index]

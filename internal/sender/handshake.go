@@ -71,6 +71,9 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 	c.initiator, c.refusal, c.handshakeAt, c.handshakeSince = nil, outcome.Reason, 0, 0
 	if outcome.Reason != wire.ReasonNone {
 		c.handshakeAt = now.Add(refusalRetryInterval)
+		if outcome.RetryAfter > 0 {
+			c.postponeHandshake(now, now.Add(outcome.RetryAfter))
+		}
 		return true
 	}
 	c.session = transport.NewSenderSession(now, transport.Config{
@@ -85,4 +88,24 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 	c.window.SetSession(now, c.session)
 	sender.config.Logger.Info("session established", "gateway", c.gateway.Name)
 	return true
+}
+
+// postponeHandshake obeys the retry time of a crowded cell. Until then the window holds no relay, and no exit asks a directory to replace the gateway.
+func (c *gatewayConnection) postponeHandshake(now, retryAt machine.Time) {
+	c.handshakeAt, c.retryAt = retryAt, retryAt
+	c.window.SetSuspended(now, true)
+	for _, e := range c.sender.exits {
+		if e.active == c {
+			e.assignment.requestAt = max(e.assignment.requestAt, retryAt.Add(c.sender.getConnectTimeout(now)))
+		}
+	}
+}
+
+// awaitsRetryTime reports whether the time of postponeHandshake lies ahead. At that time it resumes the window.
+func (c *gatewayConnection) awaitsRetryTime(now machine.Time) bool {
+	if c.retryAt != 0 && now >= c.retryAt {
+		c.retryAt = 0
+		c.window.SetSuspended(now, false)
+	}
+	return c.retryAt != 0
 }

@@ -24,6 +24,12 @@ func (p *Path) isAdmitted(now machine.Time, request demand) bool {
 	return !p.isCrowded || request.isInitial
 }
 
+// isProtected reports whether even small packets and overdue sessions avoid the path's relay. While capacity is scarce,
+// a fast relay has the shortest queue, and those of the users that it has not admitted would make it collapse.
+func (s *Session) isProtected(now machine.Time, path *Path) bool {
+	return s.Resources.IsCapacityScarce && path.HasFastRelay() && !path.shared.IsAdmitted(now)
+}
+
 func (p *Path) needsShortQueue(request demand) bool {
 	return p.isPooled() && p.shared.NeedsShortQueue() && !request.isSinglePacket()
 }

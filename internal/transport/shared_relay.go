@@ -23,6 +23,8 @@ type SharedRelay interface {
 
 	IsSilent(now machine.Time) bool
 	IsAdmitted(now machine.Time) bool
+	// IsCrowded reports whether the relay is at its limit on active users, among which this one may be.
+	IsCrowded() bool
 	// HasReserve reports whether the relay admits an initial response even if IsAdmitted is false.
 	HasReserve() bool
 	IsFast() bool
@@ -122,7 +124,12 @@ func (s *Session) updateRateHint(now machine.Time, path *Path) bool {
 	}
 	path.hintedAt = now
 	share, isCrowded := path.shared.GetRateHint(now), path.shared.IsFast() && !path.shared.IsAdmitted(now)
-	if s.scheduler.backloggedSince != 0 && s.GetDataExpectedTime() != 0 && path.getPacer().GetBacklog(now) > bulkQueueDelay {
+	switch isContended := s.GetDataExpectedTime() != 0 && path.getPacer().GetBacklog(now) > bulkQueueDelay; {
+	case s.isProtected(now, path):
+		share = congestion.MinRate / 4
+	case isContended && s.Resources.IsCapacityScarce:
+		share /= 4 // An upload has the rank of a transfer, but does not wait for the relay's pacer.
+	case isContended && s.scheduler.backloggedSince != 0:
 		share /= 2 // Both directions want the user's share, and only the download waits for the relay's pacer.
 	}
 	if path.state == pathActive && isCrowded == path.isCrowded && share > path.hintedRate.Scale(0.95) && share < path.hintedRate.Scale(1.05) {

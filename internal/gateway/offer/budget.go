@@ -29,9 +29,15 @@ const (
 type CellState struct {
 	IdleBudget int
 	IsScarce   bool
+	// HasResponse is set if the session's waiting data is more urgent than a transfer.
+	HasResponse bool
 }
 
 func computeBusyBudget(recentWait time.Duration, cell CellState) int {
+	if cell.IsScarce && cell.HasResponse {
+		// A wide window evens out the relays' queues. In a crowded cell no attachments are left for it.
+		return cell.IdleBudget + (minBusyBudget-MaxIdleBudget)*cell.IdleBudget*cell.IdleBudget/(MaxIdleBudget*MaxIdleBudget)
+	}
 	if cell.IsScarce {
 		return int(scarceBudgetRatio * float64(cell.IdleBudget))
 	}

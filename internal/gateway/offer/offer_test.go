@@ -262,7 +262,7 @@ func TestRestrictiveClassesAreOfferedFirst(t *testing.T) {
 			session := cell.addSessions(1, sender, false)
 			cell.runFor(time.Second)
 			var actual [symmetric + 1]int
-			for _, candidate := range session.TakeOffer(cell.now, &cell.pool, session, NeedCapacity, CellState{MaxIdleBudget, true}, cell.random).Candidates[:3] {
+			for _, candidate := range session.TakeOffer(cell.now, &cell.pool, session, NeedCapacity, CellState{IdleBudget: MaxIdleBudget, IsScarce: true}, cell.random).Candidates[:3] {
 				actual[candidate.Reachability]++
 			}
 			if actual != expected {

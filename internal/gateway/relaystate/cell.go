@@ -34,6 +34,8 @@ type Cell struct {
 	// settledAt is when failures count as evidence again after a pause or outage of the gateway itself.
 	settledAt atomic.Int64
 	updatedAt machine.Time
+	// isCapacityScarce is the argument of SetCapacityScarce.
+	isCapacityScarce atomic.Bool
 	gatewayBottleneck
 }
 
@@ -45,6 +47,9 @@ type Totals struct {
 
 // NewCell returns an empty cell.
 func NewCell() *Cell { return &Cell{} }
+
+// SetCapacityScarce records whether every reachable relay is busy.
+func (c *Cell) SetCapacityScarce(isScarce bool) { c.isCapacityScarce.Store(isScarce) }
 
 // AddRelay starts measuring a relay. A configuredRate of zero means none.
 func (c *Cell) AddRelay(now machine.Time, configuredRate wire.Rate) *Relay {

@@ -1,6 +1,7 @@
 package relaystate
 
 import (
+	"math/bits"
 	"sync"
 	"time"
 
@@ -71,7 +72,13 @@ func (r *Relay) ReportFailure(now machine.Time, user *User) {
 
 // isFailureExplained counts the cell's congestion only for a relay through which packets reach the gateway.
 func (r *Relay) isFailureExplained(now machine.Time) bool {
-	return r.wasPaused(now) || r.cell.isCongested(now) && r.attachmentCount.Load() > 0 || r.excuseFailure(now)
+	return r.wasPaused(now) || r.cell.isCongested(now) && r.attachmentCount.Load() > 0 || r.isOverloaded() || r.excuseFailure(now)
+}
+
+// isOverloaded reports whether the cell's load may explain a failure. Attaches and probes then overflow the queues of honest relays,
+// and each exclusion moves their users to the others. It does not apply to a relay that has never delivered data to several users.
+func (r *Relay) isOverloaded() bool {
+	return r.cell.isCapacityScarce.Load() && bits.OnesCount64(r.failures.confirmingUsers) >= minConfirmingUserCount
 }
 
 func (r *Relay) exclude(now machine.Time) {

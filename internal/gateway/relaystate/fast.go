@@ -36,6 +36,10 @@ func (r *Relay) CanOfferAsFast() bool {
 
 // updateFastState runs within Cell.Update, which holds the cell's mutex.
 func (r *Relay) updateFastState(snapshot Snapshot) {
+	if r.users.trial.endTime != 0 {
+		r.publishFlags()
+		return // The trial decides whether crowding has lowered the rate.
+	}
 	minCapacity := r.cell.meanCapacity * fastCapacityRatio
 	if r.isFast {
 		minCapacity = minCapacity.Scale(fastHysteresis)

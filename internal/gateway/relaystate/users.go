@@ -113,6 +113,9 @@ func (r *Relay) getLimitWithReserve() float32 {
 	return r.users.limit
 }
 
+// IsCrowded reports whether the relay is at its limit on active users.
+func (r *Relay) IsCrowded() bool { return r.hasFlag(flagCrowded) }
+
 // HasReserve reports whether the relay admits the initial response of a user that it would not admit otherwise.
 func (r *Relay) HasReserve() bool { return r.hasFlag(flagHasReserve) && !r.isSuspect() }
 

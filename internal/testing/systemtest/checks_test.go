@@ -74,6 +74,7 @@ var overloadTests = []string{
 	"TestOpensWaitAtTheFlowLimitOnlyWhileFlowsEnd",
 	"TestRandomFaultsWithEarlyDataAndLittleMemory",
 	"TestRefusalsEndWhileUsersFillTheirOwnLinks",
+	"TestRefusedUsersWaitWithoutLookups",
 	"TestSaturatedCellAdmitsLightUser",
 	"TestSaturatedCellRevokesOpenCredits",
 	"TestUsersWithManyFlowsLeaveRoomForOthers",

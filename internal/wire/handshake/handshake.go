@@ -71,6 +71,7 @@ func (i *Initiator) GetRequest() []byte { return i.request }
 type Outcome struct {
 	Session     wire.SessionID
 	Reason      wire.Reason
+	RetryAfter  time.Duration
 	PeerVersion uint8
 	Keys        Keys
 }
@@ -93,6 +94,7 @@ func (i *Initiator) Finish(response []byte) (Outcome, error) {
 	if reader.Err() != nil {
 		return Outcome{}, reader.Err()
 	}
+	outcome.RetryAfter = readRetryAfter(reader)
 	outcome.Keys = exportKeys(state, send, receive)
 	outcome.Keys.Cipher = readCipher(&reader)
 	return outcome, nil
@@ -111,8 +113,8 @@ type Acceptance struct {
 }
 
 // Respond answers request. It refuses a wrong version or credential, and
-// otherwise applies refusal. It is safe for concurrent use.
-func Respond(now time.Time, key identity.KeyPair, manifest *identity.Manifest, request []byte, session wire.SessionID, refusal wire.Reason, seed [32]byte) (Acceptance, error) {
+// otherwise applies the result of checkUser. It is safe for concurrent use.
+func Respond(now time.Time, key identity.KeyPair, manifest *identity.Manifest, request []byte, session wire.SessionID, checkUser func(wire.UserID) Refusal, seed [32]byte) (Acceptance, error) {
 	state, err := newState(key, nil, seed)
 	if err != nil {
 		return Acceptance{}, err
@@ -123,14 +125,18 @@ func Respond(now time.Time, key identity.KeyPair, manifest *identity.Manifest, r
 	}
 	reader := wire.NewReader(payload)
 	version, certificate := reader.ReadUint(1), identity.ReadCertificate(&reader)
-	acceptance := Acceptance{User: certificate.User, Certificate: &certificate, Reason: refusal}
+	acceptance := Acceptance{User: certificate.User, Certificate: &certificate}
+	var refusal Refusal
 	if version != wire.ProtocolVersion {
 		acceptance.Reason = wire.ReasonVersionMismatch
 	} else if manifest.VerifyCertificate(&certificate, wire.PublicKey(state.PeerStatic()), now) != nil {
 		acceptance.Reason = wire.ReasonUnauthorized
+	} else {
+		refusal = checkUser(certificate.User)
+		acceptance.Reason = refusal.Reason
 	}
 	answer, cipher := wire.AppendUint([]byte{wire.ProtocolVersion, byte(acceptance.Reason)}, uint64(session), 4), readCipher(&reader)
-	response, receive, send, err := state.WriteMessage(nil, wire.AppendUintOption(answer, optionCipher, uint64(cipher)))
+	response, receive, send, err := state.WriteMessage(nil, refusal.appendRetryAfter(wire.AppendUintOption(answer, optionCipher, uint64(cipher))))
 	if err != nil {
 		return Acceptance{}, fmt.Errorf("write handshake response: %w", err)
 	}

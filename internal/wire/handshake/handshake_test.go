@@ -17,7 +17,7 @@ func startHandshake(network *identitytest.Network, credential identity.Credentia
 }
 
 func answerRequest(network *identitytest.Network, request []byte, refusal wire.Reason, seed byte) (handshake.Acceptance, error) {
-	return handshake.Respond(time.Time{}, network.Gateways[0].Exchange, &network.Manifest, request, 1234, refusal, [32]byte{seed})
+	return handshake.Respond(time.Time{}, network.Gateways[0].Exchange, &network.Manifest, request, 1234, refuseWith(refusal), [32]byte{seed})
 }
 
 func canDecrypt(sender, receiver handshake.Keys) bool {
@@ -42,7 +42,7 @@ func TestHandshakeDerivesFreshKeysPerDirection(t *testing.T) {
 	if request := initiator.GetRequest(); bytes.Contains(request, credential.Key.Public[:]) || bytes.Contains(request, credential.Certificate.Signature[:]) {
 		t.Error("the request reveals the user's identity")
 	}
-	if _, err := handshake.Respond(time.Time{}, network.Gateways[1].Exchange, &network.Manifest, initiator.GetRequest(), 1, wire.ReasonNone, [32]byte{}); err == nil {
+	if _, err := handshake.Respond(time.Time{}, network.Gateways[1].Exchange, &network.Manifest, initiator.GetRequest(), 1, refuseWith(wire.ReasonNone), [32]byte{}); err == nil {
 		t.Error("another gateway decrypted the request")
 	}
 }

@@ -25,7 +25,7 @@ func FuzzRequestPayload(f *testing.F) {
 		if version != wire.ProtocolVersion {
 			expected = wire.ReasonVersionMismatch
 		}
-		if acceptance, err := Respond(time.Time{}, gateway, &network.Manifest, request, 1, wire.ReasonNone, [32]byte{1}); err != nil || acceptance.Reason != expected {
+		if acceptance, err := Respond(time.Time{}, gateway, &network.Manifest, request, 1, func(wire.UserID) Refusal { return Refusal{} }, [32]byte{1}); err != nil || acceptance.Reason != expected {
 			t.Errorf("Respond returned %v and %v, expected %v", acceptance.Reason, err, expected)
 		}
 	})
