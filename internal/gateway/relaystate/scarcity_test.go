@@ -17,8 +17,8 @@ func TestScarcityExcusesOnlyProvenRelays(t *testing.T) {
 				c.reportOutcomes(index, relaystate.Outcomes{ConfirmedCount: 10})
 			}
 		})
-		for reporter := range 50 {
-			c.relays[0].ReportFailure(c.now, &relaystate.User{ID: wire.UserID(100 + reporter)})
+		for _, user := range c.users {
+			c.relays[0].ReportFailure(c.now, user)
 		}
 		if isExcluded := c.relays[0].GetSnapshot(c.now).Excluded; isExcluded != test.isExcluded {
 			t.Errorf("isExcluded = %t for %+v", isExcluded, test)
