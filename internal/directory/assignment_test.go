@@ -89,7 +89,7 @@ func TestUserCanListOnlyThreeCellsPerRegion(t *testing.T) {
 				continue
 			}
 			avoided = append(avoided, response.Gateway)
-			for _, batch := range append(response.Landmarks, response.Standby, discovery.Batch{Gateway: response.Gateway}) {
+			for _, batch := range append(response.Landmarks, response.Standby, response.SecondStandby, discovery.Batch{Gateway: response.Gateway}) {
 				listed[batch.Gateway] = true
 			}
 		}
@@ -194,6 +194,15 @@ func TestBacklogChangesNoAssignment(t *testing.T) {
 	}
 	if actual := f.getAssignment(first.Gateway).Gateway; actual != first.Standby.Gateway {
 		t.Errorf("a failover was assigned to gateway %d, expected the next in rendezvous order, %d", actual, first.Standby.Gateway)
+	}
+}
+
+func TestSecondStandbyIsTheThirdCell(t *testing.T) {
+	f := newFleetFixture(3, 1)
+	first := f.getAssignment()
+	expected := f.getAssignment(first.Gateway, first.Standby.Gateway).Gateway
+	if second := first.SecondStandby; second.Gateway != expected || len(second.Candidates) != standbyCandidateCount {
+		t.Errorf("the second standby is gateway %d with %d candidates, expected %d with %d", second.Gateway, len(second.Candidates), expected, standbyCandidateCount)
 	}
 }
 

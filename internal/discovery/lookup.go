@@ -53,7 +53,7 @@ type Batch struct {
 }
 
 // AppendBatch encodes one section of a lookup's response, whose candidates appendCandidates encodes.
-// The first section is the primary, the second the standby, and any others are landmarks.
+// The first section is the primary, the next two the standbys, and any others are landmarks.
 func AppendBatch(buffer []byte, gateway wire.GatewayID, appendCandidates func(buffer []byte) []byte) []byte {
 	buffer = append(binary.BigEndian.AppendUint32(buffer, uint32(gateway)), 0, 0)
 	start := len(buffer)
@@ -66,8 +66,9 @@ func AppendBatch(buffer []byte, gateway wire.GatewayID, appendCandidates func(bu
 
 // ParseLookupResponse decodes the sections of AppendBatch.
 func ParseLookupResponse(data []byte) (LookupResponse, error) {
+	const landmarkIndex = 3
 	var batches []Batch
-	for reader := wire.NewReader(data); len(batches) < 2 || reader.Len() > 0 && len(batches) < 2+placement.MaxRegionCount; {
+	for reader := wire.NewReader(data); len(batches) < 2 || reader.Len() > 0 && len(batches) < landmarkIndex+placement.MaxRegionCount; {
 		gateway := wire.GatewayID(reader.ReadUint(4))
 		candidates, err := ParseCandidates(reader.ReadBytes(int(reader.ReadUint(2))))
 		if err = cmp.Or(reader.Err(), err); err != nil {
@@ -75,7 +76,12 @@ func ParseLookupResponse(data []byte) (LookupResponse, error) {
 		}
 		batches = append(batches, Batch{gateway, candidates})
 	}
-	return LookupResponse{Gateway: batches[0].Gateway, Candidates: batches[0].Candidates, Standby: batches[1], Landmarks: batches[2:]}, nil
+	if len(batches) < landmarkIndex {
+		batches = append(batches, Batch{})
+	}
+	return LookupResponse{
+		Gateway: batches[0].Gateway, Candidates: batches[0].Candidates, Standby: batches[1], SecondStandby: batches[2], Landmarks: batches[landmarkIndex:],
+	}, nil
 }
 
 // AppendPublicSample appends up to count candidates, drawn by weight, that a sender can attach without an introduction.

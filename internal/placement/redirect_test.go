@@ -29,7 +29,7 @@ func newFleet(cells ...Cell) Fleet {
 	}
 	return Fleet{
 		Manifest: newManifest(len(cells)), Own: cells[0], Others: cells[1:], UserCount: testUserCount, RelayCount: 1000,
-		TotalUserCount: len(cells) * testUserCount, SlowUserCount: slowUserCount,
+		TotalUserCount: len(cells) * testUserCount, SlowUserCount: slowUserCount, RegionSlowUserCount: slowUserCount,
 	}
 }
 
@@ -85,6 +85,42 @@ func TestRedirectCounts(t *testing.T) {
 		redirector.SetFleet(c.fleet)
 		if count := countRedirects(&redirector, listUsers(c.fleet, c.home, testUserCount), true); count < c.minCount || count > c.maxCount {
 			t.Errorf("%s: %d redirects, expected %d to %d", name, count, c.minCount, c.maxCount)
+		}
+	}
+}
+
+func TestRedirectsStayWithinTheRoomOfTheOwnRegion(t *testing.T) {
+	distantCell := Cell{Region: GetRegionID("other"), Weight: 1}
+	var redirector Redirector
+	fleet := newFleet(append([]Cell{slowCell, openCell}, slices.Repeat([]Cell{distantCell}, 38)...)...)
+	redirector.SetFleet(fleet)
+	// The region's other cell gets all of them, for 5 s and a burst of a quarter of a second.
+	const maxCount = inflowShare * testUserCount * 21 / 4
+	if count := countRedirects(&redirector, listUsers(fleet, 1, testUserCount), true); float64(count) > maxCount || float64(count) < 0.9*maxCount {
+		t.Errorf("%d redirects, expected just under %v", count, maxCount)
+	}
+}
+
+func TestGatewayNamesTheBestLiveAndHealthyStandby(t *testing.T) {
+	const deadGateway = 9
+	fleet := newFleet(openCell, slowCell, openCell)
+	for standbys, expected := range map[Standbys]*Redirect{
+		{3, 2}:           nil,
+		{}:               nil,
+		{2, 3}:           {wire.RedirectStandby, 3},
+		{deadGateway, 3}: {wire.RedirectStandby, 3},
+		{2, deadGateway}: {wire.RedirectStandby, 0},
+	} {
+		var redirector Redirector
+		redirector.SetFleet(fleet)
+		user := listUsers(fleet, 1, 1)[0]
+		user.Standbys, user.ArrivedAt = DecodeStandbys(standbys.Encode()), startTime
+		if _, isRedirected := redirector.CheckUser(startTime, &user, true, nil); isRedirected {
+			t.Errorf("the standbys %v of a user who has just arrived were changed", standbys)
+		}
+		actual, isRedirected := redirector.CheckUser(startTime.Add(failureReportDelay), &user, true, nil)
+		if isRedirected != (expected != nil) || isRedirected && actual != *expected {
+			t.Errorf("the standbys %v drew %v (%t), expected %v", standbys, actual, isRedirected, expected)
 		}
 	}
 }

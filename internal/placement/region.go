@@ -34,6 +34,9 @@ func ListCells(manifest *identity.Manifest) []Cell {
 	cells := make([]Cell, len(manifest.Gateways))
 	for index := range cells {
 		cells[index] = Cell{Gateway: manifest.Gateways[index].ID, Region: GetRegionID(manifest.Gateways[index].Region), Weight: 1}
+		if addresses := manifest.Gateways[index].Addresses; len(addresses) > 0 {
+			cells[index].Host = crc32.ChecksumIEEE(addresses[0].Addr().AsSlice())
+		}
 	}
 	return cells
 }

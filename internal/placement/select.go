@@ -36,7 +36,9 @@ const maxSpillWeight = SlowWeight / 2
 type Cell struct {
 	Gateway wire.GatewayID
 	Region  RegionID
-	State   State
+	// Host is the hash of the gateway's first IP address, which the gateways of one machine share.
+	Host  uint32
+	State State
 	// HasBacklog postpones the return of users. It does not change the order of cells.
 	HasBacklog bool
 	// Weight is the cell's relative share of the keys. With zero it follows the other cells of its state and region.
