@@ -26,7 +26,7 @@ func (inlineHost) Post(callback func(machine.Time)) { callback(netio.Now()) }
 func FetchRelayList(ctx context.Context, invitation identity.Invitation) (identity.RelayList, error) {
 	ctx, cancel := context.WithTimeout(ctx, relayListTimeout)
 	defer cancel()
-	store, err := invitation.Network.OpenStore("")
+	store, err := invitation.Network.OpenPublicStore("")
 	if err != nil {
 		return nil, err
 	}
