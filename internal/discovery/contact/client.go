@@ -33,8 +33,7 @@ type Client struct {
 	// Dialer has the resolver of the DNS carriers, and Fronts makes the requests to the HTTPS carriers.
 	Dialer net.Dialer
 	Fronts http.RoundTripper
-	// DialRelay returns a connection for discovery.SendRelayContact, which is closed when ctx ends.
-	DialRelay func(ctx context.Context, relay identity.ListedRelay) (net.Conn, error)
+	Relays RelayDialer
 	// OutdatedRevision is that of a stored manifest that is older than the invitation, or zero. Any later manifest replaces the invitation's carriers.
 	OutdatedRevision uint64
 }

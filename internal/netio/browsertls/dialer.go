@@ -43,6 +43,13 @@ func NewDialer(nat64 *netio.NAT64, ownPort uint16) *Dialer {
 // tunnel is a connection through the proxy.
 type tunnel struct{ *net.TCPConn }
 
+func getTCPConn(socket net.Conn) *net.TCPConn {
+	if proxied, isTunnel := socket.(tunnel); isTunnel {
+		return proxied.TCPConn
+	}
+	return socket.(*net.TCPConn)
+}
+
 // Dial is a discovery.DialFunc. address may have a host name.
 func (d *Dialer) Dial(ctx context.Context, network, address string) (net.Conn, error) {
 	dialDirectly := func(ctx context.Context) (net.Conn, error) {

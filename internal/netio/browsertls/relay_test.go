@@ -16,7 +16,6 @@ import (
 
 	"go.uber.org/goleak"
 
-	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/tlssocket"
@@ -181,7 +180,9 @@ func TestCanceledAndSilentDialsReleaseTheirSockets(t *testing.T) {
 
 func TestContactGetsAResponseLargerThanTheBuffers(t *testing.T) {
 	_, address := startEchoRelay(t)
-	stream := requireValue(NewDialer(&netio.NAT64{}, 0).DialRelayForContact(t.Context(), identity.ListedRelay{Key: relayKey, Address: address}))
+	socket := requireValue(net.Dial("tcp", address.String()))
+	defer socket.Close()
+	stream := requireValue(NewDialer(&netio.NAT64{}, 0).StartRelayContact(t.Context(), socket, relayKey))
 	if count, err := io.ReadFull(stream, make([]byte, contactResponseSize)); err != nil {
 		t.Errorf("received %d bytes and %v", count, err)
 	}

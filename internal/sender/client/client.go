@@ -108,7 +108,7 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 	logger := logqueue.WrapLogger(config.Logger)
 	dialer := browsertls.NewDialer(nat64, config.ProxyPort)
 	contacts := newContactRunner(config, store, invitation, dialer, logger)
-	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: contacts.observeDials(dialer.Dial), Handshake: dialer.RunHandshake}
+	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: contacts.observeDials(dialer.Dial), Handshake: contacts.observeHandshakes(dialer.RunHandshake)}
 	lifetime, stop := context.WithCancel(context.Background())
 	client := &Client{stop: stop, done: make(chan struct{})}
 	defer func() {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"log/slog"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"lirra.example/lirra/internal/discovery/contact"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/browsertls"
 	"lirra.example/lirra/internal/sender"
 )
@@ -23,6 +25,7 @@ const (
 	// With one, the download of the manifest gets connectedContactDelay more.
 	firstContactDelay     = 750 * time.Millisecond
 	connectedContactDelay = 3 * time.Second
+	recentHandshakeAge    = 5 * time.Second
 	// The interval between the further attempts of a first start doubles within these bounds.
 	minContactInterval, maxContactInterval = 2 * time.Second, time.Minute
 )
@@ -39,6 +42,8 @@ type contactRunner struct {
 	logger *slog.Logger
 	// hasConnected is set once a TCP connection to a directory has been established.
 	hasConnected atomic.Bool
+	// handshakeTime is the machine.Time of the last handshake with a directory.
+	handshakeTime atomic.Int64
 	// isFirstStartBlocked is set once a first start has turned to the carriers.
 	isFirstStartBlocked atomic.Bool
 	requests            chan contactRequest
@@ -49,7 +54,7 @@ type contactRunner struct {
 
 func newContactRunner(config Config, store *identity.ManifestStore, invitation identity.Invitation, dialer *browsertls.Dialer, logger *slog.Logger) *contactRunner {
 	r := &contactRunner{
-		Client: contact.Client{Store: store, Invitation: invitation, Dialer: config.newDialer(), Fronts: dialer, DialRelay: dialer.DialRelayForContact}, logger: logger,
+		Client: contact.Client{Store: store, Invitation: invitation, Dialer: config.newDialer(), Fronts: dialer, Relays: dialer}, logger: logger,
 		requests: make(chan contactRequest), responses: make(chan discovery.LookupResponse, 1), firstError: make(chan error, 1),
 	}
 	// A manifest has no time, but it is no newer than its file.
@@ -68,6 +73,17 @@ func (r *contactRunner) observeDials(dial discovery.DialFunc) discovery.DialFunc
 			r.hasConnected.Store(true)
 		}
 		return connection, err
+	}
+}
+
+// observeHandshakes returns a handshake that sets handshakeTime.
+func (r *contactRunner) observeHandshakes(handshake discovery.HandshakeFunc) discovery.HandshakeFunc {
+	return func(ctx context.Context, socket net.Conn, verify func(*x509.Certificate) error) (net.Conn, error) {
+		stream, err := handshake(ctx, socket, verify)
+		if err == nil {
+			r.handshakeTime.Store(int64(netio.Now()))
+		}
+		return stream, err
 	}
 }
 
@@ -93,10 +109,13 @@ func (r *contactRunner) runContacts(ctx context.Context) {
 			}
 		}
 	}
-	for {
+	for hasSkipped := false; ; {
 		select {
 		case request := <-r.requests:
-			_ = r.makeContact(ctx, request) // The sender repeats its request.
+			// Soon after a handshake, a slow link is likelier than a block. The sender repeats its request.
+			if hasSkipped = !hasSkipped && netio.Now().Sub(machine.Time(r.handshakeTime.Load())) < recentHandshakeAge; !hasSkipped {
+				_ = r.makeContact(ctx, request)
+			}
 		case <-ctx.Done():
 			return
 		}
