@@ -13,8 +13,6 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-var cipherSuite = noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
-
 // ephemeralKey is an io.Reader that yields one X25519 private key and erases its own copy.
 type ephemeralKey [32]byte
 
@@ -24,6 +22,7 @@ func (k *ephemeralKey) Read(buffer []byte) (int, error) {
 }
 
 func newState(key identity.KeyPair, gateway []byte, seed [32]byte) (*noise.HandshakeState, error) {
+	cipherSuite := noise.NewCipherSuite(&keyExchange{}, noise.CipherAESGCM, noise.HashSHA256)
 	return noise.NewHandshakeState(noise.Config{
 		CipherSuite: cipherSuite, Pattern: noise.HandshakeIK, Prologue: []byte("lirra session"), Random: new(ephemeralKey(sha256.Sum256(seed[:]))),
 		Initiator: gateway != nil, StaticKeypair: noise.DHKey{Private: key.Private[:], Public: key.Public[:]}, PeerStatic: gateway,
