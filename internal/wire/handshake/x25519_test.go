@@ -9,6 +9,7 @@ import (
 	"github.com/flynn/noise"
 
 	"lirra.example/lirra/internal/identity/identitytest"
+	"lirra.example/lirra/internal/wire"
 )
 
 func TestKeyExchangeMatchesTheLibrary(t *testing.T) {
@@ -37,6 +38,6 @@ func BenchmarkRespond(b *testing.B) {
 	key := network.Gateways[0].Exchange
 	request := identitytest.RequireValue(NewInitiator(network.IssueCredential(7), key.Public, network.Random)).GetRequest()
 	for b.Loop() {
-		identitytest.RequireValue(Respond(time.Time{}, key, &network.Manifest, request, 1, 0, [32]byte{1}))
+		identitytest.RequireValue(Respond(time.Time{}, key, &network.Manifest, request, 1, func(wire.UserID) Refusal { return Refusal{} }, [32]byte{1}))
 	}
 }
