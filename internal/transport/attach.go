@@ -11,6 +11,8 @@ type Attacher interface {
 	SendAttaching(now machine.Time, path *Path, packet []byte, isSilent bool)
 	// CountAttachedPaths omits the paths whose relays have never answered, and may have exited long ago.
 	CountAttachedPaths() int
+	// RequestReceipt sends a signal that path's relay answers itself. The session has paid for it.
+	RequestReceipt(path *Path)
 }
 
 // SetAttacher lets the probes of the session attach and move its paths.

@@ -12,7 +12,7 @@ import (
 const (
 	minPollInterval = 100 * time.Millisecond
 	maxPollInterval = 2 * time.Second
-	// pollRotation is the time in which a sender's polls use every path.
+	// pollRotation is the time in which a sender's polls and refreshes use every path.
 	// It is just below the shortest supported NAT timeout of 20 s, because polls are most of an idle user's traffic.
 	pollRotation = 19500 * time.Millisecond
 )
@@ -59,7 +59,7 @@ func (s *Session) selectPollPath(now machine.Time, hasWaitingFlow bool) (best *P
 
 // getPollCost falls with the time since path's last poll. Among ten paths, one that is a poll interval slower misses every other turn.
 func (s *Session) getPollCost(now machine.Time, path *Path, hasWaitingFlow bool) time.Duration {
-	cost := -min(now.Sub(path.probes.lastAt), 2*pollRotation)
+	cost := -min(now.Sub(path.getVisitTime()), 2*pollRotation)
 	if hasWaitingFlow || path.state != pathActive {
 		cost += 10 * s.estimatePollDelay(now, path)
 	}
@@ -101,17 +101,16 @@ func (s *Session) estimatePollDelay(now machine.Time, path *Path) time.Duration 
 
 // schedulePoll implements role.
 func (s *SenderSession) schedulePoll(now machine.Time) machine.Time {
-	interval := min(pollRotation/time.Duration(max(len(s.paths), 1)), maxPollInterval)
+	interval := min(pollRotation/time.Duration(min(max(len(s.paths), 1), polledPathCount)), maxPollInterval)
 	if s.flows.Len() > 0 {
 		// At a long round trip, an outage still starts about outageTimeout after watermarkRefreshAge. The flows need the rest of flows.WatermarkTimeout.
 		interval = min(interval, max(watermarkRefreshAge-s.getConfirmationDelay(now), probeInterval))
 	}
-	for _, path := range s.paths {
-		if path.state == pathActive && !path.IsRetiring(now) {
-			// A change of the path count must not stretch a rotation.
-			interval = min(interval, max(pollRotation-now.Sub(path.probes.lastAt), minPollInterval))
-		}
+	if len(s.paths) <= polledPathCount {
+		s.refresh.dueAt = machine.Never
+		return s.getNextVisitTime(now, interval)
 	}
+	s.scheduleRefresh(now)
 	return now.Add(interval)
 }
 

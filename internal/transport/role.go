@@ -67,11 +67,12 @@ type SenderSession struct {
 	Session
 	liveness liveness
 	attacher Attacher
+	refresh  refreshSchedule
 }
 
 // NewSenderSession returns a session without paths.
 func NewSenderSession(now machine.Time, config Config) *SenderSession {
-	s := &SenderSession{liveness: liveness{watermark: now, resumedAt: now}}
+	s := &SenderSession{refresh: refreshSchedule{dueAt: machine.Never}, liveness: liveness{watermark: now, resumedAt: now}}
 	s.initialize(now, config, s, &senderTraits)
 	s.loop.pollAt = now.Add(s.drawJitter(maxPollInterval))
 	return s

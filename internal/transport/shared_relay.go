@@ -57,6 +57,8 @@ type unpooledState struct {
 	delivery, reception congestion.DeliveryMeter
 	// retiringUntil is the time up to which the gateway may still act on RequestRetirement.
 	retiringUntil machine.Time
+	// refreshedAt is the time of the last refresh.
+	refreshedAt machine.Time
 	// budget is set at a sender only.
 	budget *RelayBudget
 }
