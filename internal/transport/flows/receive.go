@@ -260,7 +260,7 @@ func (f *Flow) checkDelivery(now machine.Time) bool {
 	}
 	if receive.isFinWritten && receive.deliveredOffset == drainedOffset && !receive.isFinishDelivered {
 		receive.isFinishDelivered = true
-		f.queueState(now.Add(wire.MaxAckDelay))
+		f.queueState(now.Add(wire.MinAckDelay))
 		f.requestProcessing()
 	}
 	return receive.deliveredOffset == drainedOffset
