@@ -10,7 +10,7 @@ import (
 )
 
 func TestBusyRelaySlowsItsHeartbeatsWhileRepliesAreMissing(t *testing.T) {
-	f, _ := newDirectFixture(t, wire.Mbit)
+	f, _ := newDirectFixture(t, 0)
 	s := f.attachSender()
 	s.isForwarding()
 	heartbeatCount, dropsReplies := 0, false
@@ -43,6 +43,31 @@ func TestBusyRelaySlowsItsHeartbeatsWhileRepliesAreMissing(t *testing.T) {
 		}
 		if heartbeatCount < step.minCount || heartbeatCount > step.maxCount {
 			t.Errorf("step %d: %d heartbeats in a second, expected %d to %d", index, heartbeatCount, step.minCount, step.maxCount)
+		}
+	}
+}
+
+func TestBusyRelaySendsFrequentHeartbeatsOnlyWhileItsRateIsInDoubt(t *testing.T) {
+	for rate, expectedCount := range map[wire.Rate]int{0: 20, wire.Mbit: 10, 2 * relaywire.MaxInitialRate: 20} {
+		f, _ := newDirectFixture(t, rate)
+		s := f.attachSender()
+		s.isForwarding()
+		heartbeatCount := 0
+		f.Filter = func(source, _ netip.AddrPort, datagram []byte) bool {
+			if wire.Type(datagram[0]) == relaywire.TypeSealed && source == s.relayAddress {
+				heartbeatCount++
+			}
+			return true
+		}
+		for range 2 {
+			heartbeatCount = 0
+			for range 20 {
+				s.Send(s.relayAddress, s.buildDatagram(1000))
+				f.RunFor(100 * time.Millisecond)
+			}
+		}
+		if heartbeatCount < expectedCount-1 || heartbeatCount > expectedCount+1 {
+			t.Errorf("rate %v: %d heartbeats in 2 s, expected %d", rate, heartbeatCount, expectedCount)
 		}
 	}
 }
