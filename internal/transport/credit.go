@@ -56,15 +56,22 @@ func (c *credit) getDataRoom(now machine.Time) int {
 	return maxTurnPackets
 }
 
+// earnArrivalCredit follows each acknowledgment. One that has met no queue earns a bonus.
+func (s *Session) earnArrivalCredit(now machine.Time) {
+	if now.Sub(s.peer.ackSentAt) <= s.GetBaseRTT()+minCommonQueue {
+		s.loop.credit.add(now, 1)
+	}
+}
+
 // earnCredit returns the cost of a confirmed packet, so the packets that are in a queue cannot multiply.
 // A poll earns nothing if its own reply was lost, or if the round trip is too long for any flow.
 func (s *Session) earnCredit(now machine.Time, packet *sentPacket) {
-	age := now.Sub(packet.sendTime) - packet.queueDelay - minCommonQueue
+	age := now.Sub(packet.sendTime) - packet.queueDelay - minCommonQueue - s.getTurnDelay()
 	if packet.flow == nil || packet.isPoll {
 		if age > min(s.rate.commonRTT.latest, maxAdmissionRTT) {
 			return
 		}
-		if s.loop.hasDueProbe && !s.loop.hasBottleneck && age <= s.GetBaseRTT() && s.loop.credit.get(now) >= reservedCredit-1 {
+		if s.loop.hasDueProbe && !s.HasBottleneck() && age <= s.GetBaseRTT() && s.loop.credit.get(now) >= reservedCredit-1 {
 			s.requestPoll(now) // Polls on a working path earn the probes of the others.
 		}
 	}

@@ -10,17 +10,18 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-func TestLaggingGatewayStillSuspectsPaths(t *testing.T) {
+func TestLimitedGatewayStillSuspectsPaths(t *testing.T) {
 	pair := newTestPair(t)
 	pair.runSteps(100, nil)
 	gateway := pair.gateway.session
 	path := gateway.paths[0]
+	startRate(t, &gateway.Resources.Bottleneck, pair.now, 400*time.Millisecond)
 	for end := pair.now.Add(listedAge); path.IsHealthy(); pair.now = pair.now.Add(10 * time.Millisecond) {
 		if pair.now > end {
 			t.Fatalf("a path without confirmations is still healthy after %v", listedAge)
 		}
 		// Other paths and sessions keep confirming, late.
-		gateway.Resources.inputLag, gateway.monitor.confirmedAt = inputLag{lag: 2 * lagThreshold, intervalEnd: pair.now}, pair.now
+		gateway.monitor.confirmedAt = pair.now
 		gateway.Advance(pair.now)
 	}
 }

@@ -26,41 +26,71 @@ func (a Age) GetDuration() time.Duration { return time.Duration(a) * AgeUnit }
 // Two flags share a byte with an acknowledgment's block count.
 const (
 	ackHasPathReport = 0x80
-	ackHasBottleneck = 0x40
+	ackHasLimit      = 0x40
 	// MaxAckBlocks is the most blocks in one acknowledgment.
-	MaxAckBlocks = ackHasBottleneck - 1
+	MaxAckBlocks = ackHasLimit - 1
 )
+
+// RateLimit is a session's share of the gateway's rate, and the congestion that has caused it.
+type RateLimit struct {
+	// Each end may send PacketCount packets per Interval.
+	PacketCount int
+	Interval    time.Duration
+	// Delay is the queueing delay of a round trip, and Loss the share of the packets that most sessions lose.
+	Delay time.Duration
+	Loss  float64
+}
+
+// limitTimeUnit and limitLossUnit are the resolutions of an encoded RateLimit, whose fields have one byte each.
+const limitTimeUnit, limitLossUnit = 16 * time.Millisecond, 1.0 / 255
+
+func (l RateLimit) appendTo(buffer []byte) []byte {
+	encodeTime := func(duration time.Duration) byte { return byte(min(duration/limitTimeUnit, 255)) }
+	return append(buffer, byte(min(l.PacketCount, 255)), encodeTime(l.Interval), encodeTime(l.Delay), byte(min(l.Loss, 1)/limitLossUnit+0.5))
+}
+
+func (r *Reader) readRateLimit() RateLimit {
+	limit := RateLimit{
+		PacketCount: int(r.ReadUint(1)), Interval: time.Duration(r.ReadUint(1)) * limitTimeUnit,
+		Delay: time.Duration(r.ReadUint(1)) * limitTimeUnit, Loss: float64(r.ReadUint(1)) * limitLossUnit,
+	}
+	if limit.PacketCount == 0 {
+		r.Fail()
+	}
+	return limit
+}
 
 // AckHeader starts an acknowledgment frame. BlockCount AckBlocks follow it, and then any PathReport.
 type AckHeader struct {
 	Time          Ticks
 	BlockCount    uint8
 	HasPathReport bool
-	// HasBottleneck is set by a gateway while many of its sessions lose packets at once.
-	HasBottleneck bool
+	// Limit is zero unless a gateway sees a bottleneck that many of its sessions share.
+	Limit RateLimit
 	// WatermarkAge bounds the wait of all bytes, FINs and resets of which the frame's receiver may not know.
 	WatermarkAge Age
 }
 
-// Append encodes h after buffer. The size is fixed.
+// Append encodes h after buffer. The size depends only on Limit.
 func (h AckHeader) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(FrameAck)), uint32(h.Time))
 	if h.HasPathReport {
 		h.BlockCount |= ackHasPathReport
 	}
-	if h.HasBottleneck {
-		h.BlockCount |= ackHasBottleneck
+	if h.Limit.PacketCount == 0 {
+		return append(buffer, h.BlockCount, byte(h.WatermarkAge))
 	}
-	return append(buffer, h.BlockCount, byte(h.WatermarkAge))
+	return h.Limit.appendTo(append(buffer, h.BlockCount|ackHasLimit, byte(h.WatermarkAge)))
 }
 
 // ReadAckHeader decodes an AckHeader after the frame's type byte.
 func (r *Reader) ReadAckHeader() AckHeader {
 	sendTime, flags := Ticks(r.ReadUint(4)), uint8(r.ReadUint(1))
-	return AckHeader{
-		Time: sendTime, BlockCount: flags & MaxAckBlocks, WatermarkAge: Age(r.ReadUint(1)),
-		HasPathReport: flags&ackHasPathReport != 0, HasBottleneck: flags&ackHasBottleneck != 0,
+	header := AckHeader{Time: sendTime, BlockCount: flags & MaxAckBlocks, WatermarkAge: Age(r.ReadUint(1)), HasPathReport: flags&ackHasPathReport != 0}
+	if flags&ackHasLimit != 0 {
+		header.Limit = r.readRateLimit()
 	}
+	return header
 }
 
 // PathAge is the age of a path's oldest unvalidated packet.

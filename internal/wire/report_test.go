@@ -19,7 +19,7 @@ func FuzzReportsRoundTrip(f *testing.F) {
 		}
 		return []any{header, report, announcement}, announcement.Append(report.Append(header.Append(nil)))
 	}
-	header, report, announcement := AckHeader{5, 32, true, true, 9}, PathReport{3, []PathAge{{7, MaxAge}}}, Announcement{4, 1 << 40, 6}
+	header, report, announcement := AckHeader{5, 32, true, RateLimit{6, 50 * limitTimeUnit, limitTimeUnit, 1}, 9}, PathReport{3, []PathAge{{7, MaxAge}}}, Announcement{4, 1 << 40, 6}
 	sample := announcement.Append(report.Append(header.Append(nil)))
 	if frames, _ := decode(sample); !reflect.DeepEqual(frames, []any{header, report, announcement}) || report.GetSize() != len(report.Append(nil)) {
 		f.Fatalf("decoded %+v", frames)

@@ -90,9 +90,6 @@ func (c *Cell) Update(now machine.Time) Totals {
 	if c.updatedAt != 0 && now.Sub(c.updatedAt) > pauseGap || 4*(totals.RelayCount+excludedCount) < len(c.relays) {
 		c.settledAt.Store(int64(now.Add(reconnectDuration)))
 	}
-	if c.updatedAt != 0 {
-		c.recordLateness(now.Sub(c.updatedAt) - UpdateInterval)
-	}
 	c.updatedAt = now
 	c.updateBottleneck(now, c.relays)
 	c.capacityPerAttachment.Store(int64(totals.Capacity) / int64(max(attachmentCount, 1)))

@@ -33,20 +33,3 @@ func TestLossLowersRateUnlessMostRelaysShareIt(t *testing.T) {
 		}
 	}
 }
-
-func TestSharedLossSlowsTheCellWhileItLasts(t *testing.T) {
-	cell, now := NewCell(), machine.Time(time.Hour)
-	relay := cell.AddRelay(now, wire.Mbit)
-	for _, phase := range []struct {
-		lossPermille int32
-		isSlowed     bool
-	}{{30, false}, {60, true}, {0, false}} {
-		for range 80 {
-			cell.updatePacingPenalty(phase.lossPermille)
-		}
-		now = now.Add(time.Minute)
-		if backlog := relay.Charge(now, 1000); (backlog > relay.Pacer.GetRate().GetDuration(1000)) != phase.isSlowed {
-			t.Errorf("%+v: 1,000 bytes occupy the relay for %v", phase, backlog)
-		}
-	}
-}

@@ -12,16 +12,16 @@ func TestOnlyARelaysOwnDelayLowersItsRate(t *testing.T) {
 	const interval, rate = 100 * time.Millisecond, 2 * wire.Mbit
 	for _, test := range []struct {
 		relayCount, delayedCount int
-		isThrottled, isLowered   bool
+		isSevere, isLowered      bool
 	}{
 		{relayCount: 300, delayedCount: 1, isLowered: true},
 		{relayCount: 300, delayedCount: 300},
-		{relayCount: 40, delayedCount: 40, isThrottled: true},
-		{relayCount: 40, delayedCount: 1, isThrottled: true, isLowered: true},
-		{relayCount: 8, delayedCount: 8, isThrottled: true, isLowered: true},
+		{relayCount: 40, delayedCount: 40, isSevere: true},
+		{relayCount: 40, delayedCount: 1, isLowered: true},
+		{relayCount: 8, delayedCount: 8, isLowered: true},
 	} {
 		now, cell := machine.Time(time.Hour), NewCell()
-		cell.SetThrottled(test.isThrottled)
+		cell.isSevere.Store(test.isSevere)
 		relays := make([]*Relay, test.relayCount)
 		for index := range relays {
 			relays[index] = cell.AddRelay(now, rate)

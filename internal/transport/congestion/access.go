@@ -82,6 +82,8 @@ type AccessLink struct {
 	Pacer
 	// bandwidth is the rate that the link gives the session, and capacity the rate that it gives all traffic.
 	bandwidth, capacity wire.Rate
+	// clearBandwidth is the last bandwidth without a queue or a recent overflow.
+	clearBandwidth wire.Rate
 	// deliveredCapacity is the part of capacity that a sample has confirmed.
 	deliveredCapacity wire.Rate
 	// saturatedBandwidth is the bandwidth at the last sign of a full link, and peakBandwidth its maximum as of peakAt.
@@ -112,8 +114,15 @@ type AccessLink struct {
 
 // Init resets the controller to a bandwidth of initialRate.
 func (a *AccessLink) Init(initialRate wire.Rate) {
-	*a = AccessLink{bandwidth: initialRate, capacity: initialRate, baseRTT: initialAccessRTT}
+	*a = AccessLink{bandwidth: initialRate, clearBandwidth: initialRate, capacity: initialRate, baseRTT: initialAccessRTT}
 	a.restartProbing(0)
+}
+
+// Restore undoes the reactions to a queue that was not that of the user's link.
+func (a *AccessLink) Restore() {
+	baseRTT := a.baseRTT
+	a.Init(max(a.clearBandwidth, a.bandwidth))
+	a.baseRTT = baseRTT
 }
 
 // GetBandwidth returns the rate that the link is estimated to give the session.
@@ -206,6 +215,9 @@ func (a *AccessLink) Update(now machine.Time, sample AccessSample) {
 	}
 	if a.deliveryRate = 0; sample.IsBusy {
 		a.deliveryRate, a.deliveredCapacity = sample.Rate, min(max(a.deliveredCapacity, sample.Rate), a.capacity)
+	}
+	if a.isQueueEmpty() && sample.OverflowLoss == 0 && now.Sub(a.overflowAt) > sharedHoldTime {
+		a.clearBandwidth = a.bandwidth
 	}
 	if sample.OverflowLoss > 0 {
 		a.handleOverflow(now, sample)
