@@ -77,7 +77,7 @@ REVERTED_FIXES = {
         {"cache.isSample = isSample && slices": "cache.isSample = isSample || slices"},
         {"testing/systemtest": "TestQuarantinedRelaysReturnWhenABatchHasNoOthers"},
     ),
-    "throttled_cell": ("gateway/relaystate", {"&& b.isThrottled.Load()": "&& false"}, {"gateway/relaystate": "TestOnlyARelaysOwnDelayLowersItsRate"}),
+    "severe_congestion": ("gateway/relaystate", {"(b.isSevere.Load() || !b": "(false || !b"}, {"gateway/relaystate": "TestOnlyARelaysOwnDelayLowersItsRate"}),
 }
 
 # The name of the subtest, with its seed, decides before the network's start. Each child process of a sweep runs one seed at a time, so it may set global variables.
