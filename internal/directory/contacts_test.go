@@ -3,6 +3,7 @@ package directory_test
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -29,6 +30,7 @@ func TestContactBringsTheManifestAndIgnoresReplays(t *testing.T) {
 	network := c.Manifest.GetNetwork()
 	network.Directories = []identity.DirectoryEntry{{SigningKey: network.Directories[0].SigningKey, Carriers: []string{"dns:t.example"}}}
 	client := contact.Client{Store: identitytest.RequireValue(network.OpenStore("")), Invitation: identity.Invitation{Network: network, Credential: c.IssueCredential(1)}}
+	client.OutdatedRevision = math.MaxUint64 // The manifest lacks the carrier.
 	client.Dialer.Resolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, network, address.String())
 	}}
