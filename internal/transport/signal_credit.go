@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"lirra.example/lirra/internal/transport/flows"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -39,6 +40,23 @@ func (c *Credit) Earn(now machine.Time, signalCount int) { (*credit)(c).add(now,
 // Silence is then no sign that the sender's link is down, and more signals would prolong it.
 func (s *SenderSession) IsLinkCongested() bool { return s.liveness.isCongested }
 
+// RecordSignalDelay reports the answer to a request that the sender sent at sentAt.
+func (s *SenderSession) RecordSignalDelay(now, sentAt machine.Time) {
+	if now.Sub(max(sentAt, s.Host.GetLastPause().End)) > 2*maxDelayVariation+s.GetBaseRTT() {
+		s.recordLongQueue(now)
+	}
+}
+
+// GetLinkTestInterval returns the time between the link tests of a silent outage, and between its polls while the link counts as down.
+// At first they are so many that no ordinary burst of loss imitates a failure of the link. They then slow down
+// for as long as a queue may be the cause and could still deliver within the stall bound.
+func (s *SenderSession) GetLinkTestInterval(now machine.Time) time.Duration {
+	if s.liveness.state == sessionLinkDown && now.Sub(s.monitor.outageSince) < flows.WatermarkTimeout {
+		return outageTimeout
+	}
+	return outageTimeout / 2
+}
+
 // recordAckDelay follows each acknowledgment. One that has waited for the end of a pause says nothing about the link.
 func (s *SenderSession) recordAckDelay(now machine.Time) {
 	l, queueDelay := &s.liveness, now.Sub(max(s.peer.ackSentAt, s.Host.GetLastPause().End))-s.GetBaseRTT()
@@ -46,4 +64,17 @@ func (s *SenderSession) recordAckDelay(now machine.Time) {
 	if l.isCongested && l.state == sessionLinkDown {
 		s.RecordLinkRoundTrip(now, l.linkDownAt)
 	}
+	if queueDelay > maxDelayVariation {
+		s.recordLongQueue(now)
+	}
+}
+
+// recordLongQueue follows an answer that has waited for over maxDelayVariation. The flows keep only the time in which
+// a link that has buffered its packets during an outage brings a new watermark.
+func (s *SenderSession) recordLongQueue(now machine.Time) {
+	l := &s.liveness
+	if l.isCongested = true; l.state == sessionLinkDown {
+		l.applyInput(now, inputStale, 0)
+	}
+	l.shiftedStart = min(l.shiftedStart, max(now.Add(linkReturnDelay+2*s.GetBaseRTT()-flows.WatermarkTimeout), l.resumedAt.Add(recoveryDelay-flows.WatermarkTimeout)))
 }
