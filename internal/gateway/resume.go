@@ -116,8 +116,7 @@ func (s *shard) abandonSessions(now machine.Time) {
 	for _, session := range s.sessions {
 		if session.GetCloseReason() == wire.ReasonNone {
 			session.record = nil
-			session.GetFlows().Abandon()
-			session.Close(now, wire.ReasonRestarted, true)
+			session.AnnounceRestart(now)
 		}
 	}
 }

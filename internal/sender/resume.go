@@ -1,6 +1,8 @@
 package sender
 
 import (
+	"time"
+
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
@@ -8,10 +10,20 @@ import (
 
 // This file carries a connection's flows from one process of its gateway to the next (docs/gateway-restarts.md).
 
+// restartDuration is the usual time from a gateway's announcement until its next process answers.
+const restartDuration = 300 * time.Millisecond
+
+// handleRestart postpones the handshake, because a lost one would put its relays in doubt. The random part spreads the cell's users.
+func (c *gatewayConnection) handleRestart(now machine.Time, message wire.Message) {
+	c.session.HandleRestart(now, message)
+	c.handshakeAt = now.Add(restartDuration + time.Duration(c.sender.windowConfig.Random.Int64N(int64(restartDuration))))
+}
+
 // suspendFlows follows the end of the session with reason.
 func (c *gatewayConnection) suspendFlows(now machine.Time, reason wire.Reason) {
 	if reason == wire.ReasonRestarted {
 		c.suspended, c.suspendedUntil = c.session.GetFlows(), now.Add(flows.WatermarkTimeout)
+		c.window.ExpectRestart(now)
 	}
 }
 

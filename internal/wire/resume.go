@@ -8,6 +8,10 @@ import (
 // FrameResume precedes the state of a flow that continues in a new session (docs/gateway-restarts.md).
 const FrameResume FrameType = 0x20
 
+// MessageRestart ends a session whose TCP flows the gateway's next process will hold. Payload
+// lists the ShortPathID of each path on which the sender has confirmed all large packets.
+const MessageRestart MessageKind = 0x20
+
 // Association is a name of a session that only its two ends know.
 type Association uint64
 

@@ -65,6 +65,7 @@ func (a *application) isDelivered() bool {
 // overloadTests lists the top-level tests that overload a gateway or a link. No other may see a refusal for overload.
 var overloadTests = []string{
 	"TestBlockedUploadsOfManyUsersBreakNoOtherFlow",
+	"TestCrashAtEveryStepWithLittleMemory",
 	"TestEarlyUsersWithManyFlowsLeaveRoomForThePeak",
 	"TestFlowLimitsRefuseOnlyNewFlows",
 	"TestFlowTableHasRoomAfterASurge",

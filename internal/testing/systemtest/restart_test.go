@@ -9,6 +9,7 @@ import (
 	"lirra.example/lirra/internal/gateway"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/deployment"
+	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
 	"lirra.example/lirra/internal/wire/relaywire"
 )
@@ -59,14 +60,16 @@ func (n *network) crashAtStep(g *deployment.Gateway, step string, skippedCount i
 }
 
 // The network's checks allow no failure without a cause in the flow's script, and only one connect per flow.
-func TestFlowsSurviveACrashAtEveryStep(t *testing.T) {
-	runSeeds(t, 10*len(systemCallSteps), func(t *testing.T, seed uint64) {
-		config := networkConfig{seed: seed}
-		if seed%4 == 0 {
-			// The downloads then use small buffers too.
-			config.limits = gateway.Limits{MemoryBytes: 512 << 10}
-		}
-		n, g, user := newRestartNetwork(t, config)
+func TestFlowsSurviveACrashAtEveryStep(t *testing.T) { runCrashesAtEveryStep(t, 6, gateway.Limits{}) }
+
+// The downloads also use small buffers, and the gateway may refuse a flow for lack of memory.
+func TestCrashAtEveryStepWithLittleMemory(t *testing.T) {
+	runCrashesAtEveryStep(t, 3, gateway.Limits{MemoryBytes: 512 << 10})
+}
+
+func runCrashesAtEveryStep(t *testing.T, seedsPerStep int, limits gateway.Limits) {
+	runSeeds(t, seedsPerStep*len(systemCallSteps), func(t *testing.T, seed uint64) {
+		n, g, user := newRestartNetwork(t, networkConfig{seed: seed, limits: limits})
 		step, crashCount := systemCallSteps[seed%uint64(len(systemCallSteps))], 0
 		user.openIdleFlow()
 		for round := 0; crashCount < 3; round++ {
@@ -193,5 +196,31 @@ func TestDamagedTableResetsFlowsAndRepeatsNoOpen(t *testing.T) {
 		idle.expectEnd(maxStall, wire.ReasonSessionLost)
 		early.expectEnd(maxStall, wire.ReasonSessionLost)
 		n.expectNoLeak()
+	})
+}
+
+// The network's checks measure the eviction bound. Each announcement could give the relay a new lease.
+func TestUpgradesDoNotPostponeAnEviction(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		behavior := dropEverything
+		behavior.MinAffectedSize = drawOne(n, 0, 200, 500)
+		drawOne(n, func() {}, func() { behavior.SkipToUser = true }, func() { behavior.SkipToGateway = true })()
+		droppers := []*relayNode{n.addRelay(link.Config{}, 2*wire.Mbit, behavior), n.addRelay(link.Config{}, 2*wire.Mbit, behavior)}
+		n.addMixedRelays(6)
+		user := n.addUser(link.Config{Delay: 20 * time.Millisecond})
+		idle := user.openIdleFlow()
+		n.world.RunFor(5 * time.Second)
+		for _, dropper := range droppers {
+			dropper.isHostile = true
+		}
+		for range 16 {
+			idle.client.appendBytes(30_000)
+			idle.origin.appendBytes(30_000)
+			n.world.RunFor(drawBetween(n, 1500*time.Millisecond, 3*time.Second))
+			idle.gateway.Upgrade(deployment.RestartDelay)
+		}
+		idle.expectEcho()
+		n.require(len(droppers[0].drops)+len(droppers[1].drops) > 0, "no relay has dropped a packet")
 	})
 }

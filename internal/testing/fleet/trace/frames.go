@@ -93,6 +93,9 @@ func (p *frameParser) parseFrame(reader *wire.Reader, content *packetContent) pu
 	case wire.FrameOpen:
 		reader.ReadOpen()
 		return purposeState
+	case wire.FrameResume:
+		reader.ReadResume()
+		return purposeState
 	case wire.FrameFlowState:
 		reader.ReadFlowState()
 		return purposeState
