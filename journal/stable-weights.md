@@ -37,6 +37,16 @@ The replay is open loop: it cannot show the load that fewer moves save.
 
 The price is 25 s more at a gateway that does stay slow. The target that it serves 5% of its share 30 s after the onset is given up.
 
+## A run on 29 gateways
+
+A run at a quarter of the launch size did not collapse: about 1.2% of the requests failed instead of 28%, sessions grew by 18%, and steady lookups were 390 per second at launch size.
+
+It showed a wrong guess. The limit was three gateways, and those that only waited for their hold time filled it. Two gateways with delays of 60 to 100 ms waited 30 to 50 s for their turn.
+The limit now grows with the excess, up to a quarter. That does not change the replay above.
+
+The starved gateways used under 55% of their relays throughout, so the relays that they gave away did not limit them. Healthy cells had 264 to 560 relays but only 360 to 540 Mbit/s: most of the spread offsets the fast relays.
+One lossy gateway still drew 135 relays in 10 s at a utilization of 32 to 50%, because the mean load lagged. Using the current load if it is lower was no gain in `small-cells.toml` (0.45% failed against 0.32% on one seed), and was dropped.
+
 ## Relays
 
 The largest cells of that run had 585 to 800 relays at a utilization of 28 to 46%, beside a median of 60 to 80%. Their backlog came from the users' machines, and doubled their need.

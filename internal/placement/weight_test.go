@@ -43,7 +43,9 @@ func TestWeightAfterThirtySeconds(t *testing.T) {
 		"in a slightly slow region":      {Usage{Delay: 16 * ms}, &Peers{RegionMedian: 16 * ms}, 1},
 		"in a very slow region":          {Usage{Delay: 40 * ms}, &Peers{RegionMedian: 40 * ms}, minDelayWeight},
 		"slower than a slow fleet":       {Usage{Delay: 35 * ms}, &Peers{RegionMedian: 10 * ms, FleetMedian: 10 * ms}, 1},
-		"behind too many slower ones":    {Usage{Delay: 90 * ms}, &Peers{SlowerCount: 10, Count: 80}, 1},
+		"behind too many slower ones":    {Usage{Delay: 12 * ms}, &Peers{SlowerCount: 10, Count: 80}, 1},
+		"starved behind as many":         {Usage{Delay: 90 * ms}, &Peers{SlowerCount: 19, Count: 80}, minDelayWeight},
+		"starved behind a quarter":       {Usage{Delay: 900 * ms}, &Peers{SlowerCount: 20, Count: 80}, 1},
 		"slow without a directory":       {Usage{Delay: 90 * ms}, nil, 1},
 		"halfway to a limit":             {Usage{LimitShare: (lowLimitShare + fullLimitShare) / 2}, &Peers{}, 0.5},
 		"at a limit without a directory": {Usage{LimitShare: 1}, nil, 0},
@@ -127,7 +129,7 @@ func TestRecordedDelaysMoveFewUsers(t *testing.T) {
 }
 
 func TestOnlyAnEighthOfTheGatewaysGiveUpTheirUsers(t *testing.T) {
-	slow, healthy := slices.Repeat([]time.Duration{50 * time.Millisecond}, 60), make([]time.Duration, 60)
+	slow, healthy := slices.Repeat([]time.Duration{12 * time.Millisecond}, 60), make([]time.Duration, 60)
 	if _, slowCount := replayDelays(slices.Concat(slices.Repeat([][]time.Duration{slow}, 30), slices.Repeat([][]time.Duration{healthy}, 50))); slowCount != 10 {
 		t.Errorf("%d of 80 gateways are slow, expected 10", slowCount)
 	}
