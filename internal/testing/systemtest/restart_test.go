@@ -157,7 +157,12 @@ func TestCrashesAmongRandomFaults(t *testing.T) {
 		n := newNetwork(t, networkConfig{seed: seed, shardCount: 1 + int(seed%3)})
 		n.usesFastOpen = n.drawChance(0.3)
 		n.runRandomFaults(func(user *userNode) {
-			user.scheduleRandomFlow(0)
+			// The bound of 19 s, and not the stall bound, covers a socket that is attached while its open waits for a session.
+			if n.usesFastOpen {
+				user.openEarlyFlow(n.drawPlan())
+			} else {
+				user.openFlow(n.drawPlan())
+			}
 			if g := n.deployment.Gateways[0]; n.drawChance(0.3) {
 				restart := drawOne(n, g.Crash, g.Upgrade)
 				n.world.Schedule(drawBetween(n, 0, time.Second), func(machine.Time) {
@@ -222,5 +227,28 @@ func TestUpgradesDoNotPostponeAnEviction(t *testing.T) {
 		}
 		idle.expectEcho()
 		n.require(len(droppers[0].drops)+len(droppers[1].drops) > 0, "no relay has dropped a packet")
+	})
+}
+
+// The origin speaks first while no process runs. The next process resumes the flow, and is lost before it reads those bytes.
+func TestStallOfAnInheritedConnectCountsFromTheFirstCrash(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.usesFastOpen = true
+		n.addMixedRelays(12)
+		g, user := n.deployment.Gateways[0], n.addUser(link.Config{Delay: 20 * time.Millisecond})
+		n.waitUntil(maxStall, "the first session", user.isConnected)
+		n.world.RunFor(2 * time.Second)
+		f := user.openEarlyFlow(flowPlan{client: script{staysOpen: true}, origin: script{writeBytes: 1000}, connectDelay: 400 * time.Millisecond})
+		user.allowFailures(0)
+		n.world.RunFor(300 * time.Millisecond)
+		g.Crash(3 * time.Second)
+		g.OnSystemCall = func(step string) {
+			if step == "after the handshake" {
+				g.Crash(time.Minute)
+			}
+		}
+		f.waitUntil(2*maxStall, "the reset", f.isResolved)
+		n.require(f.origin.writtenBytes > 0 && f.client.readBytes == 0, "expected bytes that never arrive: %v", f)
 	})
 }

@@ -90,7 +90,7 @@ func (f *Flow) Attach(now machine.Time, socket machine.Socket) {
 		return
 	}
 	f.socket, f.receive.isWritable, f.receive.attachedAt, f.receive.progressAt = socket, true, now, now
-	f.send.isReadable = !f.isAccepted
+	f.send.isReadable = !f.isAccepted || f.resumption != nil && f.table.traits.acceptsFlows
 	socket.SetHandler(f)
 	f.requestProcessing()
 }

@@ -113,11 +113,13 @@ func (f *Flow) restore(now machine.Time, request wire.Resume, held HeldFlow) {
 		return
 	}
 	f.resumption = &resumption{key: request.Key, requestedOffset: request.Offset, writtenOffset: held.WrittenOffset}
-	f.queueState(now)
-	if held.State == HeldConnected {
-		f.restoreConnection(now, held)
-	} else if f.hasOpenCredit = held.HasOpenCredit; held.Journal != nil {
+	if f.hasOpenCredit = held.HasOpenCredit; held.State == HeldUnanswered && held.Journal != nil {
+		// The answer waits for the connect's result, because the origin may have sent bytes while no process ran.
 		f.SetJournal(held.Journal)
+		return
+	}
+	if f.queueState(now); held.State == HeldConnected {
+		f.restoreConnection(now, held)
 	}
 }
 
@@ -149,8 +151,8 @@ func (f *Flow) restoreConnection(now machine.Time, held HeldFlow) {
 	f.updateHeldBytes()
 
 	f.Attach(now, held.Socket)
-	if send.isReadable = !held.HasReadFIN; held.HasReadFIN {
-		send.isFinished, send.isExhausted, send.isPeerClosed = true, true, true
+	if held.HasReadFIN {
+		send.isFinished, send.isExhausted, send.isPeerClosed, send.isReadable = true, true, true, false
 		f.queueEnd(now, now)
 	}
 	if send.buffer.GetKnownEnd() > start {
