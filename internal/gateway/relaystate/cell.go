@@ -34,6 +34,8 @@ type Cell struct {
 	// settledAt is when failures count as evidence again after a pause or outage of the gateway itself.
 	settledAt atomic.Int64
 	updatedAt machine.Time
+	// surgeUntil follows the last RecordSurge.
+	surgeUntil atomic.Int64
 	// isCapacityScarce is the argument of SetCapacityScarce.
 	isCapacityScarce atomic.Bool
 	gatewayBottleneck
@@ -50,6 +52,9 @@ func NewCell() *Cell { return &Cell{} }
 
 // SetCapacityScarce records whether every reachable relay is busy.
 func (c *Cell) SetCapacityScarce(isScarce bool) { c.isCapacityScarce.Store(isScarce) }
+
+// RecordSurge notes that new users wait for their admission. Their attaches congest relays as those of a reconnect do.
+func (c *Cell) RecordSurge(now machine.Time) { c.surgeUntil.Store(int64(now.Add(reconnectDuration))) }
 
 // AddRelay starts measuring a relay. A configuredRate of zero means none.
 func (c *Cell) AddRelay(now machine.Time, configuredRate wire.Rate) *Relay {

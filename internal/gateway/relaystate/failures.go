@@ -72,13 +72,14 @@ func (r *Relay) ReportFailure(now machine.Time, user *User) {
 
 // isFailureExplained counts the cell's congestion only for a relay through which packets reach the gateway.
 func (r *Relay) isFailureExplained(now machine.Time) bool {
-	return r.wasPaused(now) || r.cell.isCongested(now) && r.attachmentCount.Load() > 0 || r.isOverloaded() || r.excuseFailure(now)
+	return r.wasPaused(now) || r.cell.isCongested(now) && r.attachmentCount.Load() > 0 || r.isOverloaded(now) || r.excuseFailure(now)
 }
 
 // isOverloaded reports whether the cell's load may explain a failure. Attaches and probes then overflow the queues of honest relays,
-// and each exclusion moves their users to the others. It does not apply to a relay that has never delivered data to several users.
-func (r *Relay) isOverloaded() bool {
-	return r.cell.isCapacityScarce.Load() && bits.OnesCount64(r.failures.confirmingUsers) >= minConfirmingUserCount
+// and each exclusion moves their users to the others. The relay must have delivered data to several users, or in a surge have carried their packets.
+func (r *Relay) isOverloaded(now machine.Time) bool {
+	return r.cell.isCapacityScarce.Load() && bits.OnesCount64(r.failures.confirmingUsers) >= minConfirmingUserCount ||
+		now < machine.Time(r.cell.surgeUntil.Load()) && r.attachmentCount.Load() >= minReporterCount
 }
 
 func (r *Relay) exclude(now machine.Time) {
