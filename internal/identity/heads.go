@@ -3,6 +3,7 @@ package identity
 import (
 	"bytes"
 	"cmp"
+	"crypto/ed25519"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -39,12 +40,27 @@ func (m *Manifest) HasIneffectiveRotation(other *Manifest) bool {
 
 func (m *Manifest) getPolicyKeyStamp() stamp { return m.getHistory().Stamps[policyKeyStamp] }
 
-// selectPolicyKey gives the latest of concurrent policy keys an epoch of its own, so that a checkpoint can discard the others.
-func (m *Manifest) selectPolicyKey() {
-	heads := selectHeads(m.getHeads(), m.getRootIndex(), maxRootCount)
-	latest := slices.MaxFunc(heads, func(a, b *Manifest) int { return cmp.Compare(a.getPolicyKeyStamp(), b.getPolicyKeyStamp()) })
-	if slices.ContainsFunc(heads, latest.HasIneffectiveRotation) && m.PolicyKeyIndex < math.MaxUint16 {
-		m.PolicyKey, m.PolicyKeyIndex = latest.PolicyKey, m.PolicyKeyIndex+1
+// separatePolicyKey gives the policy key an epoch of its own if a concurrent one has the same, so that a checkpoint can discard that.
+func (m *Manifest) separatePolicyKey() {
+	isTied := func(head *Manifest) bool {
+		return head.GetEpoch() == m.GetEpoch() && !head.PolicyKey.Equal(m.PolicyKey)
+	}
+	if slices.ContainsFunc(m.heads, isTied) {
+		m.raisePolicyKey(m.PolicyKey)
+	}
+}
+
+func (m *Manifest) raisePolicyKey(key ed25519.PublicKey) {
+	if m.PolicyKeyIndex < math.MaxUint16 {
+		m.PolicyKey, m.PolicyKeyIndex = key, m.PolicyKeyIndex+1
+	}
+}
+
+// KeepUnpublishedRotation gives m, a successor of both arguments, the policy key of own if that is the later one and published lacks it.
+// A key that the directories have known and replaced must not return whatever its stamp, because it may have leaked.
+func (m *Manifest) KeepUnpublishedRotation(own, published *Manifest) {
+	if own.HasIneffectiveRotation(published) && own.getPolicyKeyStamp() > published.getPolicyKeyStamp() && !m.PolicyKey.Equal(own.PolicyKey) {
+		m.raisePolicyKey(own.PolicyKey)
 	}
 }
 

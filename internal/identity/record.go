@@ -43,7 +43,7 @@ type Change struct {
 	// RetiresRootKeys limits all earlier root keys to the invitations in Admissions.
 	RetiresRootKeys bool          `json:"retires_root_keys,omitempty"`
 	Admissions      AdmissionList `json:"-"`
-	// IsCheckpoint discards all records of earlier epochs.
+	// IsCheckpoint discards all records of earlier epochs, except those of PolicyKey.
 	IsCheckpoint bool `json:"checkpoint,omitempty"`
 }
 
@@ -121,6 +121,15 @@ func (r *record) readHeader(data []byte) (rest []byte, _ error) {
 // getSigner returns the key of a record that is no snapshot.
 func (r *record) getSigner() ed25519.PublicKey {
 	return r.encoded[recordHeaderSize+ed25519.SignatureSize:][:ed25519.PublicKeySize]
+}
+
+func (r *record) hasSigner(key ed25519.PublicKey) bool {
+	return !r.isSnapshot() && bytes.Equal(r.getSigner(), key)
+}
+
+// isPreservedBy reports whether checkpoint names the signer of r as its policy key. After concurrent rotations, a key has several epochs.
+func (r *record) isPreservedBy(checkpoint *record) bool {
+	return r.epoch < checkpoint.epoch && r.epoch.GetRootIndex() == checkpoint.epoch.GetRootIndex() && r.hasSigner(checkpoint.PolicyKey)
 }
 
 func (r *record) isSnapshot() bool { return r.encoded[0] == recordKindSnapshot }

@@ -33,9 +33,11 @@ var (
 type RecordSet struct {
 	// base is the manifest without a policy.
 	base *Manifest
-	// records is in the order of compareRecords. It has none with an epoch below firstEpoch, which the last checkpoint sets.
-	records    []*record
-	firstEpoch Epoch
+	// records is in the order of compareRecords. It has none that a checkpoint discards.
+	records []*record
+	// checkpoints holds those of the highest epoch, which is firstEpoch.
+	checkpoints []*record
+	firstEpoch  Epoch
 	// prefixRevocations is the result of the first prefixCount records, which saves sorting them again after an addition.
 	prefixRevocations RevocationList
 	prefixCount       int
@@ -57,13 +59,14 @@ func newRecordSet(base *Manifest, records []*record) *RecordSet {
 	var snapshots []*record
 	for _, r := range records {
 		if r.IsCheckpoint {
-			s.firstEpoch = max(s.firstEpoch, r.epoch)
+			s.firstEpoch, s.checkpoints = max(s.firstEpoch, r.epoch), append(s.checkpoints, r)
 		} else if r.snapshot != nil {
 			snapshots = append(snapshots, r)
 		}
 	}
+	s.checkpoints = slices.DeleteFunc(s.checkpoints, func(r *record) bool { return r.epoch < s.firstEpoch })
 	s.records = slices.DeleteFunc(records, func(r *record) bool {
-		return r.epoch < s.firstEpoch || r.snapshot != nil && slices.ContainsFunc(snapshots, func(other *record) bool { return other.replaces(r) && !r.replaces(other) })
+		return r.epoch < s.firstEpoch && !slices.ContainsFunc(s.checkpoints, r.isPreservedBy) || r.snapshot != nil && slices.ContainsFunc(snapshots, func(other *record) bool { return other.replaces(r) && !r.replaces(other) })
 	})
 	slices.SortFunc(s.records, compareRecords)
 	s.getManifest = sync.OnceValue(s.buildManifest)
@@ -190,6 +193,8 @@ type recordAdmission struct {
 	minEpoch    Epoch
 	isTrusted   bool
 	isDelegated map[signerKey]bool
+	// checkpoints holds those of the set and of the transfer. They replace the delegations that they discard.
+	checkpoints []*record
 }
 
 func (a *recordAdmission) hasRootSignature(r *record) bool {
@@ -217,10 +222,10 @@ func (a *recordAdmission) checkRecord(r *record) (bool, error) {
 			return false, nil
 		}
 	}
-	switch isRoot := a.hasRootSignature(r); {
-	case r.epoch < a.set.firstEpoch:
+	switch isRoot, isPreserved := a.hasRootSignature(r), slices.ContainsFunc(a.checkpoints, r.isPreservedBy); {
+	case r.epoch < a.set.firstEpoch && !isPreserved:
 		return false, nil
-	case !isRoot && (r.isSnapshot() || !a.isDelegated[signerKey{r.epoch, string(r.getSigner())}]):
+	case !isRoot && !isPreserved && (r.isSnapshot() || !a.isDelegated[signerKey{r.epoch, string(r.getSigner())}]):
 		return false, ErrUnknownSigner
 	case a.minEpoch > 0 && a.hasReplacedSigner(r, isRoot):
 		return false, ErrReplacedSigner
@@ -238,11 +243,14 @@ func (a *recordAdmission) addDelegation(r *record) {
 	if r.PolicyKey != nil {
 		a.isDelegated[signerKey{r.epoch, string(r.PolicyKey)}] = true
 	}
+	if r.IsCheckpoint && r.epoch >= a.set.firstEpoch {
+		a.checkpoints = append(a.checkpoints, r)
+	}
 }
 
 // addRecords stops at the first forged record, so a peer without a key causes at most one failed verification.
 func (s *RecordSet) addRecords(data []byte, minEpoch Epoch, isTrusted bool) (_ *RecordSet, refusal error) {
-	admission := recordAdmission{s, minEpoch, isTrusted, map[signerKey]bool{}}
+	admission := recordAdmission{set: s, minEpoch: minEpoch, isTrusted: isTrusted, isDelegated: map[signerKey]bool{}}
 	isSeen := map[recordID]bool{}
 	for _, r := range s.records {
 		admission.addDelegation(r)

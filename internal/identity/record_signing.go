@@ -33,7 +33,7 @@ func (m *Manifest) BuildSuccessor() Manifest {
 	next.Gateways, next.Directories, next.Issuers = slices.Clone(m.Gateways), slices.Clone(m.Directories), slices.Clone(m.Issuers)
 	// A leaked key may have signed the last serial, which must not keep the operator from signing.
 	next.Serial, next.RevokedUsers, next.RemovedIssuers = min(m.GetLatestSerial()+1, math.MaxUint32), nil, nil
-	next.selectPolicyKey()
+	next.separatePolicyKey()
 	return next
 }
 
@@ -56,12 +56,26 @@ func (s *RecordSet) SignManifest(next Manifest, change Change, root ed25519.Priv
 	return merged.signRecord(change, root, next.Serial)
 }
 
+// listCancellationsOf returns the canceled rules in the records of signer. Those records outlast a checkpoint, unlike the ones that canceled them.
+func (s *RecordSet) listCancellationsOf(signer ed25519.PublicKey) map[Rule][][]byte {
+	cancellations, ruleRecords := map[Rule][][]byte{}, s.GetManifest().Policy.ruleRecords
+	for _, r := range s.records {
+		for _, rule := range r.Rules {
+			if r.hasSigner(signer) && ruleRecords[rule] == nil {
+				cancellations[rule] = append(cancellations[rule], r.id[:])
+			}
+		}
+	}
+	return cancellations
+}
+
 // SignCheckpoint returns a set in which one record of root replaces all records of earlier keys, and repeats the policy of s.
 // Every node that receives it discards what those keys have signed, also what s lacks, and the manifests of earlier root keys.
 func (s *RecordSet) SignCheckpoint(root ed25519.PrivateKey) (*RecordSet, error) {
 	policy := &s.GetManifest().Policy
 	change := Change{IsCheckpoint: true, Revocations: slices.Clone(policy.Revocations), Rules: slices.Sorted(maps.Keys(policy.ruleRecords))}
 	change.Revocations.RemoveExpired(time.Now())
+	change.Cancellations = s.listCancellationsOf(s.base.PolicyKey)
 	var digests []InvitationDigest
 	for _, r := range policy.retirements {
 		if r.epoch < s.base.GetEpoch() {

@@ -28,7 +28,10 @@ func (n *Network) Import(contents ...[]byte) (hasDiscardedRecords bool, _ error)
 		return false, errNoPolicy
 	}
 	if _, keyError := n.loadKey(rootRole, merged.GetManifest()); keyError == nil && merged.GetManifest().IsMerged() {
-		if merged, err = n.signManifestChange(merged, func(*identity.Manifest, *identity.Change) error { return nil }); err != nil {
+		if merged, err = n.signManifestChange(merged, func(next *identity.Manifest, _ *identity.Change) error {
+			next.KeepUnpublishedRotation(n.manifest, mergeManifests(contents))
+			return nil
+		}); err != nil {
 			return false, err
 		}
 	}
@@ -41,6 +44,15 @@ func (n *Network) Import(contents ...[]byte) (hasDiscardedRecords bool, _ error)
 		hasDiscardedRecords = lacksRestrictionsOf(&merged.GetManifest().Policy, &n.manifest.Policy)
 	}
 	return hasDiscardedRecords, n.commitChange(merged, nil)
+}
+
+// mergeManifests returns the union of the manifests in contents, which selectRootChain has verified.
+func mergeManifests(contents [][]byte) *identity.Manifest {
+	union, _ := identity.OpenRecordSet(identity.StripPolicy(contents[0]), nil)
+	for _, content := range contents[1:] {
+		union, _ = union.Merge(identity.StripPolicy(content), 0) // Another root chain is an error, and the result still has the rest.
+	}
+	return union.GetManifest()
 }
 
 // selectRootChain returns the local set. If most of contents name another successor of a root key, it returns the local changes of their keys
