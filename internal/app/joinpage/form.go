@@ -38,14 +38,29 @@ func readForm(values url.Values, hasJoined bool) form {
 	return form{Link: values.Get("link"), Rate: values.Get("rate"), DataCap: values.Get("data-cap"), Period: values.Get("period"), HasJoined: hasJoined}
 }
 
-// linkSuffix matches what may follow the network string in a URL, such as a messenger's tracking parameters.
-var linkSuffix = regexp.MustCompile(`(?s)(lirra-network-[^/?&#]*).*`)
+// maxWordCount bounds the attempts of findNetworkString. A mail program wraps the longest string into fewer lines.
+const maxWordCount = 256
 
-// parseFields returns base with the network and the limits of f. An empty limit is an error, so that none is removed by mistake.
+// wordPattern matches a run of letters and digits, or a character that a URL has escaped.
+var wordPattern = regexp.MustCompile(`%[[:xdigit:]]{2}|[[:alnum:]]+`)
+
+// findNetworkString cuts off what follows the network string in text, such as the rest of a message or a URL's parameters.
+// Line breaks can also be within the string, so only its checksum shows the end. Without a valid string, it returns text.
+func findNetworkString(text string) string {
+	rest := text[max(strings.Index(text, "lirra-network-"), 0):]
+	for _, word := range wordPattern.FindAllStringIndex(rest, maxWordCount) {
+		if _, err := identity.ParseNetwork(rest[:word[1]]); err == nil {
+			return rest[:word[1]]
+		}
+	}
+	return text
+}
+
+// parseFields returns base with the network and the limits of f. An empty or zero limit is an error, so that none is removed by mistake.
 func (f form) parseFields(base relayapp.RelayConfig) (relayapp.RelayConfig, error) {
 	var linkError, rateError, capError, periodError error
 	if strings.TrimSpace(f.Link) != "" || !f.HasJoined {
-		base.Network = linkSuffix.ReplaceAllString(f.Link, "$1")
+		base.Network = findNetworkString(f.Link)
 		_, linkError = identity.ParseNetwork(base.Network)
 	}
 	base.RateBytesPerSecond, rateError = parseLimit(f.Rate, relayapp.ParseRate)
@@ -58,10 +73,11 @@ func (f form) parseFields(base relayapp.RelayConfig) (relayapp.RelayConfig, erro
 }
 
 func parseLimit(text string, parse func(string) (int64, error)) (int64, error) {
-	if strings.TrimSpace(text) == "" {
-		return 0, errors.New(`expected a value or "unlimited"`)
+	limit, err := parse(text)
+	if strings.TrimSpace(text) == "" || err == nil && limit == 0 && strings.Contains(text, "0") {
+		return 0, errors.New(`expected a value above zero, or "unlimited"`)
 	}
-	return parse(text)
+	return limit, err
 }
 
 func labelError(label string, err error) error {
