@@ -10,20 +10,21 @@ import (
 )
 
 type flagValue struct {
-	typeName, text string
-	isList         bool
-	store          func(text string) error
+	typeName string
+	// texts holds each value of a list, or else the last one.
+	texts  []string
+	isList bool
+	store  func(text string) error
 }
 
 func (v *flagValue) Type() string   { return v.typeName }
-func (v *flagValue) String() string { return v.text }
+func (v *flagValue) String() string { return strings.Join(v.texts, ",") }
 
 func (v *flagValue) Set(text string) error {
-	if v.isList && v.text != "" {
-		v.text += "," + text
-	} else {
-		v.text = text
+	if !v.isList || len(v.texts) == 1 && v.texts[0] == "" {
+		v.texts = nil
 	}
+	v.texts = append(v.texts, text)
 	return v.store(strings.TrimSpace(text))
 }
 
