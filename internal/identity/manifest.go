@@ -11,6 +11,9 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
+// ReservedRegion is the region of no node, because a route to it bypasses the network.
+const ReservedRegion = "direct"
+
 // GatewayEntry is a gateway's public identity.
 type GatewayEntry struct {
 	ID          wire.GatewayID    `json:"id"`

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/net/idna"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/lru"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
@@ -25,7 +26,7 @@ type Route struct {
 }
 
 // DirectRegion is the Route.Region of the flows that bypass the network. A Sender does not carry them: package client does.
-const DirectRegion = "direct"
+const DirectRegion = identity.ReservedRegion
 
 const ipv4MappedPrefixLength = 96
 
@@ -67,10 +68,15 @@ func normalizeDestination(text string) (string, error) {
 		return prefix.String(), nil
 	}
 	domain, isAddress := normalizeHost(strings.TrimPrefix(text, "*."))
-	if isName := domain != "" && !strings.Contains(domain, "..") && strings.Trim(domain, "abcdefghijklmnopqrstuvwxyz0123456789-_.") == ""; !isAddress && !isName {
+	if isName := domain != "" && !strings.Contains(domain, "..") && strings.Trim(domain, "abcdefghijklmnopqrstuvwxyz0123456789-_.") == ""; !isAddress && (!isName || hasNumericTopLabel(domain)) {
 		return "", fmt.Errorf("the domain %q of a route is neither a DNS name, an IP address nor a range such as 192.0.2.0/24", text)
 	}
 	return domain, nil
+}
+
+// hasNumericTopLabel is true for a mistyped address or range, such as 192.0.2.0-192.0.2.9, and for no DNS name.
+func hasNumericTopLabel(domain string) bool {
+	return strings.Trim(domain[strings.LastIndexByte(domain, '.')+1:], "0123456789") == ""
 }
 
 // NormalizeRoute returns route in the form that a RouteTable compares, or an error if it can match no host.

@@ -23,7 +23,8 @@ func TestRoutesMatchEverySpelling(t *testing.T) {
 
 func TestUnusableRoutesAreRejected(t *testing.T) {
 	for _, routes := range [][]Route{
-		{{"", "eu"}}, {{"a.test", ""}}, {{"a.test:443", "eu"}}, {{"a*.test", "eu"}}, {{"10.0.0.1/8", "eu"}}, {{"10.0.0.0/33", "eu"}}, {{"a.test/8", "eu"}}, {{"a.test", "eu"}, {"A.test.", "us"}},
+		{{"", "eu"}}, {{"a.test", ""}}, {{"a.test:443", "eu"}}, {{"a*.test", "eu"}}, {{"10.0.0.1/8", "eu"}}, {{"10.0.0.0/33", "eu"}}, {{"10.0.0.0-10.0.0.9", "eu"}}, {{"10.0.0.256", "eu"}},
+		{{"a.test/8", "eu"}}, {{"a.test", "eu"}, {"A.test.", "us"}},
 	} {
 		if _, err := NormalizeRoutes(routes); err == nil {
 			t.Errorf("%v was accepted", routes)

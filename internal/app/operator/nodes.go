@@ -81,6 +81,8 @@ func (n Node) updateEntry(manifest *identity.Manifest, role string, entries []no
 		// A comma separates a user's routes.
 		if *entry.region = strings.TrimSpace(*n.Region); *entry.region != "" && ValidateName(*entry.region) != nil || strings.Contains(*entry.region, ",") {
 			return fmt.Errorf("region %.200q must be at most %d bytes of printable text without a comma", *entry.region, maxNameLength)
+		} else if strings.EqualFold(*entry.region, identity.ReservedRegion) {
+			return fmt.Errorf("region %q is reserved: a user's route to it bypasses the network", *entry.region)
 		}
 	}
 	if len(n.Addresses) > 0 {

@@ -175,3 +175,9 @@ func BenchmarkOneInvitationAmong1500000(b *testing.B) {
 	}
 	b.ReportMetric(float64(identitytest.RequireValue(os.Stat(network.getPath(userDatabaseFileName))).Size()), "B/file")
 }
+
+func TestNoNodeGetsTheRegionOfDirectRoutes(t *testing.T) {
+	node := generateNode(t, "gateway", 2)
+	node.Region = new("Direct")
+	expectError(t, createNetwork(t).AddGateway(node), "reserved")
+}
