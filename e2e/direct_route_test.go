@@ -2,7 +2,10 @@
 
 package e2e
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
 func TestDirectRoutesThroughTheProxy(t *testing.T) {
 	d := newTUNDeployment(t, "eu")
@@ -39,4 +42,22 @@ func TestTUNRoutesOnlyTheNamedDomainDirectly(t *testing.T) {
 	// The STUN response holds the client's address, and must come from the address that the socket is connected to.
 	requireText(t, d.user.runScript(`python3 -c 'import socket; s = socket.socket(type=socket.SOCK_DGRAM); s.settimeout(20); s.connect(("routed.test", 3478))
 s.send(bytes(20)); print(socket.inet_ntoa(s.recv(99)[-4:]))'`), user)
+}
+
+// The cache would get the synthetic address from the tunnel, so the sender must skip it.
+func TestTUNResolvesADirectNameBehindALocalCache(t *testing.T) {
+	for _, cacheAddress := range []string{"127.0.0.1", "own"} {
+		t.Run(cacheAddress, func(t *testing.T) {
+			d := newTUNDeployment(t, "eu")
+			if cacheAddress == "own" {
+				cacheAddress = d.user.ip.String()
+			}
+			d.user.writeFile("resolv.conf", "nameserver "+cacheAddress+"\n")
+			// The first of the cache's two servers is down.
+			d.user.namespaceSetup += fmt.Sprintf("mount -t tmpfs tmpfs /run; mkdir /run/dnsmasq; printf 'nameserver %%s\\n' %s %s >/run/dnsmasq/resolv.conf; ", d.gateways[0].ip, d.user.ip.Prev())
+			d.user.runScript(strictFilterScript)
+			d.startTunnel("--route routed.test=direct")
+			requireText(t, d.user.runScript("curl -fsS http://$(dig +short @%s routed.test):8000/", d.user.ip.Prev()), d.user.ip.String())
+		})
+	}
 }

@@ -65,6 +65,9 @@ func (c Config) newDialer() net.Dialer {
 		if c.ListResolvers != nil {
 			servers = c.ListResolvers(address)
 		}
+		if network == "udp" && len(servers) > 1 {
+			return dialNameServers(ctx, net.ListenConfig{Control: protectConn}, servers)
+		}
 		err = errors.New("the machine's only name server is a local cache")
 		for index := 0; index < len(servers) && err != nil; index++ {
 			conn, err = (&net.Dialer{Control: protectConn}).DialContext(ctx, network, servers[index])

@@ -3,6 +3,7 @@ package system
 import (
 	"context"
 	"log/slog"
+	"net"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -48,8 +49,10 @@ func listSystemResolvers() []netip.Addr {
 // ListDirectResolvers implements client.Config.ListResolvers. It replaces a local cache, whose own
 // query would enter the tunnel, and the device's own server with the servers behind them.
 func ListDirectResolvers(address string) (servers []string) {
+	ownAddresses, _ := net.InterfaceAddrs() // Without them, only a cache on a loopback address is recognized.
 	isLocal := func(ip netip.Addr) bool {
-		return ip.IsLoopback() || tun.IPv4Prefix.Contains(ip) || tun.IPv6Prefix.Contains(ip)
+		isOwn := slices.ContainsFunc(ownAddresses, func(own net.Addr) bool { return own.(*net.IPNet).IP.Equal(ip.AsSlice()) })
+		return isOwn || ip.IsLoopback() || tun.IPv4Prefix.Contains(ip) || tun.IPv6Prefix.Contains(ip)
 	}
 	configured, err := netip.ParseAddrPort(address)
 	if err != nil || !isLocal(configured.Addr()) {
