@@ -25,3 +25,14 @@ A direct name therefore gets a synthetic address, and the real one has no route.
 
 - A direct flow takes two descriptors, and the proxy's limit counts one.
 - A restart forgets the synthetic addresses. An application that has cached one gets "host unreachable" until it asks again.
+- Under `--tun`, a direct name does not resolve if no file lists the server behind a local cache. The gateway's resolver could answer then; that is not built.
+
+## An independent check
+
+| Test | Result |
+|---|---|
+| 150 resets by the origin, 150 by the application, SIGKILL and SIGTERM | The other side always got a reset |
+| Three downloads of 500 MiB over loopback, with everything on two busy cores | 4.2 to 5.6 Gbit/s through SOCKS5, and 8.6 to 16.1 for a plain connection |
+| A connection with one echo, three medians of 100 | 1.3 to 1.5 ms, and 0.4 to 0.7 ms |
+| 20,000 ranges in a configuration file | The start took 6.5 s, because the flag's text was concatenated for each |
+| A cache whose first server is down, or that listens on the machine's LAN address | No direct name resolved. The sender now asks all listed servers at once |

@@ -72,3 +72,19 @@ The author of this change audited the ten deleted files of `internal/discovery`;
 - After `publish --force`, other machines' revocations that the root machine lacked have to be repeated. `changes.json` used to tell them from the thief's.
 - Manifests of earlier releases have no history, so the highest one wins. The upgrade begins with `pull` and `publish` for that reason.
 - A node's first download of records has no compression, and takes 193 bytes for each revocation with a record of its own.
+
+## An independent check
+
+A tester who wrote none of this ran concurrent rotations on real processes, and found two bugs that the random histories do not check for.
+
+| Bug | Fix | Rejected |
+|---|---|---|
+| `pull` chose the policy key with the later stamp. After a forced rotation from an offline machine, or with a clock that is ahead, that made the leaked key current again | The key in force stays, unless the machine's own later rotation is unpublished | Always the key in force: `pull` would drop a restored backup's rotation |
+| `pull` gives the winner of two rotations a second epoch. A checkpoint there discarded what that key had published in its first | A checkpoint keeps the records of the policy key that it names | Asking for another rotation, which discards the same records |
+
+The same check compared the deleted tests with their successors (model-labelled). Beyond the table above, two scenarios are weaker:
+
+- A gateway that alone has a leaked root key's directories followed an unforced rotation. The test now forces it, because otherwise the gateway passes the thief's manifest on, and the nodes warn.
+- A node that was down during a `publish --force` of `de06272` dropped the thief's revocations later. After the upgrade it has no checkpoint to receive. By the code it spreads them again, until `publish --force` is repeated; that was not run.
+
+Two machines that add a gateway or issuer with one name and different keys get two entries, and a removal by that name ends both. One directory that they add under two names counts twice toward a majority.
