@@ -9,15 +9,6 @@ import (
 // RecordSocketFunc receives the cookie of a socket before its connect call, possibly outside the loop. If it returns false, the dial fails.
 type RecordSocketFunc func(cookie uint64) bool
 
-// InheritedTCP is a socket that another process has dialed, and that no loop serves. Only Linux has such sockets.
-type InheritedTCP struct {
-	fd     int
-	cookie uint64
-}
-
-// GetCookie returns the value that the RecordSocketFunc got.
-func (s *InheritedTCP) GetCookie() uint64 { return s.cookie }
-
 // DialInheritableTCP is DialTCP without a timeout, for a socket that stays open across exec.
 func (l *Loop) DialInheritableTCP(address netip.AddrPort, source netip.Addr, record RecordSocketFunc, done DialFunc) (cancel func()) {
 	return l.dialTCP(address, source, 0, record, done)

@@ -14,6 +14,15 @@ import (
 	"lirra.example/lirra/internal/machine"
 )
 
+// InheritedTCP is a socket that another process has dialed, and that no loop serves.
+type InheritedTCP struct {
+	fd     int
+	cookie uint64
+}
+
+// GetCookie returns the value that the RecordSocketFunc got.
+func (s *InheritedTCP) GetCookie() uint64 { return s.cookie }
+
 // makeInheritable keeps the new socket fd open across exec, and passes its cookie to record.
 func makeInheritable(fd int, record RecordSocketFunc) error {
 	if record == nil {

@@ -9,7 +9,11 @@ import (
 	"lirra.example/lirra/internal/machine"
 )
 
-// The portable implementation creates no InheritedTCP, so these methods are never called.
+// InheritedTCP exists only on Linux, so its methods are never called.
+type InheritedTCP struct{}
+
+// GetCookie returns zero.
+func (*InheritedTCP) GetCookie() uint64 { return 0 }
 
 // Close does nothing.
 func (*InheritedTCP) Close() {}
