@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -59,7 +58,7 @@ func collapseResidentRanges(ctx context.Context, collapseTimes map[uintptr]time.
 		mappings, _ = self.ProcMaps()
 	}
 	for _, mapping := range mappings {
-		if mapping.Inode != 0 && !strings.HasPrefix(mapping.Pathname, "/memfd:") || !mapping.Perms.Write {
+		if mapping.Inode != 0 || !mapping.Perms.Write {
 			continue
 		}
 		for index := (mapping.StartAddr-1)/hugePageSize + 1; index < mapping.EndAddr/hugePageSize && ctx.Err() == nil; index++ {

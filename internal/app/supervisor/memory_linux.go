@@ -28,16 +28,11 @@ func (m fileMemory) MapSegment(index int) (*hold.Segment, error) {
 			return nil, fmt.Errorf("extend the table of flows to %d segments: %w", index+1, err)
 		}
 	}
-	// A segment can become one huge page only if its address is aligned. The rest of the reservation stays inaccessible.
-	address, err := unix.MmapPtr(-1, 0, nil, 2*hold.SegmentSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err == nil {
-		address = unsafe.Add(address, -uintptr(address)%hold.SegmentSize)
-		address, err = unix.MmapPtr(int(m), offset, address, hold.SegmentSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED|unix.MAP_FIXED)
-	}
+	data, err := unix.Mmap(int(m), offset, hold.SegmentSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map segment %d of the table of flows: %w", index, err)
 	}
-	return (*hold.Segment)(address), nil
+	return (*hold.Segment)(unsafe.Pointer(unsafe.SliceData(data))), nil
 }
 
 func (m fileMemory) Truncate() error {

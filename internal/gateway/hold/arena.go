@@ -44,12 +44,12 @@ func (c *bufferCache[Data]) allocate(t *Table, owner uint64, start wire.Offset) 
 		t.mutex.Unlock()
 	}
 	allocated.start, allocated.check = start, owner^uint64(start)
-	allocated.owner.Store(owner)
+	allocated.setOwner(owner)
 	return &allocated.data
 }
 
 func (c *bufferCache[Data]) release(released *buffer[Data]) {
-	released.owner.Store(0)
+	released.setOwner(0)
 	c.free = append(c.free, released)
 }
 

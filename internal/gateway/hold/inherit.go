@@ -158,7 +158,7 @@ func (t *Table) forgetSession(session *Session) {
 // loadBuffers passes the buffers with an owner to add, which reports false for a duplicate.
 func loadBuffers[Data any](s *slab[buffer[Data]], segment *Segment, flowsBySerial map[uint64]*inheritedFlow, add func(*inheritedFlow, *buffer[Data]) bool) error {
 	return s.load(segment, func(loaded *buffer[Data]) bool {
-		owner := loaded.owner.Load()
+		owner := loaded.owner
 		if owner == 0 {
 			s.free = append(s.free, loaded)
 			return true

@@ -137,13 +137,19 @@ type origin struct {
 // bufferTag precedes the bytes of a download. The memory of a free buffer may be released, which makes it zero.
 type bufferTag struct {
 	// owner is the serial of a flow, or zero.
-	owner atomic.Uint64
+	owner uint64
 	// start is the first valid offset. The bytes before it are left over from another flow, possibly another user's.
 	start wire.Offset
 	// check is owner XOR start.
 	check uint64
 	_     [40]byte
 }
+
+// setOwner is a call, so that the compiler keeps it in order with the stores around it. The end of a process loses no executed
+// store, and an atomic one would wait for the cache miss of each chunk that a read reserves.
+//
+//go:noinline
+func (t *bufferTag) setOwner(serial uint64) { t.owner = serial }
 
 type buffer[Data any] struct {
 	bufferTag
