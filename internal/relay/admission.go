@@ -46,11 +46,11 @@ type replyBudget struct {
 	byIP          [replyBucketCount]machine.TokenBucket
 }
 
-// admission holds the rate limits on senders' requests. Verified addresses have
-// their own budget, which a flood with spoofed sources cannot exhaust.
+// admission holds the rate limits on senders' requests. Verified addresses have their own budget, which a flood with spoofed
+// sources cannot exhaust. So do attached ones, whose requests multiply in an overload and must not keep the cookies of new senders out.
 type admission struct {
 	totalLimit, ipLimit, paddedLimit machine.RateLimit
-	unverified, verified             replyBudget
+	unverified, verified, attached   replyBudget
 	introductions                    machine.TokenBucket
 	pendingIntroductionCount         int
 	unansweredIntroductionCount      int

@@ -23,7 +23,8 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 		return false
 	}
 	existing := r.attachments.byToken[request.Token]
-	isVerified := existing != nil && existing.toSender.destination == source
+	isAttached := existing != nil && existing.toSender.destination == source
+	isVerified := isAttached
 	switch request.Type {
 	case wire.TypeAddressResponse:
 		return r.handleAddressResponse(now, request)
@@ -45,12 +46,19 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 	if isVerified {
 		budget, r.admission.unansweredIntroductionCount = &r.admission.verified, 0
 	}
+	if isAttached {
+		budget = &r.admission.attached
+	}
 	// A full-size request tests the path MTU, and gets a full-size answer.
 	answerSize := 0
 	if len(datagram) == wire.MaxDatagramSize {
 		answerSize = len(datagram)
 	}
 	if !r.takeReplyToken(now, budget, source) || answerSize > 0 && !budget.padded.Take(now, r.admission.paddedLimit, 1) {
+		if isAttached {
+			existing.lastSenderTime = now
+			r.forwardAttachPacket(now, existing, request.Packet) // The limit is on the relay's own answers.
+		}
 		return true
 	}
 	answer := r.answerRequest(now, source, request, isVerified)

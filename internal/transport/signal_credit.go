@@ -10,23 +10,23 @@ import (
 // minOutageQueue is the queueing delay of the gateway's packets that explains an outage during which they arrive.
 const minOutageQueue = time.Second
 
-// Credit pays for a sender's signals: that of its session, or one of its own while it has none. The zero value is full.
+// Credit pays for a sender's signals. The zero value is full.
 type Credit credit
 
 // GetCredit returns the credit that also pays for the session's polls and probes.
 func (s *SenderSession) GetCredit() *Credit { return (*Credit)(&s.loop.credit) }
 
-// GetTime returns from when Take succeeds. Only an urgent signal may use the credit that is reserved for polls.
-func (c *Credit) GetTime(isUrgent bool) machine.Time {
-	if isUrgent {
+// GetTime returns from when Take succeeds. usesReserve includes the credit that is reserved for polls.
+func (c *Credit) GetTime(usesReserve bool) machine.Time {
+	if usesReserve {
 		return (*credit)(c).getTime(1)
 	}
 	return (*credit)(c).getSpareTime()
 }
 
 // Take pays for one signal, and reports whether the credit allowed that.
-func (c *Credit) Take(now machine.Time, isUrgent bool) bool {
-	isPaid := now >= c.GetTime(isUrgent)
+func (c *Credit) Take(now machine.Time, usesReserve bool) bool {
+	isPaid := now >= c.GetTime(usesReserve)
 	if isPaid {
 		c.Earn(now, -1)
 	}
@@ -40,10 +40,14 @@ func (c *Credit) Earn(now machine.Time, signalCount int) { (*credit)(c).add(now,
 // Silence is then no sign that the sender's link is down, and more signals would prolong it.
 func (s *SenderSession) IsLinkCongested() bool { return s.liveness.isCongested }
 
-// RecordSignalDelay reports the answer to a request that the sender sent at sentAt.
+// RecordSignalDelay reports a directory's answer to a request that the sender sent at sentAt.
+// A timely one shows that the last acknowledgment has waited at a relay or the gateway, and not in the sender's own link.
 func (s *SenderSession) RecordSignalDelay(now, sentAt machine.Time) {
-	if now.Sub(max(sentAt, s.Host.GetLastPause().End)) > 2*maxDelayVariation+s.GetBaseRTT() {
+	switch queueDelay := now.Sub(max(sentAt, s.Host.GetLastPause().End)) - s.GetBaseRTT(); {
+	case queueDelay > 2*maxDelayVariation:
 		s.recordLongQueue(now)
+	case queueDelay < minOutageQueue/2:
+		s.liveness.isCongested = false
 	}
 }
 

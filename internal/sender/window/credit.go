@@ -5,7 +5,9 @@ import (
 	"lirra.example/lirra/internal/transport"
 )
 
-// One credit pays for a window's signals and for its session's polls. See docs/control-loop.md.
+// A credit pays for every signal of a window. On a congested link it is that of the session, so polls and signals together
+// stay at about one per second. Otherwise it is the window's own: attaches that fail, as they often do,
+// would leave the session too little to test its paths. See docs/control-loop.md.
 // An item is one request, or one batch of a kind that has its own timer: keepalives, introductions, a move or a traversal.
 
 // searchGain is the credit that an answer earns for the members that wait for their first request.
@@ -13,7 +15,7 @@ import (
 const searchGain = 2
 
 func (w *Window) getCredit() *transport.Credit {
-	if w.session != nil {
+	if w.IsLinkCongested() {
 		return w.session.GetCredit()
 	}
 	return &w.credit
@@ -22,22 +24,31 @@ func (w *Window) getCredit() *transport.Credit {
 // IsLinkCongested reports whether the session's last acknowledgment explains a lack of answers by a queue or a bottleneck.
 func (w *Window) IsLinkCongested() bool { return w.session != nil && w.session.IsLinkCongested() }
 
-// TakeCredit pays for one item, and reports whether it may be sent. A search for relays may use the reserve of the polls.
+// TakeCredit pays for one item, and reports whether it may be sent. It leaves a session the reserve for its polls.
 func (w *Window) TakeCredit(now machine.Time) bool {
-	return w.getCredit().Take(now, w.isReconnecting() && !w.IsLinkCongested())
+	return w.getCredit().Take(now, !w.IsLinkCongested())
 }
+
+func (w *Window) getCreditTime() machine.Time { return w.getCredit().GetTime(!w.IsLinkCongested()) }
 
 // earnCredit applies evidence that the sender's link has room for itemCount more items.
 func (w *Window) earnCredit(now machine.Time, itemCount int) {
 	if itemCount > 0 && !w.IsLinkCongested() {
-		w.getCredit().Earn(now, itemCount)
+		w.credit.Earn(now, itemCount)
 	}
 }
 
-// RecordAnswer lets the answer of a relay or directory pay for waiting attaches. It earns
-// nothing else, because it does not show that the gateway's link has room for more polls.
+// refillCredit follows a new address, at which every attachment needs a request.
+func (w *Window) refillCredit() {
+	if w.credit = (transport.Credit{}); w.session != nil {
+		*w.session.GetCredit() = transport.Credit{}
+	}
+}
+
+// RecordAnswer lets the answer of a relay or directory pay for waiting attaches.
+// That ends when a search has lasted so long that the gateway is the likely fault.
 func (w *Window) RecordAnswer(now machine.Time) {
-	if waitingCount := w.countMembers((*member).isWaitingForCredit); waitingCount > 0 && w.isReconnecting() {
+	if waitingCount := w.countMembers((*member).isWaitingForCredit); waitingCount > 0 && w.GetReconnectDuration(now) < gatewayFaultLookupDelay {
 		w.earnCredit(now, min(waitingCount, searchGain))
 		w.deadline = now
 	}

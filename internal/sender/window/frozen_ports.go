@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -87,7 +86,8 @@ func (w *Window) moveToSparePort(now machine.Time) {
 	w.Ports.UseSparePort()
 	w.NAT.Invalidate()
 	w.Counters.PortChanges++
-	w.frozen, w.deadline, *w.getCredit() = frozenRelays{}, now, transport.Credit{}
+	w.frozen, w.deadline = frozenRelays{}, now
+	w.refillCredit()
 	w.renewalRounds.Take(now, renewalRoundLimit, 1)
 	for _, m := range w.members {
 		if m.portTrial.answerCount = frozenAnswerCount; m.isAttached && !w.isTraversed(m) {

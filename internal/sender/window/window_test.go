@@ -34,6 +34,7 @@ func TestAnswersEarnOnlyWhatWaitingMembersNeed(t *testing.T) {
 		for range waitingCount {
 			w.members = append(w.members, &member{})
 		}
+		w.reconnect.since = firstPollTime
 		if w.RecordAnswer(firstPollTime); w.drainCredit(firstPollTime) != expectedCount {
 			t.Errorf("an answer did not earn %d items for %d waiting members", expectedCount, waitingCount)
 		}
