@@ -69,6 +69,7 @@ That run had eight cores per build, which put the three newer builds over the ha
 | Give a complete message to fewer paths, if it ends 5% + 1 ms later; 10%; 15% + 3 ms | 6, 6 and 10% fewer messages. The pages' p50 rose by 2, 2 and 3% |
 | Bursts of 8 packets for open-ended data, within 50 ms; unbounded; 12 packets within 70 ms | 6, 11 and 12% fewer messages. The streams' p50 rose by 2.0, 2.7 and 2.0% |
 | Acknowledgments after up to 80 ms | 2% fewer received packets than with 50 ms. The streams' p50 rose by 3.0±0.9% |
+| 25 ms again once 16 packets wait, to spare the streams, 8 seeds | The streams' p50 changed by -0.1±0.8% against a fixed 25 ms, and by +0.5±0.4% without this rule (10 seeds; their p99 by +2.5±1.8%). It lost a third of the saved datagrams |
 
 We had guessed that larger windows would hide longer bursts, because a short message has more relays to choose from. They do not: a tenth fewer messages saves about 3% of the CPU time and costs 2 to 3% of latency.
 

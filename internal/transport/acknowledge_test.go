@@ -2,7 +2,9 @@ package transport
 
 import (
 	"testing"
+	"time"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -55,5 +57,20 @@ func TestSkippedNumberBetweenUntrackedPacketsIsNoLoss(t *testing.T) {
 	}
 	if path.skippedNumber == 0 {
 		t.Error("no packet number was skipped")
+	}
+}
+
+func TestAckDelayFollowsTheRoundTrip(t *testing.T) {
+	for rtt, expected := range map[time.Duration]time.Duration{
+		10 * time.Millisecond: wire.MinAckDelay, 60 * time.Millisecond: 40 * time.Millisecond, 200 * time.Millisecond: wire.MaxAckDelay,
+	} {
+		s, now := newUnmeasuredSession(t)
+		path := s.paths[0]
+		s.rate.commonRTT.base.Update(now, rtt)
+		s.acks.dueAt, path.rtt.Smoothed = machine.Never, rtt
+		s.recordArrival(now, path, 1, true)
+		if delay := s.acks.dueAt.Sub(now); delay != expected || delay > path.getAckDelay() {
+			t.Errorf("at a round trip of %v the delay is %v and the peer allows %v, expected %v", rtt, delay, path.getAckDelay(), expected)
+		}
 	}
 }
