@@ -10,7 +10,7 @@ import (
 func TestDirectRoutesThroughTheProxy(t *testing.T) {
 	d := newTUNDeployment(t, "eu")
 	user, gateway := d.user.ip.String(), d.gateways[0].ip.String()
-	d.user.startProcess("lirra sender --route routed.test=direct --route 2001:db8:1::/48=direct")
+	d.user.startProcess("lirra sender --route routed.test=direct --route 2001:db8:1::/48=direct --route $(seq -s , -f 10.0.%%g.0/24=direct 200)")
 	d.user.waitForOutput(statusScript, readyField)
 	for script, expected := range map[string]string{
 		"curl -fsS -x socks5h://127.0.0.1:1080 http://routed.test:8000/":                              user,
@@ -22,7 +22,7 @@ func TestDirectRoutesThroughTheProxy(t *testing.T) {
 	} {
 		requireText(t, d.user.runScript("%s", script), expected)
 	}
-	d.user.openTab("http://127.0.0.1:7480/", 360).waitForText("Routes .* routed.test directly")
+	d.user.openTab("http://127.0.0.1:7480/", 360).waitForText("Routes .* routed.test directly, .* 102 more")
 	d.gateways[0].runScript("ip link set wan down")
 	requireText(t, d.user.runScript("curl -fsS -x socks5h://127.0.0.1:1080 http://routed.test:8000/"), user)
 }

@@ -85,6 +85,6 @@ A tester who wrote none of this ran concurrent rotations on real processes, and 
 The same check compared the deleted tests with their successors (model-labelled). Beyond the table above, two scenarios are weaker:
 
 - A gateway that alone has a leaked root key's directories followed an unforced rotation. The test now forces it, because otherwise the gateway passes the thief's manifest on, and the nodes warn.
-- A node that was down during a `publish --force` of `de06272` dropped the thief's revocations later. After the upgrade it has no checkpoint to receive. By the code it spreads them again, until `publish --force` is repeated; that was not run.
+- A node that was down during a `publish --force` of `de06272` dropped the thief's revocations later. After the upgrade it has no checkpoint to receive. In a run it spread them again, until `publish --force` was repeated. The earlier release has not signed that decision, so the upgrade steps ask for the repetition.
 
 Two machines that add a gateway or issuer with one name and different keys get two entries, and a removal by that name ends both. One directory that they add under two names counts twice toward a majority.

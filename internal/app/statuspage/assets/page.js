@@ -2,6 +2,7 @@ const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 3000;
 const HISTORY_MS = 3600_000;
 const MAX_EVENT_ROW_COUNT = 8;
+const MAX_ROUTE_ROW_COUNT = 100;
 
 const getElement = id => document.getElementById(id);
 const formatRate = bytesPerSecond => formatQuantity(8 * bytesPerSecond, "bit/s");
@@ -53,6 +54,14 @@ function createWindowTables({ gateway, relays, evictions }) {
   ];
 }
 
+// A country's address ranges would block the page for seconds.
+function createRouteTable(routes) {
+  const rows = routes.slice(0, MAX_ROUTE_ROW_COUNT).map(({ domain, region }) =>
+    [domain, region === "direct" ? "directly, from this device's own address" : `in region ${region}`]);
+  if (routes.length > rows.length) rows.push([`${routes.length - rows.length} more`, "see lirra status"]);
+  return createTable("Routes", ["Destination", "Leaves"], rows);
+}
+
 function describeSender({ sender, listen_address }) {
   const totals = sender.counters.transport;
   const destinations = sender.destinations ?? [];
@@ -72,8 +81,7 @@ function describeSender({ sender, listen_address }) {
     },
     tables: [
       ...destinations.flatMap(createWindowTables),
-      ...createTable("Routes", ["Destination", "Leaves"], (sender.routes ?? []).map(({ domain, region }) =>
-        [domain, region === "direct" ? "directly, from this device's own address" : `in region ${region}`])),
+      ...createRouteTable(sender.routes ?? []),
       ...createEventTable("Broken flows", ["Site", "Arrived", "Reason"], sender.broken_flows, flow =>
         [flow.site, `${formatSize(flow.received_bytes)} down, ${formatSize(flow.delivered_offset)} up`, `${flow.reason}. ${flow.advice}`]),
     ],
