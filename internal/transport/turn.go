@@ -33,7 +33,9 @@ type turnState struct {
 	room int
 	// hasProbed is set if the current turn has sent a probe without data.
 	hasProbed bool
-	vote      congestion.Vote
+	// isAnnounced is set once a gateway has scheduled an acknowledgment for the start of the limit.
+	isAnnounced bool
+	vote        congestion.Vote
 }
 
 // HasBottleneck reports whether the gateway limits the session for a queue that all its paths share. Other relays would not avoid it.
@@ -74,9 +76,12 @@ func (s *Session) getTransmitDeadline() machine.Time {
 func (s *Session) transmit(now machine.Time) {
 	switch turn := &s.rate.turn; {
 	case !s.HasBottleneck():
-		turn.nextAt, turn.paidUntil, turn.room, turn.hasProbed = 0, now, maxAdvancePackets, false
+		turn.nextAt, turn.paidUntil, turn.room, turn.hasProbed, turn.isAnnounced = 0, now, maxAdvancePackets, false, false
 		s.transmitPoll(now) // The data may fill the link's queue, and other control frames can share its packets.
 		s.transmitRest(now)
+	case turn.peerLimit.PacketCount == 0 && !turn.isAnnounced && s.acks.dueAt == machine.Never && s.acks.lastReceivePath != nil:
+		// Behind a growing queue, the answer to an idle sender's next poll would come long after that has begun to search for relays.
+		turn.isAnnounced, s.acks.dueAt = true, now.Add(s.drawJitter(minPollInterval))
 	case now >= s.getTransmitDeadline():
 		s.takeTurn(now)
 	}

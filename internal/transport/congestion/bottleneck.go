@@ -10,7 +10,7 @@ import (
 
 // The level of congestion is the share of lost packets plus the queueing delay in seconds.
 const (
-	// A rate starts after two rounds above onsetLevel, or one above severeLevel, and then holds targetLevel.
+	// A rate starts after two rounds above onsetLevel, or one above twice that, and then holds targetLevel.
 	onsetLevel, severeLevel, targetLevel = 0.12, 0.35, 0.05
 	// Loss counts fully beside a queue of overflowDelay seconds. Without a queue it counts only beyond queuelessLoss.
 	overflowDelay, queuelessLoss = 0.025, 0.2
@@ -148,7 +148,7 @@ func (b *Bottleneck) Update(now machine.Time, sessionCount int, lateness time.Du
 	// The delay after a pause falls as fast as time passes.
 	isLasting, followsPause := previousLevel > onsetLevel && previousDelay-b.Delay < elapsed*3/4, lastPause.End >= b.roundStart.Add(-b.Delay)
 	switch {
-	case !b.IsLimiting() && (b.level > onsetLevel && isLasting || b.level > severeLevel && !followsPause):
+	case !b.IsLimiting() && (b.level > onsetLevel && isLasting || b.level > 2*onsetLevel && !followsPause):
 		b.capacity, b.laggedCapacity, b.deliveredRate, b.referenceRate = deliveredRate, deliveredRate, deliveredRate, 0
 		b.queue.AddBacklog(now, time.Duration(b.level*float64(time.Second)))
 		b.setRate(sessionCount, delay)

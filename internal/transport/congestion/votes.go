@@ -14,6 +14,8 @@ const (
 	minVoterCount, quorumDivisor = 5, 4
 	// The loss omits the voters that have lost most: one in trimDivisor of the sessions, and at least minTrimCount.
 	trimDivisor, minTrimCount = 8, 2
+	// maxPathSpread is the usual bound of the time by which a session's paths are slower than its fastest.
+	maxPathSpread = 150 * time.Millisecond
 	// maxVoteWeight is the number of packets beyond which a vote gains no weight.
 	maxVoteWeight = 8
 	// historyRoundCount is the number of rounds that Vote.meanDelivery averages.
@@ -41,7 +43,8 @@ type roundSamples struct {
 
 // AddDelay adds the queueing delays that a packet and its acknowledgment met.
 func (v *Vote) AddDelay(forwardDelay, returnDelay time.Duration) {
-	delay := forwardDelay + returnDelay
+	// The base delays of a path that began behind the queue include it, but the session's does not.
+	delay := max(forwardDelay+returnDelay, v.delay-maxPathSpread)
 	if v.delayCount++; v.delayCount == 1 || delay < v.roundDelay {
 		v.roundDelay, v.returnDelay = delay, returnDelay
 	}
