@@ -169,12 +169,12 @@ func (b *Bottleneck) Update(now machine.Time, sessionCount int, lateness time.Du
 func (b *Bottleneck) weighLoss(seconds float64) float64 {
 	loss := max(b.Loss-b.usualLoss, 0) * b.overflow
 	if b.IsLimiting() {
-		loss += min(loss, targetLevel) // A short queue overflows before its delay reaches targetLevel.
-	} else {
-		loss *= b.overflow // The death of many relays must not start a rate.
-		b.usualLoss += (min(b.Loss, maxUsualLoss) - b.usualLoss) * min(seconds/usualLossSeconds, 1)
+		// A short queue overflows before its delay reaches targetLevel.
+		return max(loss+min(loss, targetLevel), b.provenLoss-queuelessLoss)
 	}
-	return max(loss, b.provenLoss-queuelessLoss)
+	b.usualLoss += (min(b.Loss, maxUsualLoss) - b.usualLoss) * min(seconds/usualLossSeconds, 1)
+	// The death of many relays, or a filter in front of them, must not start a rate.
+	return max(loss*b.overflow, min(b.Loss, b.provenLoss)-queuelessLoss)
 }
 
 func (b *Bottleneck) updateLevel(seconds, level float64) {

@@ -52,7 +52,7 @@ func (q *SessionQueue) AddOutcome(isConfirmed bool) {
 }
 
 func (q *SessionQueue) getLevel() float64 {
-	return q.meanDelay + lossLevelGain*q.meanLoss*q.meanOverflow
+	return q.meanDelay + lossLevelGain*q.meanLoss*q.meanOverflow*q.meanOverflow
 }
 
 // getLimit gives the session one turn per queueing delay, so that it has a bounded number of packets in the queue.
