@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 	"rsc.io/qr"
 
 	"lirra.example/lirra/internal/app/cmdline"
@@ -73,7 +75,7 @@ func newQRCommand() *cobra.Command {
 		Use: "qr", Short: "Show the invitation or relay list on standard input as a QR code", Args: cobra.NoArgs,
 		Example: "  lirra network invite alice | tee alice.txt | lirra qr\n  lirra qr --png <alice.txt >alice.png",
 		RunE: func(command *cobra.Command, _ []string) error {
-			input, err := io.ReadAll(io.LimitReader(command.InOrStdin(), maxQRInputSize))
+			input, err := io.ReadAll(io.LimitReader(transform.NewReader(command.InOrStdin(), unicode.BOMOverride(transform.Nop)), maxQRInputSize))
 			if err != nil {
 				return err
 			}

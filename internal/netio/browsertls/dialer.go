@@ -7,37 +7,64 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/net/http/httpproxy"
+	"golang.org/x/time/rate"
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/netio"
 )
 
-const maxProxyResponseSize = 64 << 10
+const (
+	maxProxyResponseSize = 64 << 10
+	warningInterval      = 10 * time.Minute
+)
 
 var errOwnProxy = errors.New("HTTPS_PROXY names this sender's own proxy")
 
 // Dialer connects directly and through an HTTP proxy, whichever is first. Many users set HTTPS_PROXY to a sender,
 // or keep a value from another network, so the proxy is never the only route. It is safe for concurrent use.
 type Dialer struct {
+	// Logger, unless nil, is told why the proxy fails. A race of the routes reports only the last error.
+	Logger *slog.Logger
+
 	nat64       *netio.NAT64
 	selectProxy func(*url.URL) (*url.URL, error)
 	// ownPort is that of the sender's own proxy, or zero.
 	ownPort uint16
 	// prefersProxy selects the route that gets a lead.
 	prefersProxy atomic.Bool
+	// proxyVariable is the value of HTTPS_PROXY, which may hold a password.
+	proxyVariable string
+	warnings      rate.Sometimes
 }
 
 // NewDialer reads HTTPS_PROXY and NO_PROXY. ownPort is that of the sender's own proxy, or zero.
 func NewDialer(nat64 *netio.NAT64, ownPort uint16) *Dialer {
-	return &Dialer{nat64: nat64, selectProxy: httpproxy.FromEnvironment().ProxyFunc(), ownPort: ownPort}
+	environment := httpproxy.FromEnvironment()
+	return &Dialer{nat64: nat64, selectProxy: environment.ProxyFunc(), ownPort: ownPort, proxyVariable: environment.HTTPSProxy, warnings: rate.Sometimes{Interval: warningInterval}}
+}
+
+// CheckProxy warns if HTTPS_PROXY is set to something that d cannot use.
+func (d *Dialer) CheckProxy() {
+	proxy, err := (&httpproxy.Config{HTTPSProxy: d.proxyVariable}).ProxyFunc()(&url.URL{Scheme: "https", Host: "lirra.example"})
+	if d.proxyVariable != "" && (err != nil || proxy == nil || proxy.Scheme != "http") {
+		d.logProxyError(errors.New("expected http://[USER:PASSWORD@]HOST:PORT, with special characters percent-encoded"))
+	}
+}
+
+func (d *Dialer) logProxyError(err error) {
+	if d.Logger != nil {
+		d.warnings.Do(func() { d.Logger.Warn("cannot use the proxy of HTTPS_PROXY", "error", err) })
+	}
 }
 
 // tunnel is a connection through the proxy.
@@ -62,7 +89,13 @@ func (d *Dialer) Dial(ctx context.Context, network, address string) (net.Conn, e
 	if err != nil || proxy == nil || proxy.Scheme != "http" {
 		return dialDirectly(ctx)
 	}
-	routes := []discovery.DialAttempt{dialDirectly, func(ctx context.Context) (net.Conn, error) { return d.openTunnel(ctx, proxy, address) }}
+	routes := []discovery.DialAttempt{dialDirectly, func(ctx context.Context) (net.Conn, error) {
+		socket, err := d.openTunnel(ctx, proxy, address)
+		if err != nil && ctx.Err() == nil && !errors.Is(err, errOwnProxy) {
+			d.logProxyError(discovery.StripLocalAddress(err))
+		}
+		return socket, err
+	}}
 	if d.prefersProxy.Load() {
 		slices.Reverse(routes)
 	}
@@ -108,7 +141,7 @@ func (d *Dialer) requestTunnel(socket *net.TCPConn, user *url.Userinfo, address 
 	// A TLS server sends nothing before the ClientHello, so the reader holds no byte of the tunnel.
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(socket, maxProxyResponseSize)), request)
 	if err == nil && response.StatusCode/100 != 2 {
-		err = fmt.Errorf("the proxy of HTTPS_PROXY answered with status %d", response.StatusCode)
+		err = fmt.Errorf("the proxy answered with status %d (%s)", response.StatusCode, http.StatusText(response.StatusCode))
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -140,5 +141,24 @@ func TestHandshakeReportsADirectorysRefusal(t *testing.T) {
 	}()
 	if err := connectSecurely(t.Context(), NewDialer(&netio.NAT64{}, 0), listener.Addr(), testTimeout); !discovery.IsHandshakeRefusal(err) {
 		t.Errorf("the alert internal_error gave %v", err)
+	}
+}
+
+func TestUnusableProxyIsLoggedWithoutItsPassword(t *testing.T) {
+	closed := requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	proxy, _ := startProxy(t, closed.Addr())
+	_ = closed.Close()
+	for value, expected := range map[string]string{
+		"http://user:secret@" + proxy.Host: "status 407", "socks5://user:secret@" + proxy.Host: "expected http://", "http://user:secret%@" + proxy.Host: "expected http://",
+	} {
+		var log strings.Builder
+		t.Setenv("HTTPS_PROXY", value)
+		address, _ := url.Parse(value)
+		dialer := newProxyDialer(address, 0)
+		dialer.Logger = slog.New(slog.NewTextHandler(&log, nil))
+		dialer.CheckProxy()
+		if connectSecurely(t.Context(), dialer, closed.Addr(), testTimeout) == nil || !strings.Contains(log.String(), expected) || strings.Contains(log.String(), "secret") {
+			t.Errorf("the log for %q is %q, expected %q", value, log.String(), expected)
+		}
 	}
 }

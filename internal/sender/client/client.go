@@ -110,6 +110,8 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 	nat64 := &netio.NAT64{Dialer: config.newDialer()}
 	logger := logqueue.WrapLogger(config.Logger)
 	dialer := browsertls.NewDialer(nat64, config.ProxyPort)
+	dialer.Logger = logger
+	dialer.CheckProxy()
 	contacts := newContactRunner(config, store, invitation, dialer, logger)
 	fetcher := discovery.ManifestFetcher{Store: store, Bootstrap: invitation.Network.Directories, Dial: contacts.observeDials(dialer.Dial), Handshake: contacts.observeHandshakes(dialer.RunHandshake)}
 	lifetime, stop := context.WithCancel(context.Background())
