@@ -162,6 +162,23 @@ func (d *deployment) openObservedFlow(user *host, port uint16) (application, ori
 	return application, origin
 }
 
+// The origin drops the SYN until the gateway has restarted twice, so each process inherits a connect in progress.
+func TestConnectInProgressSurvivesRestarts(t *testing.T) {
+	d, gateway, user := newRestartDeployment(t, "")
+	load := d.startDuplexLoad()
+	d.origin.runScript("nft 'add table inet ports; add chain inet ports input { type filter hook input priority 0; }; add rule inet ports input tcp dport %d drop'", duplexPort)
+	load.running.Go(func() { load.runFlow(user, duplexKinds[0]) })
+	listConnects := fmt.Sprintf("ss -Htn state syn-sent dport = %d | awk '{print $3}'", duplexPort)
+	gateway.waitForOutput(listConnects, ":")
+	source := gateway.runScript("%s", listConnects)
+	gateway.crashGateway(syscall.SIGKILL)
+	time.Sleep(time.Second)
+	gateway.runScript("lirra gateway upgrade")
+	d.origin.runScript("nft delete table inet ports")
+	d.origin.waitForOutput("ss -Htn state established", source)
+	load.requireIntactFlows()
+}
+
 func requireResets(t *testing.T, conns ...net.Conn) {
 	t.Helper()
 	for _, conn := range conns {

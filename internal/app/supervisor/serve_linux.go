@@ -35,8 +35,11 @@ func runServingProcess(ctx context.Context, logger *slog.Logger, arguments strin
 	if _, err := fmt.Sscan(arguments, &socketCount, &inheritance.CrashCount, &inheritance.UpgradeAddress); err != nil {
 		return fmt.Errorf("variable %s has the arguments %q: %w", roleVariable, arguments, err)
 	}
-	// The kernel has named the process after programFD.
-	_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0)
+	// The kernel has named the threads after programFD.
+	namePaths, _ := filepath.Glob("/proc/self/task/*/comm")
+	for _, path := range namePaths {
+		_ = os.WriteFile(path, []byte(filepath.Base(os.Args[0])), 0)
+	}
 	for _, fd := range [...]int{controlFD, tableFD, programFD} {
 		unix.CloseOnExec(fd)
 	}

@@ -45,6 +45,7 @@ func (a *Arena) TakeFlow(user wire.UserID, request wire.Resume, adopt AdoptFunc)
 	case stateConnecting:
 		if hasOpen {
 			flow.attempts = inherited.sockets
+			inherited.freeBuffers(a) // It has some if a sender has repeated its open for another network.
 			return flows.HeldFlow{State: flows.HeldUnanswered, Journal: flow, HasOpenCredit: true}
 		}
 	case stateOpen:
