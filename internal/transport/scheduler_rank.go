@@ -18,8 +18,9 @@ const (
 	scarceShortQueueDelay = 120 * time.Millisecond
 	// scarceFairQueueBytes replaces fairQueueBytes for every other turn, however short the backlog.
 	scarceFairQueueBytes = 3500
-	// A flow's data is a response for responseDuration after its last request. Its weight then falls with the square of that time.
-	responseDuration = 6 * time.Second
+	// A flow's data is a response for responseDuration after its last request. Its weight then falls with the square of that time, down to minTransferWeight.
+	responseDuration  = 6 * time.Second
+	minTransferWeight = 0.1
 	// A waiting session accepts one part in agingDivisor of its wait as further queue delay, or in scarceAgingDivisor.
 	agingDivisor, scarceAgingDivisor = 10, 25
 	maxSearchedFlows                 = 16
@@ -89,8 +90,8 @@ func (s *Session) rankTurn(now machine.Time, flow *flows.Flow, request demand, i
 	default:
 		requestAt := cmp.Or(s.scheduler.findResponse(now), flow).GetRequestTime()
 		recency := min(responseDuration.Seconds()/now.Sub(requestAt).Seconds(), 1)
-		fairDelay := min(max(s.rate.delivery.MeanRate, congestion.MinRate).GetDuration(scarceFairQueueBytes), maxFairQueueDelay)
-		return bulkQueueDelay + time.Duration(float64(fairDelay)*recency*recency) + wait/scarceAgingDivisor
+		queueBytes := int(float64(scarceFairQueueBytes) * max(recency*recency, minTransferWeight))
+		return bulkQueueDelay + min(max(s.rate.delivery.MeanRate, congestion.MinRate).GetDuration(queueBytes), maxFairQueueDelay) + wait/scarceAgingDivisor
 	}
 }
 

@@ -18,7 +18,8 @@ const (
 
 	// The users of a cell share attachmentsPerMbit attachments per Mbit/s of its capacity, which is half of a relay's limit.
 	attachmentsPerMbit = 48
-	minIdleBudget      = 3
+	// MinIdleBudget is the idle budget of a cell whose relays have hardly any attachments left.
+	MinIdleBudget = 3
 	// MaxIdleBudget is the idle budget of a cell that is not crowded, which a sender assumes until it is told another.
 	MaxIdleBudget = 10
 	// idleBudgetMargin keeps the budget from following the noise of the capacity.
@@ -57,6 +58,6 @@ func (b *IdleBudget) Get() int { return MaxIdleBudget - int(b.reduction.Load()) 
 func (b *IdleBudget) Update(capacity wire.Rate, userCount int) {
 	share := attachmentsPerMbit * float64(capacity) / float64(wire.Mbit) / float64(max(userCount, 1))
 	if current := float64(b.Get()); share < current-idleBudgetMargin || share > current+1+idleBudgetMargin {
-		b.reduction.Store(MaxIdleBudget - int64(min(max(share, minIdleBudget), MaxIdleBudget)))
+		b.reduction.Store(MaxIdleBudget - int64(min(max(share, MinIdleBudget), MaxIdleBudget)))
 	}
 }

@@ -241,7 +241,7 @@ func TestBudgetFollowsTheWaitForRelays(t *testing.T) {
 		session.isWaiting = true
 		cell.runFor(500 * time.Millisecond)
 		expectBudget(minBusyBudget, minBusyBudget+5)
-		for idleBudget, expected := range map[int]int{MaxIdleBudget: 16, minIdleBudget: 4} {
+		for idleBudget, expected := range map[int]int{MaxIdleBudget: 16, MinIdleBudget: 4} {
 			cell.state = CellState{IdleBudget: idleBudget, IsScarce: true}
 			cell.runFor(3 * time.Second)
 			expectBudget(expected, expected)
@@ -300,7 +300,7 @@ func TestIdleBudgetFitsTheCapacityAndIgnoresNoise(t *testing.T) {
 					changeCount++
 				}
 			}
-			share := min(max(attachmentsPerMbit*float64(capacity/wire.Mbit)/float64(userCount), minIdleBudget), MaxIdleBudget)
+			share := min(max(attachmentsPerMbit*float64(capacity/wire.Mbit)/float64(userCount), MinIdleBudget), MaxIdleBudget)
 			if actual := float64(budget.Get()); changeCount > 2 || actual > 1.1*share+0.3 || actual < share-1.4 {
 				cell.t.Fatalf("budget = %v after %d changes, for a share of %.2f", actual, changeCount, share)
 			}

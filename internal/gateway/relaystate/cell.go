@@ -53,7 +53,7 @@ func NewCell() *Cell { return &Cell{} }
 // SetCapacityScarce records whether every reachable relay is busy.
 func (c *Cell) SetCapacityScarce(isScarce bool) { c.isCapacityScarce.Store(isScarce) }
 
-// RecordSurge notes that new users wait for their admission. Their attaches congest relays as those of a reconnect do.
+// RecordSurge notes that new users wait for their admission, or that the users fill the relays. Their attaches congest relays as those of a reconnect do.
 func (c *Cell) RecordSurge(now machine.Time) { c.surgeUntil.Store(int64(now.Add(reconnectDuration))) }
 
 // AddRelay starts measuring a relay. A configuredRate of zero means none.
