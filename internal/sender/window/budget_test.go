@@ -3,8 +3,10 @@ package window
 import (
 	"net/netip"
 	"testing"
+	"time"
 
 	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -56,4 +58,36 @@ func FuzzOffersAndBudgets(fuzz *testing.F) {
 			}
 		}
 	})
+}
+
+func TestCrowdedCellYieldsOnlyScarceOrdinaryPublicRelays(t *testing.T) {
+	for _, test := range []struct {
+		budget, coneCount int
+		isYielded         bool
+	}{{3, 20, true}, {10, 20, false}, {3, 1, false}} {
+		w, _ := newPollingWindow()
+		slow := discovery.Candidate{ID: 1, Reachability: wire.ReachabilityPublic, Capacity: wire.Mbit}
+		w.members = []*member{{candidate: slow}}
+		w.cache.candidates = []discovery.Candidate{slow, slow, slow, {ID: 2, Reachability: wire.ReachabilityPublic, Capacity: 20 * wire.Mbit}}
+		for range test.coneCount {
+			w.cache.candidates = append(w.cache.candidates, discovery.Candidate{Reachability: wire.ReachabilityCone, Capacity: wire.Mbit})
+		}
+		w.HandleMessage(firstPollTime, wire.Message{Kind: wire.MessageIdleBudget, Subject: 1, Value: uint64(test.budget)})
+		if firstID := w.cache.candidates[0].ID; w.isProvisional(w.members[0]) != test.isYielded || (firstID == 2) != test.isYielded {
+			t.Errorf("the first candidate is %v and isProvisional = %t for %+v", firstID, w.isProvisional(w.members[0]), test)
+		}
+	}
+}
+
+func TestSilentMembersDoNotCountAgainstTheIdleBudget(t *testing.T) {
+	w, _ := newPollingWindow()
+	w.HandleMessage(firstPollTime, wire.Message{Kind: wire.MessageIdleBudget, Subject: 1, Value: 3})
+	for range 3 {
+		w.members = append(w.members, &member{path: &transport.Path{}, joinedAt: firstPollTime})
+	}
+	for elapsed, expectedSize := range map[time.Duration]int{memberSilenceTimeout: 3, memberSilenceTimeout + 1: 3 + maxSilentCount} {
+		if w.reviewBudget(firstPollTime.Add(elapsed)); w.getSize().Base != expectedSize {
+			t.Errorf("the base size is %d after %v of silence, expected %d", w.getSize().Base, elapsed, expectedSize)
+		}
+	}
 }
