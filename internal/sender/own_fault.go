@@ -8,7 +8,7 @@ import (
 )
 
 // minOwnSilence is the least time for which the start of a reconnect must draw no answer to show a fault of the user's own link.
-const minOwnSilence = 500 * time.Millisecond
+const minOwnSilence = 200 * time.Millisecond
 
 // ownFault is an exit's evidence that the user's link, and not the gateway, explains the current outage.
 type ownFault struct {
@@ -42,5 +42,7 @@ func (e *exit) updateOwnFault(now machine.Time) (isRecovering bool) {
 			e.active.window.StartLookup(now) // An outage that has ended the session has also used up the window's budget of lookups.
 		}
 	}
-	return now.Sub(fault.recoveredAt) < minConnectTimeout
+	// A short silence needs only the next poll, and may also have been a burst of loss.
+	elapsed := now.Sub(fault.recoveredAt)
+	return elapsed < minConnectTimeout && (hasNewAddress || elapsed < 2*fault.silence)
 }

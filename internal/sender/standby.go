@@ -16,6 +16,8 @@ const (
 	standbyLifetime = 12 * time.Minute
 	// activeDuration is the time after an open in which the next one is likely.
 	activeDuration = time.Minute
+	// maxPromptRTT is the round trip of a signal above which a queue may explain an outage.
+	maxPromptRTT = 500 * time.Millisecond
 	// minLateDelay is the least silence after an open for which a standby is connected. The outage follows about 0.5 s later.
 	minLateDelay = 250 * time.Millisecond
 )
@@ -60,7 +62,7 @@ func (a *assignment) preferStandby(gateway wire.GatewayID) {
 // The standby is then connected without the delay of an idle sender.
 func (e *exit) expectsOpen(now machine.Time) bool {
 	s := e.sender
-	return e.openedAt != 0 && now.Sub(e.openedAt) < activeDuration && now.Sub(s.lastSignalAt) < e.getSilence(now) && s.signalRTT.Get(now) < minOwnSilence
+	return e.openedAt != 0 && now.Sub(e.openedAt) < activeDuration && now.Sub(s.lastSignalAt) < e.getSilence(now) && s.signalRTT.Get(now) < maxPromptRTT
 }
 
 // connectStandby makes the first usable standby the next gateway, and lets the search's lookups avoid the active one.
