@@ -113,7 +113,7 @@ func TestRandomFlowsSurviveCrashesAndUpgrades(t *testing.T) {
 }
 
 func TestIdleFlowSurvivesAnUpgradeAtLongRoundTrips(t *testing.T) {
-	for _, rtt := range []time.Duration{200 * time.Millisecond, time.Second} {
+	for _, rtt := range []time.Duration{200 * time.Millisecond, 2 * time.Second} {
 		t.Run(fmt.Sprint(rtt), func(t *testing.T) {
 			runIdleFlowTest(t, 8, rtt, func(n *network, idle *flow) {
 				idle.gateway.Upgrade(deployment.RestartDelay)
