@@ -358,3 +358,8 @@ Two tests of early replies now wait for the sender's move to its nearest region,
 
 With the short attach, its known failures rose from 18% to 85%. The test began to drop at once, while the droppers' paths were still validating, so most of them never carried data.
 It now waits 20 ms. `281441b` then fails 263 of 300 seeds, which is the case's new line. Someone other than the attach's author measured that.
+
+## The checker of moved opens guessed the live connection
+
+One seed reported "bytes reached the origin on two connections", but its record shows that the other connection had read no byte. The checker took the sender's current gateway for that of a moved open.
+Since a sender returns to its gateway after its own outage, the two can differ. The checker now asks the open itself, and still allows no byte on any other connection.

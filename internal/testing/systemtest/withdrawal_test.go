@@ -8,14 +8,14 @@ import (
 	"lirra.example/lirra/internal/testing/simulation"
 )
 
-// recordConnect allows one connect per gateway process, and two in all. An unanswered open that has moved belongs to the sender's current gateway.
+// recordConnect allows one connect per gateway process, and two in all. An unanswered open that has moved belongs to the gateway of its current attempt.
 func (f *flow) recordConnect(source *deployment.Gateway) {
 	n := f.network
 	n.requireSafety(!slices.Contains(f.dialingGateways, source.Process) && len(f.dialingGateways) < 2, "second connect: %v", f)
 	isAnswered := f.client.socket != nil && !f.hasMovedBeforeFastOpen
 	n.requireSafety(source != f.gateway || !isAnswered, "a restarted gateway connected an open flow again: %v", f)
 	f.dialingGateways = append(f.dialingGateways, source.Process)
-	if f.gateway != nil && source != f.gateway && (isAnswered || f.user.getStatus().Gateway != n.deployment.Manifest.FindGateway(source.ID).Name) {
+	if f.gateway != nil && source != f.gateway && (isAnswered || f.handle.GetGateway() != source.ID) {
 		return
 	}
 	if f.gateway = source; f.origin.socket != nil {
