@@ -25,6 +25,27 @@ The step from 30 to 34 attaches came with other commits: one seed had 34.2 witho
 **The live second gateway** ([the patch](prototypes/second-live-gateway.diff)) does meet the 1.3 s. It gains 0.4 s for the few requests in the first two seconds after a death, and costs twice the sessions and 76% more attaches all the time.
 The [launch run](launch-run-281441b.md) had just shown what additional sessions do to loaded machines, so we rejected it. Without it the floor is the outage's 0.85 s plus a whole request on a new window.
 
+## The whole fault sequence
+
+`gateway-faults.toml` with `-fault-scale 0.64 -slow-gateways 2 -fault-shift-s 30 -fault-end-s 165`. The faults come 30 s later than before, because [the weight now waits](stable-weights.md).
+Seeds 611 and 612 ran before the gateway's rate for a shared bottleneck (`87b24da`), and 641 and 642 with it. Failed requests omit the long polls.
+
+| Measure | 611 and 612 | 641 and 642 | Target |
+|---|---|---|---|
+| Probe p99 from 60 to 83 s, over that of a healthy fleet (one seed each) | 0.92 / 0.87 s = **1.06** | 0.95 / 0.86 s = **1.10** | 1.05 |
+| Probes at the slow gateways, of their share: from 30 s on; from 60 s on | **41%**; 0% | **43%**; 0% | 5% from 30 s on |
+| Failed requests without the fiber relays; after their return | 0.015%; 0.025% | **0.14%; 0.42%** | 0.1%; 0.05% |
+| Probe p99 in the 10 s after the death | **1.54 s** | **1.40 s** | 1.3 s |
+| Lookups per second at launch size: steady; after the death | 174; 1,050 | 327; 772 | 1,400; 2,500 |
+| Relays of the restarted gateway after 15 s | 69, 76 | 68, 67 | 60 |
+
+The first 10 s of the redirects had the most lookups, 2,156 per second in the second pair. Nearly all failures of that pair are pages in one cell of seed 641, which kept a backlog at 60% utilization. We did not trace it.
+
+Cells of 350 relays (`-fault-scale 1.4 -fault-gateways 4 -slow-gateways 1 -fault-steady`, seed 611) had a p99 of 0.89 s against 0.78 s, and 183 lookups per second.
+
+On `launch-slow-machines.toml`, seed 8, 1.2% of the requests failed from 30 to 50 s with both changes, and 1.3% at `281441b`. The slow gateways now keep their users until about 25 s, so the gain of their better rate is spent.
+`gateway-slow.toml --scale 0.64 --gateways 8`, seed 641, fails 0.23% of the requests (limit 0.1%), with a p99 of 1.57 times the ideal (limit 1.5).
+
 ## Moving the users of a slow gateway to their standbys
 
 That needs no lookup, so it could be faster than the budget of redirects ([the patch](prototypes/moves-to-the-standby.diff)). On `gateway-faults.toml`, seed 601, the slow gateways' share of the probes from 10 to 30 s fell from 35 to 9%, and the p99 from 1.70 to 1.06 s.
