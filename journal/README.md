@@ -8,6 +8,9 @@ Each file records one design decision: the problem, every option with its measur
 ## Scale and overload
 
 - [The launch run after those three changes](launch-run-281441b.md)
+- [The launch run after the stable weights](launch-run-second.md)
+- [One rate for a shared bottleneck](gateway-rate.md)
+- [Serving short flows first, and admitting sessions](surges.md)
 - [Where the time goes after the control loop, the placement and the demand window](time-table-5a3f4c7.md)
 - [The launch run's conditions on one machine](launch-conditions.md)
 - [Where the time goes at launch size (`de06272`)](launch-time-table-de06272.md)
@@ -36,6 +39,7 @@ Each file records one design decision: the problem, every option with its measur
 ## Flows
 
 - [The flows' package](flows-package.md)
+- [Flows that survive a gateway's restart](gateway-restarts.md)
 - [Early data and fast opens](early-replies.md)
 - [Flow buffers and resets](flow-buffers.md)
 - [Closing connections and sessions](closing-connections.md)
@@ -63,11 +67,14 @@ Each file records one design decision: the problem, every option with its measur
 - [The event loop](event-loop.md)
 - [Gateway CPU time at peak load](gateway-cpu.md)
 - [The gateway CPU prototype](gateway-cpu-prototype.md)
+- [A gateway's CPU time by event, and its saturation](gateway-cpu-by-events.md)
 - [Growth of a worker's memory](sender-memory.md)
 
 ## Placement and the directory
 
 - [Users follow machines, and relays follow load](users-follow-machines.md)
+- [Weights that noise does not move](stable-weights.md)
+- [Failing over without a lookup](failover-without-lookups.md)
 - [One owner for cell placement](cell-assignment.md)
 - [Placing relays in cells](cell-placement.md)
 - [Directory: cost per lookup and refusal under overload](directory.md)
@@ -92,7 +99,7 @@ Each file records one design decision: the problem, every option with its measur
 
 - [Direct routes](direct-routes.md)
 - [The Windows build under Wine, and volunteers without a terminal](windows.md)
-- [The signed set of records: built, not merged](signed-set.md)
+- [A grow-only set of signed records](signed-set.md)
 - [An omitted data cap keeps the stored one](stored-data-cap.md)
 - [Manifest, policy and keys](signed-documents.md)
 - [The operator's daily work](operator-tools.md)
