@@ -167,6 +167,9 @@ func (w *Wrapper) recordAttachment(address netip.AddrPort, answer []byte) {
 		return
 	}
 	user := w.attachingUser
+	if current, found := w.attachments[signal.Attachment]; found && current.token == signal.Token {
+		user = current.pair.user // A link may have corrupted the label of a repeated Attach.
+	}
 	if w.userNumbers.Set(signal.Attachment, int(user.Index)+1); w.behavior == nil {
 		return
 	}
