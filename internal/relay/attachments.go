@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"bytes"
 	"iter"
 	"net/netip"
 	"time"
@@ -18,6 +19,8 @@ const (
 	minSlotCount       = 8
 	// maxProvisionalCount bounds the attachments without a verified address. Further senders need a second round trip.
 	maxProvisionalCount = 256
+	// A provisional attachment holds up to maxHeldCount datagrams, and all together maxTotalHeldCount.
+	maxHeldCount, maxTotalHeldCount = 16, 256
 )
 
 // attachment connects one sender to the gateway. The queues hold both addresses.
@@ -36,6 +39,9 @@ type attachment struct {
 	// the gateway's datagrams up to unverifiedBytes, which is what remains of the size of that request.
 	unverified      netip.AddrPort
 	unverifiedBytes int
+	// held are the gateway's other datagrams while the attachment is provisional. Without
+	// them, the loss of one cookie would lose a path's first window, and could get the relay evicted.
+	held [][]byte
 }
 
 func (a *attachment) isProvisional() bool { return !a.toSender.destination.IsValid() }
@@ -63,8 +69,8 @@ type attachmentTable struct {
 	byToken   map[wire.AttachToken]*attachment
 	countByIP map[netip.Addr]int
 	// dominantIPCount is the number of IP addresses above getFairIPShare.
-	dominantIPCount, provisionalCount int
-	sweepTime                         machine.Time
+	dominantIPCount, provisionalCount, heldCount int
+	sweepTime                                    machine.Time
 }
 
 func newAttachmentTable(limit int, firstID wire.AttachmentID) attachmentTable {
@@ -136,9 +142,24 @@ func (t *attachmentTable) move(a *attachment, sender netip.AddrPort) {
 	a.toSender.destination, a.unverifiedBytes = sender, 0
 }
 
+// hold keeps a copy of datagram for the provisional attachment a, if there is room.
+func (t *attachmentTable) hold(a *attachment, datagram []byte) {
+	if len(a.held) < maxHeldCount && t.heldCount < maxTotalHeldCount {
+		a.held = append(a.held, bytes.Clone(datagram))
+		t.heldCount++
+	}
+}
+
+func (t *attachmentTable) takeHeld(a *attachment) [][]byte {
+	held := a.held
+	a.held, t.heldCount = nil, t.heldCount-len(held)
+	return held
+}
+
 // remove frees a's slot. The shaper still sends the packets that a has queued.
 func (t *attachmentTable) remove(a *attachment) {
 	*t.getSlot(a.id) = nil
+	t.takeHeld(a)
 	delete(t.byToken, a.token)
 	t.adjustIPCount(a.toSender.destination.Addr(), -1)
 }

@@ -43,6 +43,8 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 		if len(datagram) <= a.unverifiedBytes {
 			a.unverifiedBytes -= len(datagram)
 			r.sendUnqueued(now, a.unverified, datagram)
+		} else if a.isProvisional() {
+			r.attachments.hold(a, datagram)
 		}
 		if !a.isConfirmed {
 			a.isConfirmed = true

@@ -3,6 +3,7 @@ package relay_test
 import (
 	"bytes"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -50,6 +51,19 @@ func TestOneDatagramAttachesAndProbesWithoutAmplification(t *testing.T) {
 	}
 	if count := f.getStatus().Counters.ServedSenderCount; count != 1 {
 		t.Errorf("%d senders were served, expected 1", count)
+	}
+}
+
+func TestCookieReleasesWhatTheGatewayHasSentMeanwhile(t *testing.T) {
+	f := newFixture(t, relay.Config{}, link.Config{})
+	s := f.newSender(f.AllocateIP())
+	challenge, _, _ := s.attachWithPacket(0)
+	if byteCount := s.countDeliveredBytes(slices.Repeat([]int{1200}, 20)...); byteCount != 0 {
+		t.Fatalf("%d bytes went to an unverified address", byteCount)
+	}
+	s.Send(s.relayAddress, wire.Signal{Type: wire.TypeAttach, Token: s.token, Gateway: s.gateway.ID, Cookie: challenge.Cookie}.Append(nil))
+	if f.RunFor(roundTrip); len(s.Received) != 1+16 {
+		t.Errorf("%d datagrams followed the cookie, expected Attached and 16 packets", len(s.Received))
 	}
 }
 

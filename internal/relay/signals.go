@@ -73,6 +73,9 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 		r.forwardAttachPacket(now, a, request.Packet)
 	} else if answer.Type == wire.TypeAttached {
 		r.forwardAttachPacket(now, a, request.Packet)
+		for _, held := range r.attachments.takeHeld(a) {
+			r.forwardDatagram(now, a.toGateway.destination, held)
+		}
 	}
 	return true
 }
