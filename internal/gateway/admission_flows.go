@@ -88,8 +88,8 @@ type flowAdmission struct {
 	// The rates average over about 4 s, and the other means over about 1 s.
 	admittedRate, dataRate, youngRate          float64
 	responseCount, responseRate, shortPressure float64
-	// attemptRate includes refused opens, and meanAttemptRate is its mean over about 16 s.
-	attemptRate, meanAttemptRate float64
+	// attemptRate includes refused opens. meanAttemptRate and meanDataRate average over about 16 s.
+	attemptRate, meanAttemptRate, meanDataRate float64
 	// These count the opens since the last update, whose demand was previous.
 	admittedCount, attemptCount int
 	previous                    cellDemand
@@ -106,13 +106,14 @@ func (a *flowAdmission) update(demand cellDemand, saturatedCount, pressure float
 	a.shortPressure += (float64(demand.shortCount)/saturatedCount - a.shortPressure) / 4
 	a.attemptRate += (float64(a.attemptCount)*perSecond - a.attemptRate) / 4
 	a.meanAttemptRate += (a.attemptRate - a.meanAttemptRate) / 64
+	a.meanDataRate += (a.dataRate - a.meanDataRate) / 64
 	a.admittedCount, a.attemptCount, a.previous = 0, 0, demand
 
 	// One imaginary response at ampleSessionRate keeps a few slow users from causing refusals.
 	service := (a.responseRate + float64(ampleSessionRate)) / (a.responseCount + 1) / float64(targetResponseRate)
 	youngShare := minYoungShare * max(service*service, 1/max(min(pressure, 1), minPressure))
-	if a.attemptRate < a.meanAttemptRate/2 {
-		youngShare = max(youngShare, 1) // The surge has ended, and its backlog drains without refusals.
+	if a.attemptRate < a.meanAttemptRate/2 || a.dataRate > 2*a.meanDataRate {
+		youngShare = max(youngShare, 1) // The surge has ended or the relays have returned, and the backlog drains without refusals.
 	}
 	rate := max(a.admittedRate*youngShare*(a.dataRate+1)/(a.youngRate+1)/a.getShortExcess(), minOpenRate)
 	a.limit = machine.RateLimit{PerSecond: rate, Burst: 2*rate + minOpenBurst}

@@ -17,10 +17,11 @@ type crowdModel struct {
 	demand     cellDemand
 	users      [400]openAttempt
 	random     *rand.Rand
+	dataRate   wire.Rate
 }
 
 func newCrowdModel(seed uint64, demand cellDemand) *crowdModel {
-	model := &crowdModel{now: machine.Time(time.Hour), demand: demand, random: rand.New(rand.NewPCG(seed, 0))}
+	model := &crowdModel{now: machine.Time(time.Hour), demand: demand, dataRate: 80 * wire.Mbit, random: rand.New(rand.NewPCG(seed, 0))}
 	for index := range model.users {
 		model.users[index] = openAttempt{account: &openAccount{}, userBytes: 100_000}
 	}
@@ -44,7 +45,7 @@ func (m *crowdModel) runSteps(duration time.Duration, step func()) {
 	for range duration / relaystate.UpdateInterval {
 		m.now = m.now.Add(relaystate.UpdateInterval)
 		step()
-		m.demand.dataBytes += int64((80 * wire.Mbit).GetByteCount(relaystate.UpdateInterval))
+		m.demand.dataBytes += int64(m.dataRate.GetByteCount(relaystate.UpdateInterval))
 		totals := relaystate.Totals{Capacity: 100 * wire.Mbit, Load: 90 * wire.Mbit, RelayCount: 100}
 		m.controller.update(totals, Status{demand: m.demand, activeSessionCount: len(m.users)}, false)
 	}
@@ -115,5 +116,21 @@ func TestBacklogOfShortMessagesLimitsIsolatedOpens(t *testing.T) {
 		if isLimited && refusedCount < 2400 || !isLimited && refusedCount > 0 {
 			t.Errorf("%d of 4,800 isolated opens were refused with shortCount = %d", refusedCount, shortCount)
 		}
+	}
+}
+
+func TestRefusalsEndWhenTheRelaysReturn(t *testing.T) {
+	model, refusedCount := newCrowdModel(1, slowResponses), 0
+	model.dataRate = 20 * wire.Mbit
+	step := func() { refusedCount += model.loadHeavyPages() }
+	if model.runSteps(time.Minute, step); refusedCount == 0 {
+		t.Fatal("no open was refused while the relays were gone")
+	}
+	// The waiting responses are still on the old relays, and as slow as before.
+	model.dataRate = 120 * wire.Mbit
+	model.runSteps(5*time.Second, step)
+	refusedCount = 0
+	if model.runSteps(3*time.Second, step); refusedCount > 0 {
+		t.Errorf("%d opens were refused 5 to 8 s after the relays' return", refusedCount)
 	}
 }
