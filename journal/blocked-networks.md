@@ -74,9 +74,84 @@ At a round trip of 200 ms to the relays and the carrier, with nginx 1.22 and Unb
 | DNS, UDP | 3.4, 3.6, 3.7 | 3.9, 4.0, 4.0 |
 | Front, only TCP port 443 | 5.4, 5.5, 5.5 | 4.6, 4.9, 5.2 |
 
-Over TCP the first start misses 5 s, and so does one restart. The fallback waits for 1.5 s of unanswered datagrams, and a first start sends none before it has a manifest.
+Those figures precede TLS. The fallback then waited for 1.5 s of unanswered datagrams, and a first start sent none before it had a manifest. It now dials at once after a first contact.
 
-Not built: a public relay as a carrier, entry relays in invitations, QR codes, and passing relays to a friend.
+With TLS, in three runs each on a machine with two runnable threads per core:
+
+| Carrier and transport | First start | Restart after all relays were replaced |
+|---|---|---|
+| The invitation's relays, UDP | 3.2, 3.2, 3.5 | |
+| Front, UDP | 3.3, 3.5, 3.6 | 3.9, 3.9, 3.9 |
+| The invitation's relays, only TCP port 443 | 4.8, 4.9, 5.4 | |
+| Front, only TCP port 443 | 4.8, 5.0, 5.0 | 5.2, 5.2, 6.6 |
+
+Over TCP the target of 5 s is still missed in about half of the first starts, and in the restarts. The session exists after 2.5 s, or 3.2 s in a restart.
+The download then takes about 2 s, probably because each new connection admits one full frame at first, as a slow link needs.
+
+### Relays as carriers
+
+| Decision | Reason |
+|---|---|
+| The lookup travels on a TLS connection, not in datagrams | The response holds the manifest. TCP needs no chunks and amplifies nothing, and the same path serves networks without UDP |
+| A relay list is a string of its own | Invitations need no new version, a friend's list needs no flag, and the Go API, the phone bindings and the configuration file take it unchanged |
+| `invite` makes an ordinary lookup with the new credential | The directory needs no new request, and the list shows nothing that the invitation could not learn |
+| The time of the manifest's file decides whether it replaces the invitation's carriers | A manifest has no time, and a reissued invitation may be a blocked user's only source of new carriers |
+
+With the relays of its invitation and no further set-up, all seven cases of the first table are served on all three transports.
+
+## TLS
+
+| Decision | Reason |
+|---|---|
+| Firefox 120's ClientHello, 639 bytes | Chrome's has a post-quantum key share of 1.2 kB, ten times per window. It is uTLS's newest Firefox, and will look dated |
+| The directory signs a P-256 certificate with its Ed25519 key | No browser offers Ed25519. Manifests and invitations stay unchanged, and other clients keep the old certificate |
+| The direct route and the proxy race | With the proxy first, a variable that names another sender or a former network would break what worked |
+| The handshake runs on a goroutine, and the records on the event loop | The fallback's limits, backlog and metering stay as they were. The TLS server adds 262 kB to the router's program |
+
+Seconds from the start until a response of 1 kB, with UDP blocked. Each has two users at once, on a loaded machine. The later columns also have the attach in one round trip.
+
+| Link | Without TLS | With TLS | Also a window of handshakes |
+|---|---|---|---|
+| 16 kbit/s, 0.6 s | 14.0, 14.0 | No service in 90 s | 19.0, 19.1 |
+| 64 kbit/s, 0.6 s | 9.3, 9.7 | 10.6, 10.7 | 10.6, 10.6 |
+| 2 Mbit/s, 2 s | 26.6, 26.6 | 23.4, 23.4 | 23.4, 26.6 |
+| 2 Mbit/s, 3 s | 39.6, 39.6 | 49.1, 52.9 | 39.0, 47.9 |
+
+A window that compared each handshake with its own TCP connect grew on the slow link, because the queue lengthened both (26 and 38 s). It now uses the shortest recent connect.
+
+## Filters in front of relays
+
+Eight users behind a filter got a third of a cell of 12 excluded, and an unfiltered user fell from 10.1 to 7.0 Mbit/s. It now goes from 10.1 to 10.0, and no relay is excluded.
+
+| Option | Verdict |
+|---|---|
+| The directory signs a tag of the user's network, and reports count per tag | A blocked user's address never reaches a directory, and the tag tells the gateway who shares a network |
+| Distrust users who report many relays | In a cell with 40% hostile relays everyone does, and a filter of a few relays stays under any limit |
+| **A user for whom the relay delivers contradicts the reports** | Needs nothing new on the wire. Colluders can be such witnesses |
+
+Single runs of seed 1, each row on top of the previous one. `hostile-new-users` ran at scale 0.25, and `blocked-relays` at 0.1 or 0.2.
+
+| Change | `hostile-new-users`: failed requests from 75 s | `blocked-relays`: goodput over offered; broken flows |
+|---|---|---|
+| Before | 6.1% | 0.58; 0.37% |
+| Unreached paths lower the weight, and dead paths [set no bottleneck flag](prototypes/census-with-gaps.patch) | 0.57% | 1.0; 0.99% |
+| The search keeps its rate, and handshakes go to untried relays | 0 | 1.03; 0.07% |
+
+The flag was the larger part of the collapse: sessions with dead paths set it, it withheld the credit for the probes that would have evicted them, and so it never ended. The gateway's rate has since replaced that flag.
+
+The remaining broken flows belonged to one or two users per run. Their windows waited for the eviction of a dozen dead members, and the last relay failed meanwhile.
+A window with few working members now adds others at once. At scale 0.2, seeds 1 and 2 broke 8 and 12 flows before and none after, and both scenarios meet all criteria.
+
+The price is paid against colluders. Swallowed bytes in `scenarios/hostile` at scale 0.15, one run each:
+
+| Scenario | Before | Witnesses | Only users with as much data offset failures | A contradicted relay counts as unproven |
+|---|---|---|---|---|
+| `start-after-bytes` | 0.20% | 0.53% | 0.15% | 0.13% |
+| `mixed-blackhole`, where a tenth of the users collude | 0.63% | 3.8% | 2.8% | **1.7%** |
+| `start-time` | 0.79% | 0.92% | | 0.99% |
+| `mixed-victims` | 1.04% | 1.24% | | 1.22% |
+
+Fifteen colluders on a relay that fails everyone else look exactly like fifteen users outside a filter, so some of that price cannot be avoided.
 
 ## Wrong guesses
 

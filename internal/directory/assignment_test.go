@@ -93,8 +93,8 @@ func TestUserCanListOnlyThreeCellsPerRegion(t *testing.T) {
 				listed[batch.Gateway] = true
 			}
 		}
-		if len(listed) != userCellCount*regionCount {
-			t.Errorf("the user listed %d cells in %d regions, expected %d per region", len(listed), regionCount, userCellCount)
+		if len(listed) != placement.UserCellCount*regionCount {
+			t.Errorf("the user listed %d cells in %d regions, expected %d per region", len(listed), regionCount, placement.UserCellCount)
 		}
 	}
 }

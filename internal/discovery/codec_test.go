@@ -59,8 +59,8 @@ func FuzzParseTable(f *testing.F) {
 		sampler, encodedTable := discovery.NewSampler(table), identitytest.RequireValue(discovery.ParseEncodedTable(data))
 		for kind := range 12 {
 			request := discovery.LookupRequest{Reachability: wire.Reachability(kind % 4), Uniform: kind/4 == 1, Advertised: kind/4 == 2}
-			copied := identitytest.RequireValue(discovery.ParseCandidates(encodedTable.AppendSample(nil, request, rand.New(rand.NewPCG(1, 2)))))
-			if !slices.Equal(copied, sampler.Sample(request, rand.New(rand.NewPCG(1, 2)))) {
+			copied := identitytest.RequireValue(discovery.ParseCandidates(encodedTable.AppendSample(nil, 1, request, rand.New(rand.NewPCG(1, 2)))))
+			if !slices.Equal(copied, sampler.Sample(1, request, rand.New(rand.NewPCG(1, 2)))) {
 				t.Fatalf("EncodedTable and Sampler differ for %+v", request)
 			}
 		}

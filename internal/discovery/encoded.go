@@ -3,6 +3,8 @@ package discovery
 import (
 	"math/rand/v2"
 	"slices"
+
+	"lirra.example/lirra/internal/wire"
 )
 
 // EncodedTable is a pushed table from which lookups copy candidates without
@@ -33,9 +35,9 @@ func ParseEncodedTable(data []byte) (*EncodedTable, error) {
 }
 
 // AppendSample appends the encoding of the candidates that Sampler.Sample would return.
-func (t *EncodedTable) AppendSample(buffer []byte, request LookupRequest, random *rand.Rand) []byte {
+func (t *EncodedTable) AppendSample(buffer []byte, user wire.UserID, request LookupRequest, random *rand.Rand) []byte {
 	sample, size := make([]candidateBounds, 0, MaxCandidateCount), 0
-	for _, index := range t.indexes.sampleIndexes(make([]int32, 0, MaxCandidateCount), request, random) {
+	for _, index := range t.indexes.sampleIndexes(make([]int32, 0, MaxCandidateCount), user, request, random) {
 		sample = append(sample, t.bounds[index])
 		size += int(t.bounds[index].end - t.bounds[index].start)
 	}

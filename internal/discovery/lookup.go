@@ -85,17 +85,17 @@ func ParseLookupResponse(data []byte) (LookupResponse, error) {
 }
 
 // AppendPublicSample appends up to count candidates, drawn by weight, that a sender can attach without an introduction.
-func (t *EncodedTable) AppendPublicSample(buffer []byte, request LookupRequest, count int, random *rand.Rand) []byte {
-	isDrawn := append(make([]bool, 0, 2048), make([]bool, len(t.bounds))...)
-	for _, index := range t.indexes.drawIndexes(make([]int32, 0, SampleSize), count, request, subsetPublic, isDrawn, random) {
+func (t *EncodedTable) AppendPublicSample(buffer []byte, user wire.UserID, request LookupRequest, count int, random *rand.Rand) []byte {
+	members := t.indexes.appendView(make([]viewMember, 0, typicalViewSize), user)
+	for _, index := range t.indexes.drawIndexes(make([]int32, 0, SampleSize), count, request, subsetPublic, members, random) {
 		buffer = append(buffer, t.data[t.bounds[index].start:t.bounds[index].end]...)
 	}
 	return buffer
 }
 
 // AppendLandmarks appends the count candidates of a public sample that are nearest to their gateway.
-func (t *EncodedTable) AppendLandmarks(buffer []byte, request LookupRequest, count int, random *rand.Rand) []byte {
-	candidates, _ := ParseCandidates(t.AppendPublicSample(nil, request, SampleSize, random)) // ParseEncodedTable has validated them.
+func (t *EncodedTable) AppendLandmarks(buffer []byte, user wire.UserID, request LookupRequest, count int, random *rand.Rand) []byte {
+	candidates, _ := ParseCandidates(t.AppendPublicSample(nil, user, request, SampleSize, random)) // ParseEncodedTable has validated them.
 	slices.SortStableFunc(candidates, func(a, b Candidate) int { return cmp.Compare(a.RTT, b.RTT) })
 	for index := range candidates[:min(len(candidates), count)] {
 		buffer = candidates[index].Append(buffer)

@@ -2,9 +2,10 @@ package discovery
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
+	"sync"
 
 	"lirra.example/lirra/internal/wire"
 )
@@ -12,6 +13,8 @@ import (
 const (
 	// SampleSize is the number of candidates drawn by weight alone.
 	SampleSize = 64
+	// MinSampleSize is what a view holds for a sender that reaches only public relays.
+	MinSampleSize = minUnknownPublicCount
 	// A sample is extended until it has this many public relays. A sender of
 	// unknown NAT class may turn out to reach no others.
 	minPublicCount        = 8
@@ -25,69 +28,19 @@ const (
 	reachabilityCount = int(wire.ReachabilityNone) + 1
 )
 
-// distribution holds the cumulative weights of a table for one kind of request.
-type distribution struct {
-	cumulative []float64
-	// guide[k] is the first index whose cumulative weight reaches k/len(cumulative) of the total.
-	guide []int32
-}
-
-func (d *distribution) buildTables(entries []entryWeights, request LookupRequest, selected subset) {
-	d.cumulative, d.guide = make([]float64, len(entries)), make([]int32, len(entries)+2)
-	var total float64
-	for index := range entries {
-		total += getWeight(&entries[index], request, selected)
-		d.cumulative[index] = total
-	}
-	if total == 0 {
-		return
-	}
-	scale := float64(len(entries)) / total
-	for _, value := range d.cumulative {
-		d.guide[int(value*scale)+1]++
-	}
-	var count int32
-	for bucket := range d.guide {
-		count += d.guide[bucket]
-		d.guide[bucket] = min(count, int32(len(entries)-1))
-	}
-}
-
-// drawBatch fills indexes, of at most SampleSize elements, with replacement. Each table
-// has its own loop without dependent branches, so that the cache misses overlap.
-func (d *distribution) drawBatch(indexes []int32, random *rand.Rand) {
-	var targets, values [SampleSize]float64
-	for position := range indexes {
-		fraction := 1 - random.Float64()
-		targets[position], indexes[position] = fraction*d.cumulative[len(d.cumulative)-1], int32(fraction*float64(len(d.cumulative)))
-	}
-	for position, bucket := range indexes {
-		indexes[position] = d.guide[bucket]
-	}
-	for position, index := range indexes {
-		values[position] = d.cumulative[max(index-1, 0)]
-	}
-	for position, index := range indexes {
-		for previous := values[position]; index > 0 && previous >= targets[position]; previous = d.cumulative[max(index-1, 0)] {
-			index-- // Only rounding puts the guide past the result.
-		}
-		for d.cumulative[index] < targets[position] {
-			index++
-		}
-		indexes[position] = index
-	}
-}
-
 // entryWeights is the part of a TableEntry that sampling reads.
 type entryWeights struct {
 	measured, advertised     float32
 	classes                  classPair
 	isReserved, hasHTTPSPort bool
+	group                    uint32
+	visibility               Visibility
 }
 
 func (e *TableEntry) getWeights() entryWeights {
 	weights := entryWeights{
 		advertised: float32(max(cmp.Or(e.AdvertisedRate, e.Capacity), 0)), isReserved: e.IsReserved, hasHTTPSPort: e.HasHTTPSPort(),
+		group: e.Group, visibility: e.getVisibility(),
 		classes: classPair{e.FindEndpoint(wire.IPv4).Reachability, e.FindEndpoint(wire.IPv6).Reachability},
 	}
 	if e.hasValidWeight() {
@@ -99,8 +52,8 @@ func (e *TableEntry) getWeights() entryWeights {
 // indexSampler draws the indexes of table entries.
 type indexSampler struct {
 	entries []entryWeights
-	// distributions is indexed by weighting, subset and the sender's two classes. Few are ever built.
-	distributions [3][subsetCount][reachabilityCount][reachabilityCount]atomic.Pointer[distribution]
+	// sharesVisibilities spares the tables that get no lookup that work.
+	sharesVisibilities sync.Once
 }
 
 // Sampler draws candidates from one table. It is safe for concurrent use.
@@ -118,9 +71,9 @@ func NewSampler(table CellTable) *Sampler {
 	return &Sampler{entries: table.Entries, indexes: indexSampler{entries: weights}}
 }
 
-// Sample returns distinct candidates that the sender's NAT can reach, in weighted random order.
-func (s *Sampler) Sample(request LookupRequest, random *rand.Rand) []Candidate {
-	indexes := s.indexes.sampleIndexes(make([]int32, 0, MaxCandidateCount), request, random)
+// Sample returns distinct candidates of user's view that the sender's NAT can reach, in weighted random order.
+func (s *Sampler) Sample(user wire.UserID, request LookupRequest, random *rand.Rand) []Candidate {
+	indexes := s.indexes.sampleIndexes(make([]int32, 0, MaxCandidateCount), user, request, random)
 	candidates := make([]Candidate, len(indexes))
 	for position, index := range indexes {
 		candidates[position] = s.entries[index].Candidate
@@ -128,11 +81,31 @@ func (s *Sampler) Sample(request LookupRequest, random *rand.Rand) []Candidate {
 	return candidates
 }
 
+// viewMember is a relay of the view from which a sample is drawn.
+type viewMember struct {
+	index   int32
+	chance  float32
+	isDrawn bool
+}
+
+// typicalViewSize keeps a view's members on the stack.
+const typicalViewSize = 2 * SampleSize
+
+// appendView appends the members of user's view.
+func (s *indexSampler) appendView(members []viewMember, user wire.UserID) []viewMember {
+	view := s.selectView(user)
+	for index := range s.entries {
+		if chance := view.getChance(&s.entries[index].visibility); chance > 0 {
+			members = append(members, viewMember{index: int32(index), chance: chance})
+		}
+	}
+	return members
+}
+
 // sampleIndexes appends a sample to the empty slice indexes.
-func (s *indexSampler) sampleIndexes(indexes []int32, request LookupRequest, random *rand.Rand) []int32 {
-	// The constant capacity keeps the flags of an ordinary cell on the stack.
-	isDrawn := append(make([]bool, 0, 2048), make([]bool, len(s.entries))...)
-	indexes = s.drawIndexes(indexes, SampleSize, request, subsetReachable, isDrawn, random)
+func (s *indexSampler) sampleIndexes(indexes []int32, user wire.UserID, request LookupRequest, random *rand.Rand) []int32 {
+	members := s.appendView(make([]viewMember, 0, typicalViewSize), user)
+	indexes = s.drawIndexes(indexes, SampleSize, request, subsetReachable, members, random)
 	missingCount := minPublicCount
 	if request.Reachability == wire.ReachabilityUnknown {
 		missingCount = minUnknownPublicCount
@@ -142,62 +115,33 @@ func (s *indexSampler) sampleIndexes(indexes []int32, request LookupRequest, ran
 			missingCount--
 		}
 	}
-	indexes = s.drawIndexes(indexes, missingCount, request, subsetPublic, isDrawn, random)
+	indexes = s.drawIndexes(indexes, missingCount, request, subsetPublic, members, random)
 	if request.NeedsHTTPSPort {
-		indexes = s.drawIndexes(indexes, httpsPortCount, request, subsetHTTPSPort, isDrawn, random)
+		indexes = s.drawIndexes(indexes, httpsPortCount, request, subsetHTTPSPort, members, random)
 	}
 	if request.CanTraverse {
-		indexes = s.drawIndexes(indexes, traversableCount, request, subsetTraversable, isDrawn, random)
+		indexes = s.drawIndexes(indexes, traversableCount, request, subsetTraversable, members, random)
 	}
 	return indexes
 }
 
-// drawIndexes appends up to count indexes that are not yet drawn.
-func (s *indexSampler) drawIndexes(indexes []int32, count int, request LookupRequest, selected subset, isDrawn []bool, random *rand.Rand) []int32 {
-	if count <= 0 || len(s.entries) == 0 {
+// drawIndexes appends up to count members that are not yet drawn. Ordering them by exponential keys draws them by weight, without replacement.
+// A relay that few views hold counts more in those, so that its share of all users' draws still follows its weight.
+func (s *indexSampler) drawIndexes(indexes []int32, count int, request LookupRequest, selected subset, members []viewMember, random *rand.Rand) []int32 {
+	if count <= 0 {
 		return indexes
 	}
-	slot := &s.distributions[request.getWeighting()][selected][request.Reachability][request.IPv6Reachability]
-	weights := slot.Load()
-	if weights == nil {
-		weights = &distribution{}
-		weights.buildTables(s.entries, request, selected)
-		slot.Store(weights)
-	}
-	if weights.cumulative[len(s.entries)-1] == 0 {
-		return indexes
-	}
-	var storage [SampleSize]int32
-	for attemptCount := 4 * count; attemptCount > 0 && count > 0; {
-		batch := storage[:min(count, attemptCount, len(storage))]
-		weights.drawBatch(batch, random)
-		attemptCount -= len(batch)
-		for _, index := range batch {
-			if !isDrawn[index] {
-				isDrawn[index] = true
-				indexes = append(indexes, index)
-				count--
-			}
+	// Each element has the bits of a key, which sort like the positive number, above a position in members.
+	keyed := make([]uint64, 0, typicalViewSize)
+	for position, member := range members {
+		if weight := getWeight(&s.entries[member.index], request, selected); weight > 0 && !member.isDrawn {
+			keyed = append(keyed, math.Float64bits(random.ExpFloat64()*float64(member.chance)/weight)&^math.MaxUint32|uint64(position))
 		}
 	}
-	if count == 0 {
-		return indexes
-	}
-	// Most of the weight is drawn. Ordering the rest by exponential keys has the same distribution.
-	type keyedIndex struct {
-		key   float64
-		index int
-	}
-	var remaining []keyedIndex
-	for index := range s.entries {
-		if weight := getWeight(&s.entries[index], request, selected); weight > 0 && !isDrawn[index] {
-			remaining = append(remaining, keyedIndex{random.ExpFloat64() / weight, index})
-		}
-	}
-	slices.SortFunc(remaining, func(a, b keyedIndex) int { return cmp.Compare(a.key, b.key) })
-	for _, entry := range remaining[:min(count, len(remaining))] {
-		isDrawn[entry.index] = true
-		indexes = append(indexes, int32(entry.index))
+	slices.Sort(keyed)
+	for _, element := range keyed[:min(count, len(keyed))] {
+		member := &members[uint32(element)]
+		member.isDrawn, indexes = true, append(indexes, member.index)
 	}
 	return indexes
 }

@@ -29,7 +29,7 @@ func TestSamplerDrawsInProportionWithoutReplacement(t *testing.T) {
 		sampler, random := discovery.NewSampler(table), rand.New(rand.NewPCG(1, 2))
 		var pairCounts [4][4]float64
 		for range sampleCount {
-			sample := sampler.Sample(test.request, random)
+			sample := sampler.Sample(1, test.request, random)
 			pairCounts[sample[0].ID-1][sample[1].ID-1]++
 		}
 		for first, row := range pairCounts {
@@ -57,15 +57,17 @@ func TestSamplesAreDistinctReachableAndIncludePublicRelays(t *testing.T) {
 		for iteration := range 80 {
 			sender := wire.Reachability(iteration % 4)
 			eligible, publicCount := map[wire.RelayID]bool{}, 0
-			for _, entry := range table.Entries {
+			user := wire.UserID(random.Uint64())
+			view := sampler.SelectView(user)
+			for index, entry := range table.Entries {
 				isPublic := entry.Reachability == wire.ReachabilityPublic
-				if entry.Weight > 0 && (isPublic || sender <= wire.ReachabilityPublic || sender == wire.ReachabilityCone && entry.Reachability == sender) {
+				if entry.Weight > 0 && view.Contains(new(sampler.GetVisibility(index))) && (isPublic || sender <= wire.ReachabilityPublic || sender == wire.ReachabilityCone && entry.Reachability == sender) {
 					if eligible[entry.ID] = true; isPublic {
 						publicCount++
 					}
 				}
 			}
-			sample, missingPublicCount := sampler.Sample(discovery.LookupRequest{Reachability: sender}, random), min(publicCount, 8)
+			sample, missingPublicCount := sampler.Sample(user, discovery.LookupRequest{Reachability: sender}, random), min(publicCount, 8)
 			if len(sample) < min(len(eligible), discovery.SampleSize) || len(sample) > discovery.MaxCandidateCount {
 				t.Fatalf("%v sender got %d of %d eligible relays", sender, len(sample), len(eligible))
 			}
@@ -88,7 +90,7 @@ func BenchmarkSampleAndEncode(b *testing.B) {
 	sampler, random, buffer := discovery.NewSampler(buildTable(1000)), rand.New(rand.NewPCG(1, 2)), []byte(nil)
 	for b.Loop() {
 		buffer = buffer[:0]
-		for _, candidate := range sampler.Sample(discovery.LookupRequest{}, random) {
+		for _, candidate := range sampler.Sample(1, discovery.LookupRequest{}, random) {
 			buffer = candidate.Append(buffer)
 		}
 	}
@@ -98,7 +100,7 @@ func BenchmarkAppendSample(b *testing.B) {
 	table := identitytest.RequireValue(discovery.ParseEncodedTable(identitytest.RequireValue(buildTable(1000).Encode())))
 	random, buffer := rand.New(rand.NewPCG(1, 2)), []byte(nil)
 	for b.Loop() {
-		buffer = table.AppendSample(buffer[:0], discovery.LookupRequest{}, random)
+		buffer = table.AppendSample(buffer[:0], wire.UserID(random.Uint64()), discovery.LookupRequest{}, random)
 	}
 }
 
@@ -107,9 +109,9 @@ func BenchmarkAppendSampleUncached(b *testing.B) {
 	random, buffer, tables := rand.New(rand.NewPCG(1, 2)), []byte(nil), make([]*discovery.EncodedTable, 2000)
 	for index := range tables {
 		tables[index] = identitytest.RequireValue(discovery.ParseEncodedTable(identitytest.RequireValue(buildTable(1000).Encode())))
-		tables[index].AppendSample(nil, discovery.LookupRequest{}, random)
+		tables[index].AppendSample(nil, 1, discovery.LookupRequest{}, random)
 	}
 	for b.Loop() {
-		buffer = tables[random.IntN(len(tables))].AppendSample(buffer[:0], discovery.LookupRequest{}, random)
+		buffer = tables[random.IntN(len(tables))].AppendSample(buffer[:0], wire.UserID(random.Uint64()), discovery.LookupRequest{}, random)
 	}
 }

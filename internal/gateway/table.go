@@ -23,7 +23,8 @@ func (g *Gateway) FinishTable() discovery.CellTable {
 	summary.RefusedFlowCount, summary.BlackholeCount = status.Transport.RefusedFlows, status.BlackholeCount
 	summary.Pressure = g.overload.getPressure()
 	summary.Saturated, summary.Impaired, summary.Draining = status.Saturated, status.Impaired, status.Draining
-	g.sampler.Store(discovery.NewSampler(table))
-	g.updateOffers(now, table)
+	sampler := discovery.NewSampler(table)
+	g.sampler.Store(sampler)
+	g.updateOffers(now, table, sampler)
 	return table
 }

@@ -39,8 +39,9 @@ var userSharesPerSecond = [needCount]float64{NeedCapacity: 0.08, NeedFastRelay: 
 
 // Listing is what a Pool needs to know of a relay.
 type Listing struct {
-	Candidate discovery.Candidate
-	SpareRate wire.Rate
+	Candidate  discovery.Candidate
+	Visibility discovery.Visibility
+	SpareRate  wire.Rate
 	// IsFast is set for a fast relay that has room for further users.
 	IsFast bool
 }
@@ -68,8 +69,9 @@ func (c *credit) refill(perSecond float64, elapsed, savedDuration time.Duration)
 }
 
 type relay struct {
-	candidate discovery.Candidate
-	credits   [needCount]credit
+	visibility discovery.Visibility
+	candidate  discovery.Candidate
+	credits    [needCount]credit
 	// debt stops the offers of a blackhole, which always looks idle.
 	debt     debt
 	listedAt machine.Time
@@ -136,7 +138,7 @@ func (p *Pool) updateRelay(now machine.Time, listing *Listing, elapsed time.Dura
 		entry = &relay{}
 		p.relays[listing.Candidate.ID] = entry
 	}
-	entry.candidate, entry.listedAt = listing.Candidate, now
+	entry.candidate, entry.visibility, entry.listedAt = listing.Candidate, listing.Visibility, now
 	entry.debt.decay(elapsed)
 	for need := range needCount {
 		entry.credits[need].refill(listing.getOffersPerSecond(need), elapsed, creditDuration)
@@ -150,6 +152,7 @@ type request struct {
 	need    Need
 	count   int
 	account *Account
+	view    *discovery.View
 	// classes are those of the sender.
 	classes wire.ClassPair
 	// isKnown reports whether the session already has the relay, or an offer of it.
@@ -208,13 +211,13 @@ func (g *ticketGroup) draw(selected []selection, sought request, isTrial bool, r
 		}
 		sought.count = min(sought.count, 1)
 	}
-	// The tickets of relays that the session knows move behind end, and remain for other sessions.
+	// The tickets of relays that the session knows or must not learn move behind end, and remain for other sessions.
 	for end := len(*g); end > 0 && len(selected) < sought.count; end-- {
 		tickets, index := *g, random.IntN(end)
 		entry := tickets[index]
 		tickets[index], tickets[end-1] = tickets[end-1], entry
 		id := entry.candidate.ID
-		if sought.isKnown(id) || slices.ContainsFunc(selected, func(other selection) bool { return other.candidate.ID == id }) {
+		if !sought.view.Contains(&entry.visibility) || sought.isKnown(id) || slices.ContainsFunc(selected, func(other selection) bool { return other.candidate.ID == id }) {
 			continue
 		}
 		tickets[end-1] = tickets[len(tickets)-1]

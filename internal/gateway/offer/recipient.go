@@ -55,6 +55,9 @@ type pendingOffer struct {
 
 // Recipient holds the demand and the offers of one session. It belongs to that session's event loop.
 type Recipient struct {
+	// View limits the relays that may be offered, unless it is nil.
+	View *discovery.View
+
 	pending []pendingOffer
 	buckets [needCount]machine.TokenBucket
 	// recentWait is a decaying sum of the time for which the session has waited for its relays, and
@@ -96,7 +99,7 @@ func (r *Recipient) TakeOffer(now machine.Time, pool *Pool, session Session, nee
 	if r.classSerial == 0 || !r.isPermitted(now, need) {
 		return offer
 	}
-	sought := request{need: need, count: fastCandidateCount, account: session.GetOfferAccount(), classes: r.classes, isKnown: func(id wire.RelayID) bool {
+	sought := request{view: r.View, need: need, count: fastCandidateCount, account: session.GetOfferAccount(), classes: r.classes, isKnown: func(id wire.RelayID) bool {
 		_, hasPath := session.GetOutcome(id)
 		return hasPath || slices.ContainsFunc(r.pending, func(other pendingOffer) bool { return other.relay == id })
 	}}

@@ -113,7 +113,7 @@ func (c *lookupClient) sendLookup(next lookup) error {
 	isCorrupt := func(candidate discovery.Candidate) bool {
 		return binary.BigEndian.Uint64(candidate.Key[:]) != uint64(candidate.ID)
 	}
-	if err == nil && (len(candidates) < discovery.SampleSize || slices.ContainsFunc(candidates, isCorrupt)) {
+	if err == nil && (len(candidates) < discovery.MinSampleSize || slices.ContainsFunc(candidates, isCorrupt)) {
 		return fmt.Errorf("the sample of %d candidates is short or corrupt", len(candidates))
 	}
 	return err
