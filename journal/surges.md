@@ -29,6 +29,7 @@ Before is `281441b`. The new figures also contain the other changes since, above
 | `short-lived-relays`, 0.25 | Probe p99 over the ideal | 1.46 | **2.56** | 1.5 |
 
 The pressure of `peak` and `short-lived-relays` stayed below 0.1 and 0.2, so neither run used the ranks or the admission.
+The latter's p99 is 1.55 times the ideal at `5d90186`. At `08f9fe3`, with the short attach and before this change, 56% of its requests failed, and the attach's later fixes left 2.56.
 
 `launch-slow-machines`, seed 8, ran once with only the first version of this change. Overload refused 452 requests in the whole run.
 
@@ -41,9 +42,9 @@ The pressure of `peak` and `short-lived-relays` stayed below 0.1 and 0.2, so nei
 
 - **Timeouts after a fault are the price of not refusing.** A request that began during the fault times out 30 s later, and takes its flow's later requests with it. Their victims were large page objects, which sink to the rank of a transfer, and heavy users with ten unfinished flows.
   The old rule passed that criterion by refusing three quarters of the pages, so that little backlog remained.
-- **`user-surge` fills the relays' tables.** 3,750 users hold 12,900 attachments, and 110 Mbit/s of relays admit about 17,000, of which an eighth is behind symmetric NATs. The draw at scale 0.1 has no public fiber relay.
+- **`user-surge` fills the relays' tables.** 3,750 users hold 12,900 attachments, and in one dump 17 of the 40 most used relays were full. The draw at scale 0.1 has no public fiber relay.
   Its newcomers flood a few slow public relays before any handshake reaches the gateway, and their opens wait 9 s. Only the directories see those users earlier, so the pacing should start there.
-- **84% of the capacity** needs a wire ratio of at most 1.19 with every relay full, and relays behind symmetric NATs stay mostly idle.
+- **84% of the capacity** needs 98% utilization at the measured wire ratio of 1.17. Routers and fiber relays reach 95%, but laptops 83% and phones 70%, because those behind symmetric NATs stay mostly idle.
 
 ## The scheduler
 
@@ -72,6 +73,7 @@ The pressure of `peak` and `short-lived-relays` stayed below 0.1 and 0.2, so nei
 | Refused opens use that allowance too, and the limit follows the responses' rate | 14% of the streams fail, and 7% with the last row above |
 | Only download bytes count as young | A cell of uploaders refused nothing. Sessions with four unfinished flows are now refused while the mean session has under 400 kbit/s |
 | The limit follows only the responses' mean rate | Those on the old relays stay slow after the others return, and 5.5% of the requests of `relays-mostly-lost` failed. Their latest rate gave 4.9%, and lifting the limit when the data doubles 0.8% |
+| Isolated opens are thinned from a short backlog of 2.5 instead of 1.5 | `relays-mostly-lost` fails 4.7% of the probes instead of 8.5%, but `user-surge` fails 0.7% of the requests afterwards instead of none. Not kept |
 | All isolated opens are thinned alike | 9% of the chat failed in `user-surge`. With an exception for idle users' retries, 1.5% |
 
 ## A surge of users
@@ -86,7 +88,7 @@ We expected pacing the handshakes to be the fix. It was one of seven, each found
 | Overloaded honest relays were excluded, up to the quota of a third, which then protected the blackholes | No exclusion of a proven relay while capacity is scarce | ; 0.16 |
 | Every user's acknowledgments and copies chose the fiber relay | Small packets avoid it too | 0; 0.12, then 0 |
 | Windows of three consisted of the public relays of the first attach (scale 0.1) | A newcomer replaces them | 0.49 to 0.17 |
-| `many-light-users`: users behind cone NATs filled the public relays, and honest ones were excluded before any data had proved them | All such users leave them; no exclusion in a surge | 1.4 to 0.24 |
+| `many-light-users`: users behind cone NATs filled the public relays, and honest ones were excluded before any data had proved them | All such users leave them; no exclusion in a surge | 1.4 to 0.24, together with the gateway's rate |
 | The same: a blackhole held one of three slots for 30 s | Silent members do not count, and no exclusion at the smallest budget | 0 |
 
 - The first pacing did nothing: it exempted users whom the gateway still knew, and the harness had connected all of them in its warm-up. Returning users are arrivals too.
