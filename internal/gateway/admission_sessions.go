@@ -68,7 +68,7 @@ func (a *sessionAdmission) admitArrival(now machine.Time) time.Duration {
 // admitSession returns the refusal of user's handshake, or the zero value. It is safe for concurrent use.
 func (g *Gateway) admitSession(now machine.Time, user wire.UserID) handshake.Refusal {
 	switch {
-	case g.isDraining.Load():
+	case g.isClosed.Load(), g.isDraining.Load() && !g.IsResumingUser(user):
 		return handshake.Refusal{Reason: wire.ReasonDraining}
 	case g.sessionCount.Load() >= int64(g.config.Limits.MaxSessionCount):
 		return handshake.Refusal{Reason: wire.ReasonOverloaded}

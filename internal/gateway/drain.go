@@ -19,7 +19,7 @@ type drainState struct {
 	openedFlowCount uint64
 }
 
-// StartDrain refuses new sessions and asks senders to open new flows elsewhere.
+// StartDrain refuses the sessions of all but resuming users, and asks senders to open new flows elsewhere.
 func (g *Gateway) StartDrain(now machine.Time) {
 	g.isDraining.Store(true)
 	g.drain = drainState{now, g.GetStatus().Transport.OpenedFlows}
@@ -32,11 +32,11 @@ func (g *Gateway) StopDrain() {
 	g.registry.StopDrain()
 }
 
-// IsDrained reports whether no flow is open, and every user who can move has done so. Poll it after StartDrain.
+// IsDrained reports whether no flow is open or inherited, and every user who can move has done so. Poll it after StartDrain.
 // A sender opens flows here until its next gateway delivers, which takes about ten round trips.
 func (g *Gateway) IsDrained(now machine.Time) bool {
-	status := g.GetStatus()
-	if status.FlowCount > 0 || status.Transport.OpenedFlows != g.drain.openedFlowCount {
+	hasInheritedFlows, status := g.config.Table != nil && g.config.Table.CountInheritedFlows() > 0, g.GetStatus()
+	if hasInheritedFlows || status.FlowCount > 0 || status.Transport.OpenedFlows != g.drain.openedFlowCount {
 		g.drain = drainState{now, status.Transport.OpenedFlows}
 		return false
 	}
