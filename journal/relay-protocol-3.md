@@ -31,6 +31,34 @@
 
 The header stays at 12 bytes. Five of a datagram's 40 bytes of overhead could go safely, for about 0.7 points of capacity (study, scaled), which is within the range between seeds.
 
+## What the masks cost
+
+The target was 1% of the goodput. It holds for the bytes, and not for a saturated cell. A full packet takes 79 ns to mask and unmask, and a gateway does nothing.
+
+| `overload.toml`, scale 0.06, seeds 901 to 903 | Goodput over capacity |
+|---|---|
+| Without masks (`c085984`) | 0.844, 0.849, 0.846 |
+| With them (`2291d81`) | 0.813, 0.821, 0.822 |
+| **Heartbeats also count the masks' bytes** | 0.817, 0.830, 0.827 |
+| The same, and traversal probes take 40% of a relay's rate instead of 67% | 0.812, 0.838, 0.838 |
+| The same at 67%, without padding of data packets | 0.810, 0.836, 0.832 |
+
+By the census, masks add about 0.7% to the relays' bytes. The rest is probably traversal: a probe has 83 instead of 37 bytes, so slow relays finish late, and 46% instead of 58% of the traversals succeeded in seed 901.
+A short form for probes is the next thing to try.
+
+## A limit on a relay's NAT entries is not merged
+
+[The patch](prototypes/relay-nat-entries.patch) sends 384 and then 512 probes per traversal, and only while the probes of the last 30 s and the attachments stay below 1,024.
+A relay then holds 950 entries instead of about 2,100 (real sockets). But `carrier-nat` at scale 0.25 fails its limit of 0.1% on one seed of four:
+
+| Failed requests (%), seed | 801 | 801, later | 802 | 803 | 804 |
+|---|---|---|---|---|---|
+| Without the patch | 0.008 | 0.058 | 0 | 0.035 | 0 |
+| With it | 0.30 | 0.20 | 0 | 0.021 | 0 |
+| With 256 leading probes | | 0.24 | | 0.031 | 0 |
+
+A relay without entries fails a traversal silently, which costs the sender about ten seconds. The gateway should probably decline such introductions.
+
 ## One credit failed
 
 With the session's credit paying for every signal (`2d3d2c5`), all system tests passed and two scenarios failed. On a healthy link many attaches fail, at full or exited relays.
@@ -63,6 +91,10 @@ Sharing the session's credit in a silence too ([patch](prototypes/silent-link-cr
 
 Two tests keep the link tests from getting slower: a burst of 32 lost answers must not count as an outage, nor one of 8 hide the link's return. That needs about 8 requests per second, which is the whole link in these cases.
 Nearly all flows are still reset there, because the data of the first second alone queues for about 8 s.
+
+## A lost cookie
+
+With the first probe a path can become active before its cookie has returned. At 3% loss, one run in 200 lost that cookie, then the gateway's first window, and evicted the relay. The relay now holds those packets.
 
 ## The core grew
 

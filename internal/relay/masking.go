@@ -114,6 +114,7 @@ func (l *MaskLayer) Advance(now machine.Time) machine.Time {
 	if l.Overhead.SentBytes > 0 {
 		l.relay.shaper.borrowTokens(now, int(l.Overhead.SentBytes))
 	}
+	l.relay.counters.SentBytes += l.Overhead.SentBytes // The gateway measures the relay's rate by this count.
 	l.relay.counters.TrafficBytes += l.Overhead.SentBytes + l.Overhead.ReceivedBytes
 	l.Overhead = machine.TrafficCounts{}
 	return l.Layer.Advance(now)
