@@ -85,6 +85,7 @@ Each file records one design decision: the problem, every option with its measur
 
 - [Relay protocol 3: one design for the attach, the masking and the header](relay-protocol-3.md)
 - [Serving users whose network blocks the operator](blocked-networks.md)
+- [Showing each user a part of a cell](relay-views.md)
 - [Registration and NAT classification](relay-registration.md)
 - [Classifying relays per family, and keeping their mappings](relay-classification.md)
 - [The relay's rate limit and queue](relay-queue.md)
