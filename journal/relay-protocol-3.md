@@ -89,12 +89,26 @@ Links of few users get no rate. With 4% and 25% of the users, seed 2 had stalls 
 and slower link tests 8.5 and 9.2 to 10.5. After the second credit they were 15.4 and 11.8 again, while seed 3 always stayed at 9.2.
 Sharing the session's credit in a silence too ([patch](prototypes/silent-link-credit.patch)) changed nothing, so the good values may have been luck.
 
+At `b1f2294`, seeds 71 to 73 had no stall above 9.3 s in 18 runs. Seed 2 was not repeated.
+
+| Link, packet limit, queue | Resets (of 993, 852 and 1,051 flows in the cell) |
+|---|---|
+| All users, 25%, 30 ms | 0, 0, 0 |
+| All users, 15%, 1 s | 14, 4, 26 |
+| All users, 25%, 60 s | Nearly all |
+| 4% of the users, 25%, 1 s | 0, 0, 0 |
+| 4% of the users, 25%, 60 s | 35, 31, 49 |
+
 Two tests keep the link tests from getting slower: a burst of 32 lost answers must not count as an outage, nor one of 8 hide the link's return. That needs about 8 requests per second, which is the whole link in these cases.
 Nearly all flows are still reset there, because the data of the first second alone queues for about 8 s.
 
 ## A lost cookie
 
 With the first probe a path can become active before its cookie has returned. At 3% loss, one run in 200 lost that cookie, then the gateway's first window, and evicted the relay. The relay now holds those packets.
+
+## Open: `short-lived-relays`
+
+Its probe p99 is 2.4 times the ideal at `b1f2294` (scale 0.25, seed 1), and was 1.46 before this work. No request fails. The slowest probes spend 0.3 s in the open and 1.6 s in the gateway's pacing. The cause is not known.
 
 ## The core grew
 
