@@ -104,6 +104,7 @@ With the relays of its invitation and no further set-up, all seven cases of the 
 | Decision | Reason |
 |---|---|
 | Firefox 120's ClientHello, 639 bytes | Chrome's has a post-quantum key share of 1.2 kB, ten times per window. It is uTLS's newest Firefox, and will look dated |
+| A random length of its GREASE extension | Without a name the record's length was constant, and `traffic_signature.py` learned it. An invented name could be someone's domain |
 | The directory signs a P-256 certificate with its Ed25519 key | No browser offers Ed25519. Manifests and invitations stay unchanged, and other clients keep the old certificate |
 | The direct route and the proxy race | With the proxy first, a variable that names another sender or a former network would break what worked |
 | The handshake runs on a goroutine, and the records on the event loop | The fallback's limits, backlog and metering stay as they were. The TLS server adds 262 kB to the router's program |

@@ -6,10 +6,14 @@ import (
 	"context"
 	"crypto/x509"
 	"errors"
+	"math/rand/v2"
 	"net"
 
 	tls "github.com/refraction-networking/utls"
 )
+
+// A server name extension has 9 bytes besides the name, and common names have 8 to 39.
+const minNameExtensionSize, nameLengthSpread = 9 + 8, 32
 
 var errOldVersion = errors.New("the server does not support TLS 1.3")
 
@@ -20,8 +24,14 @@ func runHandshake(ctx context.Context, transport net.Conn, config *tls.Config) (
 		return nil, err
 	}
 	for _, extension := range spec.Extensions {
-		if renegotiation, isFound := extension.(*tls.RenegotiationInfoExtension); isFound {
-			renegotiation.Renegotiation = tls.RenegotiateNever // The extension is sent all the same, and keying material can be exported.
+		switch extension := extension.(type) {
+		case *tls.RenegotiationInfoExtension:
+			extension.Renegotiation = tls.RenegotiateNever // The extension is sent all the same, and keying material can be exported.
+		case *tls.GREASEEncryptedClientHelloExtension:
+			if config.ServerName == "" {
+				// Without a name every ClientHello would have one length, which hardly any of a browser's has.
+				extension.CandidatePayloadLens[0] += minNameExtensionSize + rand.N[uint16](nameLengthSpread)
+			}
 		}
 	}
 	config.DynamicRecordSizingDisabled = true
