@@ -77,6 +77,7 @@ REVERTED_FIXES = {
         {"cache.isSample = isSample && slices": "cache.isSample = isSample || slices"},
         {"testing/systemtest": "TestQuarantinedRelaysReturnWhenABatchHasNoOthers"},
     ),
+    "attach_charge": ("transport", {"attachingProbeSize-smallPacketSize": "0"}, {"transport": "TestAnsweredAttachIsChargedAtItsSizeOnTheLink"}),
     "severe_congestion": ("gateway/relaystate", {"(b.isSevere.Load() || !b": "(false || !b"}, {"gateway/relaystate": "TestOnlyARelaysOwnDelayLowersItsRate"}),
 }
 

@@ -44,7 +44,7 @@ func dropDatagram(w *Wrapper, intercepted interception) {
 	if w.config.OnDrop != nil {
 		w.config.OnDrop(w.now, Drop{
 			User: intercepted.pair.user, Gateway: intercepted.gateway,
-			Datagram: intercepted.datagram, IsToUser: intercepted.isToUser(),
+			Datagram: intercepted.datagram, IsToUser: intercepted.isToUser(), attachSize: w.attachSize,
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/testing/flatmap"
 	"lirra.example/lirra/internal/wire"
 )
@@ -49,10 +50,21 @@ type Drop struct {
 	// Datagram is borrowed.
 	Datagram []byte
 	IsToUser bool
+	// attachSize is the size of the Attach that brought Datagram, or zero.
+	attachSize int
 }
 
-// GetWireSize returns the datagram's size with wire.IPOverhead.
-func (d Drop) GetWireSize() int { return len(d.Datagram) + wire.IPOverhead }
+// GetWireSize returns the size of the IP packet in which the datagram reached the relay, with the mean size of its mask.
+func (d Drop) GetWireSize() int {
+	switch {
+	case d.IsToUser:
+		return len(d.Datagram) + wire.IPOverhead
+	case d.attachSize > 0:
+		return d.attachSize + mask.MeanSealOverhead + wire.IPOverhead
+	default:
+		return mask.GetMeanEncodedSize(d.Datagram) + wire.IPOverhead
+	}
+}
 
 // pair is the state that a relay keeps per user, across attachments.
 type pair struct {
@@ -87,6 +99,8 @@ type Wrapper struct {
 	// attachingUser labels the latest Attach, which the relay answers before the next one.
 	attachingUser    User
 	attachingGateway wire.GatewayID
+	// attachSize is the size of the Attach that the relay is handling, or zero.
+	attachSize int
 
 	delayed     machine.TimerQueue[*delayedDatagram]
 	freeDelayed []*delayedDatagram
@@ -124,10 +138,11 @@ func (w *Wrapper) HandleDatagram(now machine.Time, source netip.AddrPort, datagr
 	w.now = now
 	if hasType(datagram, wire.TypeAttach) {
 		if signal, err := wire.ParseSignal(datagram); err == nil {
-			w.attachingUser, w.attachingGateway = readLabel(datagram), signal.Gateway
+			w.attachingUser, w.attachingGateway, w.attachSize = readLabel(datagram), signal.Gateway, len(datagram)
 		}
 	}
 	w.relay.HandleDatagram(now, source, datagram)
+	w.attachSize = 0
 }
 
 // Advance implements machine.Machine.

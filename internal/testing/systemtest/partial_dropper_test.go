@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/testing/hostile"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
@@ -20,12 +21,16 @@ func (n *network) dropAtRelays(relays []*relayNode, isDropped func(source role, 
 	}
 	n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
 		now, record := n.world.Now(), records[destination.Addr()]
+		wireSize := len(datagram) + wire.IPOverhead
+		if getRole(source) == roleUser {
+			wireSize = mask.GetMeanEncodedSize(datagram) + wire.IPOverhead
+		}
 		if datagram = unwrapPacket(datagram); record == nil || !wire.Type(datagram[0]).IsForwarded() {
 			return true
 		}
 		age := now.Sub(record.firstTime)
-		n.require(age <= maxEviction || record.allowance.Take(now, probingAllowance, float64(len(datagram)+wire.IPOverhead)),
-			"late eviction: %v got %d bytes, %v after its first drop", destination, len(datagram), age)
+		n.require(age <= maxEviction || record.allowance.Take(now, probingAllowance, float64(wireSize)),
+			"late eviction: %v got %d bytes, %v after its first drop", destination, wireSize, age)
 		if isDropped(getRole(source), len(datagram)) {
 			record.firstTime = min(record.firstTime, now)
 			return false
