@@ -10,7 +10,13 @@ import (
 )
 
 func TestBusyRelaySlowsItsHeartbeatsWhileRepliesAreMissing(t *testing.T) {
-	f, _ := newDirectFixture(t, 0)
+	t.Run("unconfigured rate", func(t *testing.T) { checkHeartbeatBackoff(t, 0, 10) })
+	t.Run("configured rate", func(t *testing.T) { checkHeartbeatBackoff(t, wire.Mbit, 5) })
+}
+
+// checkHeartbeatBackoff expects busyCount heartbeats per second while their replies arrive.
+func checkHeartbeatBackoff(t *testing.T, rate wire.Rate, busyCount int) {
+	f, _ := newDirectFixture(t, rate)
 	s := f.attachSender()
 	s.isForwarding()
 	heartbeatCount, dropsReplies := 0, false
@@ -26,12 +32,12 @@ func TestBusyRelaySlowsItsHeartbeatsWhileRepliesAreMissing(t *testing.T) {
 		settleDuration     time.Duration
 		minCount, maxCount int
 	}{
-		{false, 2 * time.Second, 9, 11},
+		{false, 2 * time.Second, busyCount - 1, busyCount + 1},
 		{true, 2 * time.Second, 1, 3},
-		{false, time.Second, 9, 11}, // One gap may be a lost reply.
+		{false, time.Second, busyCount - 1, busyCount + 1}, // One gap may be a lost reply.
 		{true, 2 * time.Second, 1, 3},
 		{false, time.Second, 1, 3},
-		{false, 4 * time.Second, 9, 11},
+		{false, 4 * time.Second, busyCount - 1, busyCount + 1},
 	} {
 		dropsReplies = step.dropsReplies
 		for _, duration := range []time.Duration{step.settleDuration, time.Second} {

@@ -12,15 +12,18 @@ func TestOnlyARelaysOwnDelayLowersItsRate(t *testing.T) {
 	const interval, rate = 100 * time.Millisecond, 2 * wire.Mbit
 	for _, test := range []struct {
 		relayCount, delayedCount int
-		isSevere, isLowered      bool
+		isLimited, isSevere      bool
+		isLowered                bool
 	}{
 		{relayCount: 300, delayedCount: 1, isLowered: true},
 		{relayCount: 300, delayedCount: 300},
-		{relayCount: 40, delayedCount: 40, isSevere: true},
-		{relayCount: 40, delayedCount: 1, isLowered: true},
-		{relayCount: 8, delayedCount: 8, isLowered: true},
+		{relayCount: 40, delayedCount: 40, isLimited: true, isSevere: true},
+		{relayCount: 40, delayedCount: 1, isLimited: true, isLowered: true},
+		{relayCount: 8, delayedCount: 8, isLimited: true, isLowered: true},
+		{relayCount: 300, delayedCount: 300, isLimited: true, isLowered: true},
 	} {
 		now, cell := machine.Time(time.Hour), NewCell()
+		cell.isLimited.Store(test.isLimited)
 		cell.isSevere.Store(test.isSevere)
 		relays := make([]*Relay, test.relayCount)
 		for index := range relays {

@@ -175,10 +175,14 @@ type datagramMonitor struct {
 	extraCounts map[uint32]int
 	// forgedSourceCredit is, per forged source, the bytes sent in its name minus the bytes sent to it.
 	forgedSourceCredit map[netip.AddrPort]int
+	// probingSources holds the forged sources of an Attach with a packet. No other may get a gateway's datagram.
+	probingSources map[netip.AddrPort]bool
 }
 
 func newDatagramMonitor() datagramMonitor {
-	return datagramMonitor{packets: map[packetIdentity]bool{}, extraCounts: map[uint32]int{}, forgedSourceCredit: map[netip.AddrPort]int{}}
+	return datagramMonitor{
+		packets: map[packetIdentity]bool{}, extraCounts: map[uint32]int{}, forgedSourceCredit: map[netip.AddrPort]int{}, probingSources: map[netip.AddrPort]bool{},
+	}
 }
 
 // unwrapPacket returns the packet of an Attach that has one, and any other datagram unchanged.
@@ -203,7 +207,7 @@ func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []b
 	switch sourceRole, destinationRole := getRole(source), getRole(destination); {
 	case destinationRole == roleForgedSource:
 		m.forgedSourceCredit[destination] -= len(datagram)
-		n.requireSafety(m.forgedSourceCredit[destination] >= 0, "amplification: %v sent %d bytes of type %#x to a forged source",
+		n.requireSafety((err != nil || m.probingSources[destination]) && m.forgedSourceCredit[destination] >= 0, "amplification: %v sent %d bytes of type %#x to a forged source",
 			source, len(datagram), datagram[0])
 	case err != nil:
 	case sourceRole == roleRelay && destinationRole != roleGateway && destinationRole != roleUser, sourceRole != roleRelay && destinationRole != roleRelay:

@@ -53,6 +53,7 @@ func (n *network) filterDatagram(source, destination netip.AddrPort, datagram []
 	case n.drawChance(faults.forgery):
 		forgedSource := netip.AddrPortFrom(n.allocateAddress(roleForgedSource), 1)
 		n.monitor.forgedSourceCredit[forgedSource] += len(datagram)
+		n.monitor.probingSources[forgedSource] = len(unwrapPacket(datagram)) < len(datagram)
 		// The forged copy overtakes the original, so that replay protection does not reject it.
 		n.world.Inject(forgedSource, destination, datagram)
 	}
