@@ -1,0 +1,38 @@
+package systemtest
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"lirra.example/lirra/internal/testing/link"
+	"lirra.example/lirra/internal/wire"
+)
+
+// Bytes wait from the first crash on, and the gateway is cut off after a few of its next process's datagrams.
+// The network's checks fail if the new session or the resumption restarts the stall bound.
+func TestStallCountsFromTheCrashThroughAResumption(t *testing.T) {
+	runSeeds(t, 48, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.addMixedRelays(12)
+		g, user := n.deployment.Gateways[0], n.addUser(link.Config{Delay: 20 * time.Millisecond})
+		idle := user.openIdleFlow()
+		n.world.RunFor(2 * time.Second)
+		user.allowFailures(0)
+		g.Crash(drawBetween(n, 2*time.Second, 5*time.Second))
+		writer := []*application{&idle.client, &idle.origin}[seed%2]
+		writer.appendBytes(20_000)
+		remainingCount := 1 + n.random.IntN(4)
+		n.addFilter(func(source, destination netip.AddrPort, datagram []byte) bool {
+			if wire.Type(datagram[0]) != wire.TypeData {
+				return true
+			}
+			if source == g.Address {
+				remainingCount--
+				return remainingCount >= 0
+			}
+			return destination != g.Address || remainingCount > 0
+		})
+		idle.waitUntil(2*maxStall, "the reset", idle.isResolved)
+	})
+}
