@@ -30,7 +30,7 @@ func (n *network) checkPeriodically(now machine.Time) {
 	for _, f := range n.flows {
 		switch {
 		case f.isResolved() || now < f.user.unavailableUntil:
-		case f.client.socket == nil:
+		case f.client.socket == nil, n.allowsWaitForSession && f.origin.socket == nil && f.handle.GetGateway() == 0:
 			f.openDuration += checkInterval
 			n.require(f.openDuration <= maxOpenDuration+f.plan.connectDelay, "unanswered open: %v", f)
 		default:

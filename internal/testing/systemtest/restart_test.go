@@ -155,14 +155,9 @@ func TestRelaysStayRegisteredThroughCrashesWithoutDirectories(t *testing.T) {
 func TestCrashesAmongRandomFaults(t *testing.T) {
 	runSeeds(t, 40, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, networkConfig{seed: seed, shardCount: 1 + int(seed%3)})
-		n.usesFastOpen = n.drawChance(0.3)
+		n.usesFastOpen, n.allowsWaitForSession = n.drawChance(0.3), true
 		n.runRandomFaults(func(user *userNode) {
-			// The bound of 19 s, and not the stall bound, covers a socket that is attached while its open waits for a session.
-			if n.usesFastOpen {
-				user.openEarlyFlow(n.drawPlan())
-			} else {
-				user.openFlow(n.drawPlan())
-			}
+			user.scheduleRandomFlow(0)
 			if g := n.deployment.Gateways[0]; n.drawChance(0.3) {
 				restart := drawOne(n, g.Crash, g.Upgrade)
 				n.world.Schedule(drawBetween(n, 0, time.Second), func(machine.Time) {
