@@ -363,3 +363,44 @@ It now waits 20 ms. `281441b` then fails 263 of 300 seeds, which is the case's n
 
 One seed reported "bytes reached the origin on two connections", but its record shows that the other connection had read no byte. The checker took the sender's current gateway for that of a moved open.
 Since a sender returns to its gateway after its own outage, the two can differ. The checker now asks the open itself, and still allows no byte on any other connection.
+
+## After `281441b`
+
+A model that wrote none of these changes reviewed them, except for the signed records, which [had their own review](signed-set.md).
+**One instrument hid a regression.** No limit, timing or seed was changed to hide one. The mutation check detects all 11 faults.
+
+**The eviction checkers did not see the masks and the Attach.** They counted a dropped packet at its plain size, but a small probe reaches the relay as 235 bytes, and the sender budgeted 160.
+That is 162 bytes/s where 150 are allowed. The checkers now count the mean size on the link, and the sender charges it once the relay has answered the Attach.
+
+| Late evictions in `TestDelayJumpsStayWithinTheEvictionBound` | Of 300 seeds |
+|---|---|
+| `281441b`, even with every Attach and ReceiptRequest counted | 2 |
+| With masks, counted at the plain size | 2 |
+| The same, counted at the size on the link | **12** |
+| With the charge | 1 |
+
+Charging every probe also gave 1, but slowed the polls behind a link that is down from 2.1 to 1.4 per second with three paths. So a relay that answers nothing can still get 162 bytes/s while an outage lasts.
+The burst of 4,096 bytes covers that excess for over five minutes. The virtual checkers still omit signals without a packet, which `lirra-audit` counts.
+
+| Change | Verdict |
+|---|---|
+| A gateway's reply may reach a forged source | Needed for the short attach, but **too wide**: any forged datagram earned one. Now only an Attach with a packet does. Unbounded forwarding fails 3 of 150 seeds and a unit test. The bound excludes the masks, so by their sizes an answer can be 1.5 to 2 times its request |
+| `TestCrashesAmongRandomFaults` stopped attaching sockets early after 8 stalls | The checker was wrong: an open that waits for a session has 19 s. **The workload is back**, and the checker applies that bound in this test. 0 of 600 seeds fail |
+| The stall bound and the lease through a restart | **Three planted faults passed** the tests of stalls and evictions in restarts: a resumption that restarts the timer of either direction, and an announcement that renews a lease. Two new tests detect them |
+| The tests of the lag, the throttle, the census and the pacing penalty | They left with their mechanisms. **No test checked that a session votes with its credential**; one does again. False votes need 5 credentials in a small cell, where they needed 32, as the threat model says |
+| `TestBusyRelaySlowsItsHeartbeatsWhileRepliesAreMissing` lost its configured rate | Both kinds of relay run now |
+| `TestOnlyARelaysOwnDelayLowersItsRate` lost the gateway's limit in two rows | Restored, with a row for a large cell. Under severe congestion a single late relay is now excused, by design |
+| Two waits in `shedding_test.go` are 10 s longer, and the weight is read after 30 s instead of 15 | Accepted: [the weights were slowed on purpose](stable-weights.md). The assertions are unchanged |
+| A drain instead of a restart empties the slow gateway | Accepted: it fails if needs ignore the weights. A gateway that restarts and is still slow now counts as healthy for 30 s |
+| `TestKnownBugs/burst-drops` waits 20 ms, and its line rose | Confirmed: `281441b` with the wait fails 166 of 200 seeds, and the new code 175 |
+| The users that a relay has served accuse it in the test of scarcity | Accepted: the expected outcomes are unchanged, and witnesses now contradict strangers by design |
+| Two more tests may see refusals for overload | Both are new, and limit the gateway on purpose |
+| The checker of moved opens asks the open for its gateway | As strict: no other connection may get a byte |
+| The fleet counts no overcount after lost proxy reports | Accepted: such a run is invalid, and so fails |
+| The router's program may have 9.5 MB instead of 9, and a flow 640 bytes instead of 576 | **Budgets raised for features**, the [TLS server](volunteer-packaging.md#the-limit-rises-to-95-mb) and resumption. Neither is a promise |
+| The directory's benchmark accepts a smaller sample | Weaker, because a view may hold fewer than 64 relays. The sampler's test still checks the exact size |
+
+One unchanged test has a higher rate than its line: `TestRelaysThatDropHandshakesStayWithinTheAllowance/relays=6_restart=false` finds no session within three minutes in 3 of 300 seeds at `281441b`, and in 3 of 700 since.
+`de06272` fails 0 of 1,282. In the one seed examined, all six relays had dropped for two minutes, and the sender sent nothing to the recovered one in the next three, which fits a quarantine of 240 s. This is not fixed.
+
+The reviewer's own changes have no second reviewer.
