@@ -189,7 +189,7 @@ func requireResets(t *testing.T, conns ...net.Conn) {
 
 func TestFlowsAreResetWithoutAUsableSuccessor(t *testing.T) {
 	for name, test := range map[string]struct{ script, expectedLog string }{
-		"no start":       {"echo invalid >lirra.toml; kill -KILL $serving", "before it had started"},
+		"no start":       {"echo invalid >.config/lirra/gateway/" + lifecycle.KeyFileName + "; kill -KILL $serving", "before it had started"},
 		"no main":        {"kill -KILL $main", ""},
 		"no keeper":      {"kill -STOP $serving; kill -KILL $(pgrep -P $serving) $serving", "sockets=0"},
 		"another layout": {"printf X | dd of=/proc/$serving/fd/5 conv=notrunc; kill -KILL $serving", "has layout"},

@@ -18,7 +18,7 @@ import (
 func superviseGateway(p *cmdline.Program, command *cobra.Command, node *lifecycle.NodeConfig, settings *daemon.GatewayConfig) {
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		node.Logger = p.NewLogger(command)
-		err := supervisor.Run(command.Context(), node.Logger, func(ctx context.Context, inheritance *supervisor.Inheritance) error {
+		err := supervisor.Run(command.Context(), node.Logger, p.GetConfigPath(), func(ctx context.Context, inheritance *supervisor.Inheritance) error {
 			if settings.Inheritance = inheritance; inheritance != nil {
 				node.MainPID = inheritance.MainPID
 				node.Supervision = lifecycle.Supervision{ServingPID: os.Getpid(), UpgradeAddress: inheritance.UpgradeAddress, CrashCount: inheritance.CrashCount}

@@ -2,6 +2,7 @@
 package cmdline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -131,6 +132,9 @@ the key state-dir in the --config file, in that order of precedence.`,
 	return root
 }
 
+// GetConfigPath returns the value of --config.
+func (p *Program) GetConfigPath() string { return p.configPath }
+
 // VisitCommands calls visit for command and all its descendants.
 func VisitCommands(command *cobra.Command, visit func(*cobra.Command)) {
 	visit(command)
@@ -159,7 +163,7 @@ func (p *Program) applySettings(command *cobra.Command) error {
 	if len(command.ValidArgs) > 0 {
 		table = command.Flags().Arg(0) // `lirra status ROLE` finds the node by that role's settings.
 	}
-	return errors.Join(config.ApplyFile(command.Flags(), p.configPath, table, schema), config.ExpandPaths(command.Flags()))
+	return errors.Join(config.ApplyFile(command.Flags(), cmp.Or(os.Getenv(lifecycle.ConfigCopyVariable), p.configPath), table, schema), config.ExpandPaths(command.Flags()))
 }
 
 // collectFileKeys returns the flags of command and its subcommands that the configuration file may set.

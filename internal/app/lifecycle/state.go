@@ -58,6 +58,9 @@ type ProcessInfo struct {
 	Supervision
 }
 
+// ConfigCopyVariable names the file that a gateway's serving process reads instead of --config. It has no LIRRA_ prefix, because it is no setting.
+const ConfigCopyVariable = "_LIRRA_CONFIG_COPY"
+
 // Supervision describes a gateway, whose main process only supervises the serving one.
 type Supervision struct {
 	ServingPID     int    `json:"serving_pid,omitempty"`

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"lirra.example/lirra/internal/app/lifecycle"
 )
 
 // handoverTimeout bounds the wait for a keeper that has been stopped.
@@ -44,9 +46,9 @@ func createChannel() (*net.UnixConn, int, error) {
 }
 
 // startChild runs program with copies of the supervisor's sockets. The calling thread must outlive the child.
-func (s *supervisor) startChild(program *os.File) (_ *child, err error) {
+func (s *supervisor) startChild(program *program) (_ *child, err error) {
 	c := &child{messages: make(chan byte, 2), exits: make(chan *os.ProcessState, 1)}
-	files := []uintptr{0, 1, 2, tableFD: uintptr(s.tableFD), programFD: program.Fd()}
+	files := []uintptr{0, 1, 2, tableFD: uintptr(s.tableFD), programFD: program.executable.Fd(), configFD: program.config.Fd()}
 	for fd, conn := range map[int]**net.UnixConn{controlFD: &c.control, handoverFD: &c.handover} {
 		var childEnd int
 		if *conn, childEnd, err = createChannel(); err != nil {
@@ -62,12 +64,13 @@ func (s *supervisor) startChild(program *os.File) (_ *child, err error) {
 	}
 	// os.StartProcess would make the sockets blocking.
 	pid, err := syscall.ForkExec(fmt.Sprint("/proc/self/fd/", programFD), os.Args, &syscall.ProcAttr{
-		Env:   append(os.Environ(), fmt.Sprintf("%s=%s %d %d %s", roleVariable, roleServe, len(s.sockets), s.crashCount, s.upgradeAddress)),
+		Env: append(os.Environ(), fmt.Sprintf("%s=%s %d %d %s", roleVariable, roleServe, len(s.sockets), s.crashCount, s.upgradeAddress),
+			fmt.Sprint(lifecycle.ConfigCopyVariable, "=/proc/self/fd/", configFD)),
 		Files: files, Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	})
 	if err != nil {
 		c.closeChannels()
-		return nil, fmt.Errorf("run %s: %w", program.Name(), err)
+		return nil, fmt.Errorf("run %s: %w", program.executable.Name(), err)
 	}
 	c.process, _ = os.FindProcess(pid) // It cannot fail on Linux.
 	go c.readMessages()

@@ -23,6 +23,8 @@ const (
 	handoverFD
 	tableFD
 	programFD
+	// configFD is a copy of the configuration file, which lifecycle.ConfigCopyVariable names.
+	configFD
 	firstSocketFD
 )
 

@@ -16,14 +16,15 @@ import (
 )
 
 // Run supervises serving processes until one has stopped. They run the same command line, and their Run calls serve.
-func Run(ctx context.Context, logger *slog.Logger, serve ServeFunc) error {
+// configPath is the configuration file, or empty.
+func Run(ctx context.Context, logger *slog.Logger, configPath string, serve ServeFunc) error {
 	switch role, arguments, _ := strings.Cut(os.Getenv(roleVariable), " "); role {
 	case roleCheck:
 		return nil
 	case roleServe:
 		return runServingProcess(ctx, logger, arguments, serve)
 	default:
-		return supervise(ctx, logger)
+		return supervise(ctx, logger, configPath)
 	}
 }
 
@@ -40,7 +41,7 @@ func runServingProcess(ctx context.Context, logger *slog.Logger, arguments strin
 	for _, path := range namePaths {
 		_ = os.WriteFile(path, []byte(filepath.Base(os.Args[0])), 0)
 	}
-	for _, fd := range [...]int{controlFD, tableFD, programFD} {
+	for _, fd := range [...]int{controlFD, tableFD, programFD, configFD} {
 		unix.CloseOnExec(fd)
 	}
 	if err := startKeeper(logger); err != nil {

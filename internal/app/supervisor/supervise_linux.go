@@ -30,14 +30,15 @@ const (
 // supervisor is the state of the main process.
 type supervisor struct {
 	logger         *slog.Logger
+	configPath     string
 	tableFD        int
 	upgradeAddress string
 	upgrades       chan *upgrade
 	// checkMutex is held while a child runs that is not a serving process.
 	checkMutex sync.Mutex
 
-	// program is the last one that has started. It stays open, so a crash runs it again even if its file has been replaced.
-	program *os.File
+	// program is the last one that has started. A crash or a failed upgrade runs it again.
+	program *program
 	// upgrade is in progress until its program has started or failed.
 	upgrade *upgrade
 	// sockets are held here from the end of a keeper until the next one exists.
@@ -48,12 +49,12 @@ type supervisor struct {
 	crashCount    int
 }
 
-func supervise(ctx context.Context, logger *slog.Logger) (err error) {
+func supervise(ctx context.Context, logger *slog.Logger, configPath string) (err error) {
 	// Linux sends the parent-death signal when the forking thread exits.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	s := &supervisor{logger: logger, upgrades: make(chan *upgrade)}
-	if s.program, err = os.Open("/proc/self/exe"); err != nil {
+	s := &supervisor{logger: logger, configPath: configPath, upgrades: make(chan *upgrade)}
+	if s.program, err = openProgram("/proc/self/exe", configPath); err != nil {
 		return err
 	}
 	if s.tableFD, err = unix.MemfdCreate("lirra-flows", unix.MFD_CLOEXEC); err != nil {
@@ -154,7 +155,7 @@ func (s *supervisor) waitForChild(ctx context.Context, c *child, startDeadline t
 				s.finishUpgrade(errors.New("the gateway is draining"))
 				continue
 			}
-			s.logger.Info("upgrade started", "program", s.upgrade.program.Name())
+			s.logger.Info("upgrade started", "program", s.upgrade.program.executable.Name())
 			c.sendMessage(messageUpgrade)
 			killTimer.Reset(announceTimeout)
 		case <-killTimer.C:

@@ -9,7 +9,9 @@ import (
 )
 
 // Run calls serve in this process.
-func Run(ctx context.Context, _ *slog.Logger, serve ServeFunc) error { return serve(ctx, nil) }
+func Run(ctx context.Context, _ *slog.Logger, _ string, serve ServeFunc) error {
+	return serve(ctx, nil)
+}
 
 // RequestUpgrade always fails.
 func RequestUpgrade(context.Context, string) error {

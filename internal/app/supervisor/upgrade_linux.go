@@ -26,7 +26,7 @@ const (
 
 // upgrade is a request to replace the serving process by program.
 type upgrade struct {
-	program *os.File
+	program *program
 	conn    *net.UnixConn
 }
 
@@ -73,7 +73,7 @@ func (s *supervisor) listenForUpgrades() error {
 }
 
 // prepareUpgrade reads a request, and returns the installed program if that accepts the gateway's settings.
-func (s *supervisor) prepareUpgrade(conn *net.UnixConn) (*os.File, error) {
+func (s *supervisor) prepareUpgrade(conn *net.UnixConn) (*program, error) {
 	if err := checkPeer(conn); err != nil {
 		return nil, err
 	}
@@ -96,7 +96,7 @@ func (s *supervisor) prepareUpgrade(conn *net.UnixConn) (*os.File, error) {
 	if output, err := check.CombinedOutput(); err != nil {
 		return nil, fmt.Errorf("%s cannot replace the gateway, which continues unchanged: %w\n%s", path, err, bytes.TrimSpace(output))
 	}
-	return os.Open(path)
+	return openProgram(path, s.configPath)
 }
 
 // checkPeer admits root and the gateway's own user.
@@ -129,6 +129,6 @@ func (s *supervisor) finishUpgrade(err error) {
 		response = err.Error()
 	}
 	sendResponse(s.upgrade.conn, response)
-	_ = s.upgrade.program.Close()
+	s.upgrade.program.close()
 	s.upgrade = nil
 }
