@@ -63,7 +63,7 @@ func (m *linkModel) runTick() {
 		}
 		m.OpenVote(vote, wire.UserID(user))
 		vote.AddDelay(time.Duration(delay*float64(time.Second)), 0)
-		vote.AddRTT(m.now, time.Duration((0.1+delay)*float64(time.Second)))
+		vote.AddRTT(m.now, time.Duration((0.1+delay)*float64(time.Second)), false)
 		for range 4 {
 			isConfirmed := m.random.Float64() >= loss
 			vote.AddResolvedPacket(isConfirmed, false)
@@ -146,10 +146,14 @@ func TestOnlyLastingInputLagIsOverload(t *testing.T) {
 
 func TestSessionLimitDependsOnHowManyUsersAreQueued(t *testing.T) {
 	for _, test := range []struct {
-		queuedCount int
-		delay       time.Duration
-		packetCount int
-	}{{2, 10 * time.Second, 0}, {3, 10 * time.Second, 1}, {9, 2 * time.Second, 0}, {10, 900 * time.Millisecond, 4}, {30, 150 * time.Millisecond, 0}} {
+		queuedCount   int
+		delay         time.Duration
+		areRelaysBusy bool
+		packetCount   int
+	}{
+		{2, 10 * time.Second, false, 0}, {3, 10 * time.Second, false, 1}, {9, 2 * time.Second, false, 0}, {10, 900 * time.Millisecond, false, 4},
+		{30, 150 * time.Millisecond, false, 0}, {30, 800 * time.Millisecond, true, 0}, {30, 1500 * time.Millisecond, true, 4},
+	} {
 		var b Bottleneck
 		votes, now := make([]Vote, 100), machine.Time(time.Hour)
 		// The queue grows for ten minutes, so no recent minimum is free of it, and then lasts.
@@ -160,7 +164,7 @@ func TestSessionLimitDependsOnHowManyUsersAreQueued(t *testing.T) {
 					delay = test.delay * time.Duration(min(tick, 2400)) / 2400
 				}
 				b.OpenVote(&votes[index], wire.UserID(index))
-				votes[index].AddRTT(now, 100*time.Millisecond+delay)
+				votes[index].AddRTT(now, 100*time.Millisecond+delay, test.areRelaysBusy)
 			}
 			now = now.Add(modelTick)
 			b.Update(now, len(votes), 0, machine.Pause{})

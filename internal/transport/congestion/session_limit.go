@@ -14,7 +14,9 @@ const (
 	// A user counts as queued above minCountedLevel. Above minLimitedLevel, a turn has turnPacketScale packets divided by the square of the level.
 	minCountedLevel, minLimitedLevel, turnPacketScale = 0.3, 0.2, 3
 	// lossLevelGain converts the share of lost packets to a level.
-	lossLevelGain = 3
+	lossLevelGain = 5
+	// While all relays are busy, a session with few paths may meet busyRelayLevel on each. A limit would only cost it its share of them.
+	busyRelayLevel = 0.6
 	// Unless one in queuedDivisor of the sessions is queued, loss does not count, and delay only beyond maxPrivateDelay.
 	// With fewer than minQueuedCount users nothing does, because turns only delay the progress reports on a private link.
 	queuedDivisor, minQueuedCount = 10, 3
@@ -34,10 +36,15 @@ type SessionQueue struct {
 	sampledAt machine.Time
 	// meanDelay is the average of delay in seconds. meanOverflow is that of the weight of loss, which grows with the queueing delay.
 	meanDelay, meanLoss, meanOverflow float64
+	// relayLevel is the part of the level that the relays' own queues may explain.
+	relayLevel float64
 }
 
 // AddRTT adds a round trip that at least two paths have had.
-func (q *SessionQueue) AddRTT(now machine.Time, rtt time.Duration) {
+func (q *SessionQueue) AddRTT(now machine.Time, rtt time.Duration, areRelaysBusy bool) {
+	if q.relayLevel = 0; areRelaysBusy {
+		q.relayLevel = busyRelayLevel
+	}
 	q.minRTT = min(cmp.Or(q.minRTT, MaxBaseRTT), rtt)
 	weight := min(now.Sub(cmp.Or(q.sampledAt, now)).Seconds()/delayAveragingSeconds, 0.5)
 	q.delay, q.sampledAt = rtt-q.minRTT, now
@@ -51,13 +58,14 @@ func (q *SessionQueue) AddOutcome(isConfirmed bool) {
 	}
 }
 
-func (q *SessionQueue) getLevel() float64 {
-	return q.meanDelay + lossLevelGain*q.meanLoss*q.meanOverflow*q.meanOverflow
+// getLevel counts the share lossWeight of the loss that a queue explains.
+func (q *SessionQueue) getLevel(lossWeight float64) float64 {
+	return q.meanDelay + lossWeight*lossLevelGain*q.meanLoss*q.meanOverflow - q.relayLevel
 }
 
 // getLimit gives the session one turn per queueing delay, so that it has a bounded number of packets in the queue.
 func (q *SessionQueue) getLimit(queuedCount, sharedCount int) wire.RateLimit {
-	level, interval := q.getLevel(), q.delay
+	level, interval := q.getLevel(1), q.delay
 	if interval += time.Duration((level - q.meanDelay) * float64(time.Second)); queuedCount < sharedCount {
 		level, interval = q.meanDelay-maxPrivateDelay.Seconds(), q.delay-maxPrivateDelay
 	}

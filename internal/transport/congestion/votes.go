@@ -119,7 +119,8 @@ func (b *ballot) OpenVote(vote *Vote, user wire.UserID) {
 	if b.voters[user] = struct{}{}; len(b.voters) > len(b.votes) {
 		b.votes = append(b.votes, vote)
 	}
-	if vote.getLevel() > minCountedLevel {
+	// Overloaded relays lose packets too, but only some of their packets meet a queue.
+	if vote.getLevel(vote.meanOverflow) > minCountedLevel {
 		b.queued.add(user)
 	}
 }
