@@ -94,6 +94,9 @@ Single runs of the seed and case named, during development. Identical settings d
 - **Keeping the limit through an outage:** no gain in ten pairs of runs.
 - **The session's limit in a cell whose relays are overloaded.** In `user-surge.toml` a fifth of the sessions met a queue on each of their few paths. Their limit lowered the goodput from 0.61 to 0.51 of the capacity, and raised the resets from 9 to 96.
   The first 0.6 s now count as the relays' while capacity is scarce. A shared link often makes it scarce too, which raised the loss behind a quarter's short queue from about 21 to 35%.
+- **A base of at most 0.7 s for the session's round trip.** It was meant to show a queue that is older than the session. Fifteen users with a constant round trip of 1 to 2 s were then held at one packet per second for good.
+  The base is now the session's own, a steady longer round trip replaces it, and such sessions have no vote: with their votes, eight slow users still got only 7 to 84% of their links after a longer route. Now they get 78 to 95%, against 85 to 95% before the rate.
+  The price is that a session which begins behind a long queue has only the lenient limit until that drains. The last two rows of the result predate this: the delays are now 0.66 and 0.11 s (17 and 0 resets), and 1.9 and 1.2 s (42 and 4).
 - **A turn without a cost** made the event loop spin.
 
 ## What stands in the way

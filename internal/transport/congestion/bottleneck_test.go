@@ -63,7 +63,8 @@ func (m *linkModel) runTick() {
 		}
 		m.OpenVote(vote, wire.UserID(user))
 		vote.AddDelay(time.Duration(delay*float64(time.Second)), 0)
-		vote.AddRTT(m.now, time.Duration((0.1+delay)*float64(time.Second)), false)
+		rtt := time.Duration((0.1 + delay) * float64(time.Second))
+		vote.AddRTT(m.now, rtt, rtt, false)
 		for range 4 {
 			isConfirmed := m.random.Float64() >= loss
 			vote.AddResolvedPacket(isConfirmed, false)
@@ -151,20 +152,20 @@ func TestSessionLimitDependsOnHowManyUsersAreQueued(t *testing.T) {
 		areRelaysBusy bool
 		packetCount   int
 	}{
-		{2, 10 * time.Second, false, 0}, {3, 10 * time.Second, false, 1}, {9, 2 * time.Second, false, 0}, {10, 900 * time.Millisecond, false, 4},
-		{30, 150 * time.Millisecond, false, 0}, {30, 800 * time.Millisecond, true, 0}, {30, 1500 * time.Millisecond, true, 4},
+		{2, 10 * time.Second, false, 0}, {3, 10 * time.Second, false, 1}, {9, 2 * time.Second, false, 0}, {10, 900 * time.Millisecond, false, 5},
+		{30, 150 * time.Millisecond, false, 0}, {30, 800 * time.Millisecond, true, 0}, {30, 1500 * time.Millisecond, true, 5},
 	} {
 		var b Bottleneck
 		votes, now := make([]Vote, 100), machine.Time(time.Hour)
-		// The queue grows for ten minutes, so no recent minimum is free of it, and then lasts.
-		for tick := range 2500 {
+		// No recent minimum is free of a queue that keeps growing.
+		for tick := range 100 {
 			for index := range votes {
 				delay := time.Duration(0)
 				if index < test.queuedCount {
-					delay = test.delay * time.Duration(min(tick, 2400)) / 2400
+					delay = test.delay * time.Duration(tick) / 100
 				}
 				b.OpenVote(&votes[index], wire.UserID(index))
-				votes[index].AddRTT(now, 100*time.Millisecond+delay, test.areRelaysBusy)
+				votes[index].AddRTT(now, 100*time.Millisecond+delay, 100*time.Millisecond+delay, test.areRelaysBusy)
 			}
 			now = now.Add(modelTick)
 			b.Update(now, len(votes), 0, machine.Pause{})

@@ -23,15 +23,23 @@ const (
 	maxPrivateDelay               = 2500 * time.Millisecond
 	// MaxBaseRTT lets a session recognize a queue that is older than itself.
 	MaxBaseRTT = 700 * time.Millisecond
+	// maxRouteRTT is the longest round trip that counts as a route.
+	maxRouteRTT = MaxBaseRTT + maxPrivateDelay
+	// A steady round trip with more than maxRouteLoss is that of a full queue.
+	maxRouteLoss = 0.1
+	// A round trip is steady if its minima in steadyIntervalCount intervals are within steadyTolerance of the first.
+	steadyIntervalCount, steadyTolerance = 3, maxPathSpread / 3
 	// The means of a SessionQueue cover lossAveragingCount packets and delayAveragingSeconds.
 	lossAveragingCount, delayAveragingSeconds = 24, 2
 )
 
 // SessionQueue describes the queue that all paths of one session share.
 type SessionQueue struct {
-	// minRTT never expires, because a queue can grow for minutes.
-	minRTT time.Duration
-	// delay is the last round trip above minRTT.
+	// baseRTT is the shortest round trip on the current route. It never expires, because a queue can grow for minutes.
+	// minRTT is the shortest on any route.
+	baseRTT, minRTT time.Duration
+	route           steadyRTT
+	// delay is the last round trip above baseRTT.
 	delay     time.Duration
 	sampledAt machine.Time
 	// meanDelay is the average of delay in seconds. meanOverflow is that of the weight of loss, which grows with the queueing delay.
@@ -40,14 +48,39 @@ type SessionQueue struct {
 	relayLevel float64
 }
 
-// AddRTT adds a round trip that at least two paths have had.
-func (q *SessionQueue) AddRTT(now machine.Time, rtt time.Duration, areRelaysBusy bool) {
+// steadyRTT recognizes a longer route. A queue drains under a limit, grows despite it, or is full and drops packets.
+type steadyRTT struct {
+	intervalEnd           machine.Time
+	minimum, firstMinimum time.Duration
+	intervalCount         int
+}
+
+// addSample returns the steady round trip at the end of an interval that has confirmed it.
+func (r *steadyRTT) addSample(now machine.Time, rtt time.Duration) (_ time.Duration, isSteady bool) {
+	if r.minimum = min(r.minimum, rtt); now < r.intervalEnd {
+		return 0, false
+	}
+	if r.intervalCount++; (r.minimum - r.firstMinimum).Abs() > steadyTolerance {
+		r.firstMinimum, r.intervalCount = r.minimum, 1
+	}
+	r.intervalEnd, r.minimum = now.Add(maxRoundDuration), rtt
+	return r.firstMinimum, r.intervalCount >= steadyIntervalCount
+}
+
+// AddRTT adds the last round trips of two paths. A queue must show in both, and so must a shorter base.
+func (q *SessionQueue) AddRTT(now machine.Time, latest, previous time.Duration, areRelaysBusy bool) {
 	if q.relayLevel = 0; areRelaysBusy {
 		q.relayLevel = busyRelayLevel
 	}
-	q.minRTT = min(cmp.Or(q.minRTT, MaxBaseRTT), rtt)
+	rtt := max(latest, previous)
+	q.baseRTT, q.minRTT = min(cmp.Or(q.baseRTT, maxRouteRTT), rtt), min(cmp.Or(q.minRTT, maxRouteRTT), rtt)
+	// Once the route has changed, a smaller step corrects its estimate.
+	if routeRTT, isSteady := q.route.addSample(now, rtt); isSteady && q.meanLoss < maxRouteLoss && (routeRTT-q.baseRTT > 2*maxPathSpread || q.baseRTT > q.minRTT) {
+		routeRTT = min(routeRTT, maxRouteRTT)
+		q.meanDelay, q.baseRTT = max(q.meanDelay-(routeRTT-q.baseRTT).Seconds(), 0), max(routeRTT, q.minRTT)
+	}
 	weight := min(now.Sub(cmp.Or(q.sampledAt, now)).Seconds()/delayAveragingSeconds, 0.5)
-	q.delay, q.sampledAt = rtt-q.minRTT, now
+	q.delay, q.sampledAt = max(min(latest, previous)-q.baseRTT, 0), now
 	q.meanDelay += (q.delay.Seconds() - q.meanDelay) * weight
 }
 
@@ -58,6 +91,9 @@ func (q *SessionQueue) AddOutcome(isConfirmed bool) {
 	}
 }
 
+// hasLongRoute reports whether the session's samples are too late to steer a rate. It then has no vote, and only the lenient limit.
+func (q *SessionQueue) hasLongRoute() bool { return q.baseRTT > MaxBaseRTT }
+
 // getLevel counts the share lossWeight of the loss that a queue explains.
 func (q *SessionQueue) getLevel(lossWeight float64) float64 {
 	return q.meanDelay + lossWeight*lossLevelGain*q.meanLoss*q.meanOverflow - q.relayLevel
@@ -66,8 +102,9 @@ func (q *SessionQueue) getLevel(lossWeight float64) float64 {
 // getLimit gives the session one turn per queueing delay, so that it has a bounded number of packets in the queue.
 func (q *SessionQueue) getLimit(queuedCount, sharedCount int) wire.RateLimit {
 	level, interval := q.getLevel(1), q.delay
-	if interval += time.Duration((level - q.meanDelay) * float64(time.Second)); queuedCount < sharedCount {
-		level, interval = q.meanDelay-maxPrivateDelay.Seconds(), q.delay-maxPrivateDelay
+	if interval += time.Duration((level - q.meanDelay) * float64(time.Second)); queuedCount < sharedCount || q.hasLongRoute() {
+		privateDelay := maxPrivateDelay - max(q.baseRTT-MaxBaseRTT, 0)
+		level, interval = q.meanDelay-privateDelay.Seconds(), q.delay-privateDelay
 	}
 	if level < minLimitedLevel || queuedCount < minQueuedCount {
 		return wire.RateLimit{}

@@ -43,10 +43,10 @@ type roundSamples struct {
 
 // AddDelay adds the queueing delays that a packet and its acknowledgment met.
 func (v *Vote) AddDelay(forwardDelay, returnDelay time.Duration) {
-	// The base delays of a path that began behind the queue include it, but the session's does not.
-	delay := max(forwardDelay+returnDelay, v.delay-maxPathSpread)
+	// A path's base delays include a queue behind which it began, and omit a later change of the route. The session's do neither.
+	delay := max(forwardDelay+returnDelay-(v.baseRTT-v.minRTT), v.delay-maxPathSpread, 0)
 	if v.delayCount++; v.delayCount == 1 || delay < v.roundDelay {
-		v.roundDelay, v.returnDelay = delay, returnDelay
+		v.roundDelay, v.returnDelay = delay, min(returnDelay, delay)
 	}
 	weight := math.Pow(min(delay.Seconds()/overflowDelay, 1), 2)
 	v.overflowSum += float32(weight)
@@ -116,12 +116,15 @@ func (b *ballot) OpenVote(vote *Vote, user wire.UserID) {
 	if b.voters == nil {
 		b.voters = map[wire.UserID]struct{}{}
 	}
-	if b.voters[user] = struct{}{}; len(b.voters) > len(b.votes) {
-		b.votes = append(b.votes, vote)
-	}
 	// Overloaded relays lose packets too, but only some of their packets meet a queue.
 	if vote.getLevel(vote.meanOverflow) > minCountedLevel {
 		b.queued.add(user)
+	}
+	if vote.hasLongRoute() {
+		return
+	}
+	if b.voters[user] = struct{}{}; len(b.voters) > len(b.votes) {
+		b.votes = append(b.votes, vote)
 	}
 }
 
