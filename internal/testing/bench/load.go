@@ -148,7 +148,7 @@ func (g *loadGenerator) addUsers(ctx context.Context, userCount, flowsPerUser in
 				Directory: discovery.NewClient(ctx, host, store, credential, nil),
 			})
 			for range flowsPerUser {
-				user.Open(netio.Now(), w.origin, &application{worker: w})
+				(&application{worker: w, sender: user}).openFlow(netio.Now())
 			}
 			w.senders = append(w.senders, user)
 			masks.SetMachine(user)

@@ -6,16 +6,22 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/sender"
 	"lirra.example/lirra/internal/testing/payload"
 	"lirra.example/lirra/internal/transport/flows"
+	"lirra.example/lirra/internal/wire"
 )
+
+const reopenDelay = time.Second
 
 // application is a user's end of one flow. It is the flow's machine.Socket, so it
 // verifies each response inside Write without a goroutine or a copy.
 type application struct {
 	worker  *worker
+	sender  *sender.Sender
 	handler machine.SocketHandler
 	request []byte
 	// response is the unreceived part of the outstanding response.
@@ -24,6 +30,8 @@ type application struct {
 	backlog int
 }
 
+func (a *application) openFlow(now machine.Time) { a.sender.Open(now, a.worker.origin, a) }
+
 func (a *application) HandleFlowOpened(now machine.Time, flow *flows.Flow) {
 	a.worker.applications = append(a.worker.applications, a)
 	flow.Attach(now, a)
@@ -31,6 +39,11 @@ func (a *application) HandleFlowOpened(now machine.Time, flow *flows.Flow) {
 }
 
 func (a *application) HandleFlowClosed(_ machine.Time, result flows.Result) {
+	if !result.Opened && result.Reason == wire.ReasonOverloaded {
+		// The gateway paces a crowd of new users until it has measured its relays. All opens precede the measurement.
+		a.worker.loop.Schedule(reopenDelay, a.openFlow)
+		return
+	}
 	a.worker.fail(fmt.Errorf("a flow ended during the benchmark (opened: %t): %s", result.Opened, result.Reason))
 }
 

@@ -38,6 +38,9 @@ func getPID(node *localnet.Node) (int, error) {
 func signalNodes(signal syscall.Signal, nodes ...*localnet.Node) error {
 	for _, node := range nodes {
 		pid, err := getPID(node)
+		if signal == syscall.SIGKILL {
+			pid = cmp.Or(node.GetPID(), pid) // A gateway would replace its serving process.
+		}
 		if err == nil {
 			err = syscall.Kill(pid, signal)
 		}

@@ -160,8 +160,11 @@ func (f *FlowMonitor) CheckDelivered(endTime machine.Time, deliveredBytes int64,
 		readBytes -= f.proxy.lateBytes
 	}
 	difference := max(deliveredBytes-readBytes, 0)
-	if deliveredBytes < TagSize || (f.proxy != nil && f.proxy.hasLostReports) {
-		difference = 0 // The origin cannot attribute the bytes of an incomplete tag, or count those of a lost report.
+	if f.proxy != nil && f.proxy.hasLostReports {
+		difference = min(difference, f.proxy.lateBytes) // The other bytes may have been in a lost report.
+	}
+	if deliveredBytes < TagSize {
+		difference = 0 // The origin cannot attribute the bytes of an incomplete tag.
 	}
 	if endedCleanly {
 		difference = max(difference, f.Upload.sentBytes-deliveredBytes, deliveredBytes-f.Upload.sentBytes)

@@ -91,7 +91,8 @@ func (c *connection) handleFailure(now machine.Time) {
 		}
 	}
 	if c.server.usesProxy() {
-		c.server.recordLostReports("a connection from the origin proxy ended before its last report")
+		c.server.hasLostReports = true
+		c.server.recorder.RecordInvalid("a connection from the origin proxy ended before its last report")
 		if c.exchange != nil {
 			c.exchange.Monitor.RecordProxyLoss()
 		}

@@ -96,15 +96,10 @@ func (s *Server) IsAwaitingReports(now machine.Time) bool {
 	return false
 }
 
-func (s *Server) recordLostReports(reason string) {
-	s.hasLostReports = true
-	s.recorder.RecordInvalid(reason)
-}
-
-// finishReports evaluates the deferred flows. Unless reports were lost, the proxy has read nothing more.
+// finishReports evaluates the deferred flows. Unless a connection was lost, it assumes that the proxy has read nothing more.
 func (s *Server) finishReports(now machine.Time) {
 	if s.IsAwaitingReports(now) {
-		s.recordLostReports("the origin proxy's reports of an ended flow did not arrive")
+		s.recorder.RecordInvalid("the origin proxy's reports of an ended flow did not arrive")
 	}
 	for index := range s.hasConnected { // The order of serial numbers keeps the incidents reproducible.
 		if exchange := s.exchanges[uint32(index+1)*tagMultiplier]; exchange != nil && s.hasLostReports {

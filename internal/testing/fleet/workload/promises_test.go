@@ -237,6 +237,9 @@ func TestUploadAtTheEndOfTheRunAwaitsTheProxysReports(t *testing.T) {
 		reportReads(100, now.Add(-time.Second))
 		system.generator.EndFlows(now)
 		reportReads(test.endOffset, now.Add(test.lateness))
+		for _, monitor := range monitors {
+			monitor.RecordProxyClose() // Without the last report, the proxy may have read more.
+		}
 		expectNear(t, "overcounted bytes, "+name, system.computeResult(t).Summary.OvercountedBytesMax, test.expected, 0)
 	}
 }
