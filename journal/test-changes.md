@@ -367,7 +367,7 @@ Since a sender returns to its gateway after its own outage, the two can differ. 
 ## After `281441b`
 
 A model that wrote none of these changes reviewed them, except for the signed records, which [had their own review](signed-set.md).
-**One instrument hid a regression.** No limit, timing or seed was changed to hide one. The mutation check detects all 11 faults.
+**One instrument hid a regression.** One shortened workload hid a trade-off. The mutation check detects all 11 faults.
 
 **The eviction checkers did not see the masks and the Attach.** They counted a dropped packet at its plain size, but a small probe reaches the relay as 235 bytes, and the sender budgeted 160.
 That is 162 bytes/s where 150 are allowed. The checkers now count the mean size on the link, and the sender charges it once the relay has answered the Attach.
@@ -398,6 +398,9 @@ The burst of 4,096 bytes covers that excess for over five minutes. The virtual c
 | The checker of moved opens asks the open for its gateway | As strict: no other connection may get a byte |
 | The fleet counts no overcount after lost proxy reports | Accepted: such a run is invalid, and so fails |
 | The router's program may have 9.5 MB instead of 9, and a flow 640 bytes instead of 576 | **Budgets raised for features**, the [TLS server](volunteer-packaging.md#the-limit-rises-to-95-mb) and resumption. Neither is a promise |
+| `TestSessionLimitDependsOnHowManyUsersAreQueued` lets its queue grow for 25 s instead of ten minutes | **It hid the price of recognizing long routes**: with ten minutes, queues of 0.9 and 1.5 s get no limit. The page still promised one at any speed, and is corrected. A new test keeps the ten minutes, and requires the limit beyond the longest route |
+| `TestUploadAtTheEndOfTheRunAwaitsTheProxysReports` gives the proxy's last report | As strict, with the same expected values. The rule that late bytes count despite lost reports has a new case |
+| The benchmarks reopen flows that a gateway refuses for overload | Accepted: only before the measurement, and within the same timeout |
 | The directory's benchmark accepts a smaller sample | Weaker, because a view may hold fewer than 64 relays. The sampler's test still checks the exact size |
 
 One unchanged test has a higher rate than its line: `TestRelaysThatDropHandshakesStayWithinTheAllowance/relays=6_restart=false` finds no session within three minutes in 3 of 300 seeds at `281441b`, and in 3 of 700 since.

@@ -143,6 +143,10 @@ func TestPromisesAreMeasuredAtTheProxy(t *testing.T) {
 		"timeout of the hop with delivered bytes in it": {
 			steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(40), failHop}, isInvalid: true,
 		},
+		"reset of the hop after late bytes": {
+			steps:            []testStep{sendRequest, deliverUpload(0, 40), breakFlow(100), advanceSeconds(0.005), deliverUpload(40, 70), advanceSeconds(25), resetHop},
+			overcountedBytes: 30, isInvalid: true,
+		},
 		"no last report":   {steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(40)}, isInvalid: true},
 		"reset of the hop": {steps: []testStep{sendRequest, deliverUpload(0, 40), breakFlow(0), resetHop}, isInvalid: true},
 	} {
