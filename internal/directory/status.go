@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/latency"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -33,6 +34,14 @@ type Status struct {
 	// Total sums the live cells.
 	Total discovery.CellSummary   `json:"total"`
 	Cells []discovery.CellSummary `json:"cells,omitempty"`
+	// Latencies replaces Cells in the history.
+	Latencies []CellLatency `json:"-"`
+}
+
+// CellLatency is the discovery.CellHealth.Latency of one cell.
+type CellLatency struct {
+	Gateway wire.GatewayID
+	Phases  [latency.PhaseCount]latency.Percentiles
 }
 
 // GetStatus returns a snapshot. The replica is ready once CellCount is positive.
@@ -50,6 +59,7 @@ func (s *Server) GetStatus() Status {
 		status.Total.RelayCount += cell.RelayCount
 		status.Total.FlowCount += cell.FlowCount
 		status.Total.ExcludedRelayCount += cell.ExcludedRelayCount
+		status.Total.Health.SilentRelayCount += cell.Health.SilentRelayCount
 		status.Total.Capacity += cell.Capacity
 		status.Total.Load += cell.Load
 		status.Total.RefusedFlowCount += cell.RefusedFlowCount
@@ -62,7 +72,7 @@ type metrics struct {
 	lookupCount, refusals, introductions, evictions atomic.Uint64
 }
 
-// history holds the fleet totals of the last half hour.
+// history holds the fleet totals and the cells' latencies of the last half hour.
 type history struct {
 	mutex   sync.Mutex
 	samples []Status
@@ -91,6 +101,10 @@ func (s *Server) recordHistory(ctx context.Context) {
 		}
 		if status.Time.Sub(resumeTime) < summaryLifetime {
 			continue
+		}
+		status.Latencies = make([]CellLatency, len(status.Cells))
+		for index, cell := range status.Cells {
+			status.Latencies[index] = CellLatency{cell.Gateway, cell.Health.Latency}
 		}
 		status.Cells, status.FollowsGap, followsGap = nil, followsGap, false
 		s.history.mutex.Lock()

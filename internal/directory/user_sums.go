@@ -37,6 +37,11 @@ func replaceWithSums(ranking []discovery.UserReport, users []wire.UserID, rows [
 		if index, hasSum := indexes[row.User]; hasSum {
 			sum := &sums[index]
 			sum.Gateway, sum.BackloggedRate, sum.Errors = 0, max(sum.BackloggedRate, row.BackloggedRate), slices.Concat(sum.Errors, row.Errors)
+			if sum.Diagnosis.Limit == discovery.LimitNone || row.Diagnosis.Limit != discovery.LimitNone && row.DownloadRate > sum.DownloadRate {
+				sum.Diagnosis = row.Diagnosis
+			}
+			sum.CurrentDownloadRate += row.CurrentDownloadRate
+			sum.CurrentUploadRate += row.CurrentUploadRate
 			sum.SessionCount += row.SessionCount
 			sum.FlowCount += row.FlowCount
 			sum.DownloadRate += row.DownloadRate

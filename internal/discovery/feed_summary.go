@@ -33,6 +33,7 @@ type CellSummary struct {
 	SupplyCount int
 	// ProtocolVersion is that of the gateway's sessions.
 	ProtocolVersion int
+	Health          CellHealth `json:",omitzero"`
 }
 
 // GetState returns the placement state of a cell that has recently pushed s.

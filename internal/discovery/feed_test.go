@@ -105,6 +105,9 @@ func TestLargeFleetReceivesImportantChangesFirst(t *testing.T) {
 func TestSummaryRecordCarriesEveryField(t *testing.T) {
 	maxValues := map[string]any{"Pressure": math.MaxUint16 * pressureUnit, "Delay": math.MaxUint16 * delayUnit}
 	for field := range reflect.TypeFor[CellSummary]().Fields() {
+		if field.Name == "Health" {
+			continue // See TestFeedIgnoresHealth.
+		}
 		var summary CellSummary
 		if value := reflect.ValueOf(&summary).Elem().FieldByIndex(field.Index); value.Kind() == reflect.Bool {
 			value.SetBool(true)

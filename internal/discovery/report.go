@@ -40,6 +40,10 @@ type UserReport struct {
 	// The rates are means over about a minute.
 	DownloadRate wire.Rate `json:"download_bytes_per_second"`
 	UploadRate   wire.Rate `json:"upload_bytes_per_second"`
+	// The current rates are means over CurrentRateWindow.
+	CurrentDownloadRate wire.Rate `json:"current_download_bytes_per_second"`
+	CurrentUploadRate   wire.Rate `json:"current_upload_bytes_per_second"`
+	Diagnosis           Diagnosis `json:"diagnosis,omitzero"`
 	// BackloggedRate is the download rate while data waited at the gateway, or zero if it hardly did.
 	BackloggedRate wire.Rate   `json:"backlogged_bytes_per_second"`
 	TotalBytes     uint64      `json:"total_bytes"`

@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// activityTimeConstant is that of the exponential decay of a user's sums, and the length of the rateWindow.
+	// activityTimeConstant is that of the exponential decay of a user's sums, and the length of the window of their mean rates.
 	activityTimeConstant = time.Minute
 	// minBacklogSeconds keeps the start of a short download from counting as a slow user.
 	minBacklogSeconds = 2
@@ -35,8 +35,10 @@ type userActivity struct {
 	mutex      sync.Mutex
 	totalBytes uint64
 	errors     []errorCounter
-	window     rateWindow
 	sessions   sessionSpans
+	waits      waitAccount
+	// window has the length activityTimeConstant, and currentWindow discovery.CurrentRateWindow.
+	window, currentWindow rateWindow
 	// These sums have decayed up to decayTime.
 	sentBytes, receivedBytes, backloggedBytes, backlogSeconds float64
 	decayTime                                                 machine.Time
@@ -52,7 +54,8 @@ func (a *userActivity) addTraffic(now machine.Time, sample trafficSample, isBack
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.decaySums(now)
-	a.window.addSample(now, sample)
+	a.window.addSample(now, activityTimeConstant, sample)
+	a.currentWindow.addSample(now, discovery.CurrentRateWindow, sample)
 	a.totalBytes += sample.sentBytes + sample.receivedBytes
 	a.sentBytes += float64(sample.sentBytes)
 	a.receivedBytes += float64(sample.receivedBytes)
@@ -84,8 +87,9 @@ func (a *userActivity) buildReport(now machine.Time) discovery.UserReport {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.decaySums(now)
-	report := discovery.UserReport{TotalBytes: a.totalBytes}
-	report.DownloadRate, report.UploadRate = a.window.getRates(now)
+	report := discovery.UserReport{TotalBytes: a.totalBytes, Diagnosis: a.waits.getDiagnosis(now)}
+	report.DownloadRate, report.UploadRate = a.window.getRates(now, activityTimeConstant)
+	report.CurrentDownloadRate, report.CurrentUploadRate = a.currentWindow.getRates(now, discovery.CurrentRateWindow)
 	if a.backlogSeconds >= minBacklogSeconds {
 		report.BackloggedRate = max(wire.Rate(a.backloggedBytes/a.backlogSeconds), 1)
 	}
@@ -95,7 +99,7 @@ func (a *userActivity) buildReport(now machine.Time) discovery.UserReport {
 	return report
 }
 
-// recordTraffic moves the session's sample to its user.
+// recordTraffic moves the session's samples to its user.
 func (s *session) recordTraffic(now machine.Time) {
 	if s.user != nil && s.traffic.receivedBytes > 0 {
 		s.user.activeAt.Store(int64(now))
@@ -104,6 +108,7 @@ func (s *session) recordTraffic(now machine.Time) {
 		s.user.activity.addTraffic(now, s.traffic, s.traffic.startTime != 0 && s.GetBacklogDuration(now) > backlogDelay)
 	}
 	if s.traffic = (trafficSample{startTime: now}); s.user != nil {
+		s.sampleWait(now)
 		s.user.activity.sessions.recordReception(s.ID, s.GetLastReceiveTime(), s.placement.isPrimary && !s.placement.user.Preference.IsStrict)
 	}
 }

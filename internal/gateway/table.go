@@ -23,6 +23,7 @@ func (g *Gateway) FinishTable() discovery.CellTable {
 	summary.RefusedFlowCount, summary.BlackholeCount = status.Transport.RefusedFlows, status.BlackholeCount
 	summary.Pressure = g.overload.getPressure()
 	summary.Saturated, summary.Impaired, summary.Draining = status.Saturated, status.Impaired, status.Draining
+	g.health.fillHealth(now, &status.Latency, summary)
 	sampler := discovery.NewSampler(table)
 	g.sampler.Store(sampler)
 	g.updateOffers(now, table, sampler)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 var (
@@ -43,6 +44,18 @@ func (s Samples) AddBoolean(name string, isTrue bool, help string) {
 		value = 1
 	}
 	s.AddGauge(name, value, help)
+}
+
+// AddHistogram adds a histogram of durations, and appends "_seconds" to its name. counts has one element more than bounds, for the longer durations.
+func (s Samples) AddHistogram(name string, bounds []time.Duration, counts []uint64, sumSeconds float64, help string) {
+	name = s.prefix + name + "_seconds"
+	fmt.Fprintf(s.output, "# HELP %[1]s %[2]s\n# TYPE %[1]s histogram\n", name, helpEscaper.Replace(help))
+	var total uint64
+	for index, bound := range bounds {
+		total += counts[index]
+		fmt.Fprintf(s.output, "%s_bucket{le=\"%.6g\"} %d\n", name, bound.Seconds(), total)
+	}
+	fmt.Fprintf(s.output, "%[1]s_bucket{le=\"+Inf\"} %[2]d\n%[1]s_sum %[3]v\n%[1]s_count %[2]d\n", name, total+counts[len(bounds)], sumSeconds)
 }
 
 // AddInfo adds a gauge that is always 1 and carries labels.

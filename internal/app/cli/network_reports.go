@@ -81,7 +81,7 @@ func (n *networkCommands) newRankingCommand(name, summary string, buildTables fu
 
 func (n *networkCommands) newUserCommand() *cobra.Command {
 	var printsJSON, takesID bool
-	command := n.newCommand("user NAME", "Show a user's invitations, cell, rates and recent errors", cobra.ExactArgs(1), func(command *cobra.Command, network *operator.Network, arguments []string) error {
+	command := n.newCommand("user NAME", "Show a user's invitations, cell, rates, limit and recent errors", cobra.ExactArgs(1), func(command *cobra.Command, network *operator.Network, arguments []string) error {
 		groups, err := findUsers(network, arguments, takesID)
 		if err != nil {
 			return err

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"lirra.example/lirra/internal/app/admin"
+	"lirra.example/lirra/internal/latency"
 	"lirra.example/lirra/internal/transport"
 	"math"
 )
@@ -80,6 +81,13 @@ func (s *GatewayStatus) CollectMetrics(samples admin.Samples) {
 	samples.AddBoolean("draining", s.Draining, "1 during a drain.")
 	samples.AddCounter("handshakes", s.HandshakeCount, "Session handshakes.")
 	samples.AddCounter("blackholes", s.BlackholeCount, "Blackhole verdicts on relays.")
+	samples.AddGauge("silent_relays", int64(s.Cell.Health.SilentRelayCount), "Relays that are still listed, but whose heartbeats have stopped.")
+	addHistogram := func(name string, phase latency.Phase, help string) {
+		samples.AddHistogram(name, latency.Bounds[:], s.Latency[phase].Counts[:], s.Latency[phase].SumSeconds, help)
+	}
+	addHistogram("connect", latency.Connect, "Time from the arrival of a TCP flow's open until the origin accepted it.")
+	addHistogram("first_byte", latency.FirstByte, "Time from the arrival of one of a flow's first requests until the origin's first byte.")
+	addHistogram("short_response", latency.Delivery, "Time from the origin's first byte of a response below 64 KiB until the sender confirmed the last one.")
 	var sentCount, receivedCount, droppedCount uint64
 	for _, loop := range s.Loops {
 		sentCount += loop.SentDatagrams

@@ -19,7 +19,7 @@ var chartDefinitions = []struct {
 	isCounter  bool
 	quantities []quantity
 }{
-	{"Throughput", "Mbit/s", false, []quantity{
+	{"Throughput over 1 s", "Mbit/s", false, []quantity{
 		{"load", func(s directory.Status) float64 { return float64(s.Total.Load) / float64(wire.Mbit) }},
 		{"relay capacity", func(s directory.Status) float64 { return float64(s.Total.Capacity) / float64(wire.Mbit) }},
 	}},
@@ -30,26 +30,34 @@ var chartDefinitions = []struct {
 	{"Relays", "count", false, []quantity{
 		{"registered", func(s directory.Status) float64 { return float64(s.Total.RelayCount) }},
 		{"excluded", func(s directory.Status) float64 { return float64(s.Total.ExcludedRelayCount) }},
+		{"silent", func(s directory.Status) float64 { return float64(s.Total.Health.SilentRelayCount) }},
 	}},
 	{"Reporting cells", "count", false, []quantity{{"cells", func(s directory.Status) float64 { return float64(s.CellCount) }}}},
-	{"Lookups", "per second", true, []quantity{{"at this directory", func(s directory.Status) float64 { return float64(s.LookupCount) }}}},
-	{"Blackholes and refusals", "per second", true, []quantity{
+	{"Lookups over 2 s", "per second", true, []quantity{{"at this directory", func(s directory.Status) float64 { return float64(s.LookupCount) }}}},
+	{"Blackholes and refusals over 2 s", "per second", true, []quantity{
 		{"blackhole verdicts", func(s directory.Status) float64 { return float64(s.Total.BlackholeCount) }},
 		{"refused flows", func(s directory.Status) float64 { return float64(s.Total.RefusedFlowCount) }},
 	}},
 }
 
-// buildCharts plots history against its age in minutes, with the newest sample on the right.
-func buildCharts(history []directory.Status) []chart.Chart {
+func getAgeMinutes(history []directory.Status, sample directory.Status) float64 {
+	return history[len(history)-1].Time.Sub(sample.Time).Minutes()
+}
+
+// newHistoryChart returns a chart without series, whose X is getAgeMinutes. The newest sample is on the right.
+func newHistoryChart(title, unit string, history []directory.Status) chart.Chart {
 	maxAge := 1.0
 	if len(history) > 0 {
-		maxAge = max(maxAge, history[len(history)-1].Time.Sub(history[0].Time).Minutes())
+		maxAge = max(maxAge, getAgeMinutes(history, history[0]))
 	}
 	ticks := chart.ComputeTicks(maxAge)
 	slices.Reverse(ticks)
-	var charts []chart.Chart
+	return chart.Chart{Title: title, XLabel: "minutes ago", YLabel: unit, XTicks: ticks}
+}
+
+func buildCharts(history []directory.Status) (charts []chart.Chart) {
 	for _, definition := range chartDefinitions {
-		built := chart.Chart{Title: definition.title, XLabel: "minutes ago", YLabel: definition.unit, XTicks: ticks}
+		built := newHistoryChart(definition.title, definition.unit, history)
 		for _, plotted := range definition.quantities {
 			built.Series = append(built.Series, plotted.buildSeries(history, definition.isCounter))
 		}
@@ -72,7 +80,7 @@ func (q quantity) buildSeries(history []directory.Status, isCounter bool) chart.
 			}
 			value = (value - q.getValue(previous)) / sample.Time.Sub(previous.Time).Seconds()
 		}
-		series.Points = append(series.Points, chart.Point{X: history[len(history)-1].Time.Sub(sample.Time).Minutes(), Y: value, FollowsGap: followsGap})
+		series.Points = append(series.Points, chart.Point{X: getAgeMinutes(history, sample), Y: value, FollowsGap: followsGap})
 		followsGap = false
 	}
 	return series

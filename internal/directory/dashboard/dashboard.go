@@ -33,7 +33,9 @@ type Source interface {
 const (
 	rankingLength = 10
 	// reportLifetime bounds the queries that open pages cause.
-	reportLifetime = 5 * time.Second
+	reportLifetime = 2 * time.Second
+	// maxReportAge is the age from which the page warns of an old report.
+	maxReportAge = 2 * discovery.ReportTimeout
 	// reportWaitDuration keeps a slow gateway from delaying the page.
 	reportWaitDuration = 500 * time.Millisecond
 )
@@ -68,7 +70,7 @@ func (c *reportCache) getReport() datedReport {
 // NewHandler returns the handler of the page. store provides the list of gateways.
 func NewHandler(source Source, store *identity.ManifestStore) http.Handler {
 	reports := &reportCache{source: source, refreshes: rate.Sometimes{Interval: reportLifetime}}
-	return http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		status, manifest := source.GetStatus(), store.Get()
 		writer.Header().Set("Content-Type", "text/html; charset=utf-8")
 		writer.Header().Set("Cache-Control", "no-store")
@@ -82,14 +84,15 @@ func NewHandler(source Source, store *identity.ManifestStore) http.Handler {
 			content += `<p class="passed">All cells are ready.</p>`
 		}
 		report := reports.getReport()
-		content += renderTables(cells) + chart.RenderCharts(buildCharts(source.GetHistory()))
+		history := source.GetHistory()
+		content += renderTables(cells) + chart.RenderCharts(buildCharts(history)) + renderLatency(manifest, status, history, request.URL.Query()[cellParameter])
 		if age := time.Since(report.arrivalTime); report.arrivalTime.IsZero() {
 			content += `<p class="failed">Waiting for the gateways to report their users and relays.</p>`
-		} else if age > 2*reportLifetime {
+		} else if age > maxReportAge {
 			content += fmt.Sprintf(`<p class="failed">Waiting for the gateways. The tables below are %v old.</p>`, age.Round(time.Second))
 		}
 		content += renderTables(BuildUserTables(manifest, report.Report)...) + renderTables(BuildRelayTables(manifest, report.Report)...)
-		content += fmt.Sprintf(`<p>Users and relays are those of %d of %d gateways. <code>lirra network user ID</code> shows a user's name.</p>`, len(report.Gateways), len(manifest.Gateways))
+		content += fmt.Sprintf(`<p>Users and relays are those of %d of %d gateways. A user's total and errors count from their arrival at the gateway. <code>lirra network user ID</code> shows a user's name.</p>`, len(report.Gateways), len(manifest.Gateways))
 		fmt.Fprint(writer, strings.NewReplacer("{{head}}", chart.Head, "{{main}}", content).Replace(pageSource))
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"lirra.example/lirra/internal/app/config"
 	"lirra.example/lirra/internal/directory"
@@ -13,7 +14,15 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-const readyState = "ready"
+const (
+	readyState = "ready"
+	// A cell has lost relays if one in lostRelayDivisor, and at least minLostRelayCount, have stopped being usable.
+	lostRelayDivisor, minLostRelayCount = 3, 2
+)
+
+func formatWindow(length time.Duration) string { return fmt.Sprintf("%.0f s", length.Seconds()) }
+
+func formatMilliseconds(seconds float64) string { return fmt.Sprintf("%.0f ms", 1000*seconds) }
 
 // Table is a table of text, for the page or a terminal.
 type Table struct {
@@ -33,13 +42,17 @@ func GetGatewayName(manifest *identity.Manifest, id wire.GatewayID) string {
 }
 
 func describeCell(cell discovery.CellSummary, isDuplicated bool) string {
-	switch {
+	// Relays that die together stay listed for a while, and others are removed at once.
+	expectedCount := max(cell.Health.PeakRelayCount, cell.RelayCount-cell.ExcludedRelayCount)
+	switch lostCount := expectedCount - cell.CountUsableRelays(); {
 	case isDuplicated:
 		return "duplicate key"
 	case cell.Draining:
 		return "draining"
-	case cell.RelayCount == cell.ExcludedRelayCount:
+	case cell.CountUsableRelays() == 0:
 		return "no relays"
+	case lostCount >= minLostRelayCount && lostRelayDivisor*lostCount >= expectedCount:
+		return fmt.Sprintf("lost %d of %d relays", lostCount, expectedCount)
 	case cell.Saturated:
 		return "saturated"
 	case cell.Impaired:
@@ -61,12 +74,12 @@ func buildCellTable(manifest *identity.Manifest, status directory.Status) (_ Tab
 	for _, gateway := range manifest.Gateways {
 		cell, isReporting := cells[gateway.ID]
 		if !isReporting {
-			notReady = append(notReady, []string{gateway.Name, "not reporting", gateway.Region, "", "", "", "", "", "", ""})
+			notReady = append(notReady, []string{gateway.Name, "not reporting", gateway.Region, "", "", "", "", "", "", "", ""})
 			continue
 		}
 		state := describeCell(cell, slices.Contains(status.DuplicateGateways, gateway.ID))
 		row := []string{
-			gateway.Name, state, gateway.Region, strconv.Itoa(cell.RelayCount), strconv.Itoa(cell.ExcludedRelayCount),
+			gateway.Name, state, gateway.Region, strconv.Itoa(cell.RelayCount), strconv.Itoa(cell.ExcludedRelayCount), strconv.Itoa(cell.Health.SilentRelayCount),
 			strconv.Itoa(cell.UserCount), strconv.Itoa(cell.FlowCount), config.FormatRate(cell.Load), config.FormatRate(cell.Capacity),
 			fmt.Sprintf("%.0f%%", 100*cell.Weight),
 		}
@@ -76,12 +89,29 @@ func buildCellTable(manifest *identity.Manifest, status directory.Status) (_ Tab
 			notReady = append(notReady, row)
 		}
 	}
-	return Table{"Cells", []string{"gateway", "state", "region", "relays", "excluded", "users", "flows", "load", "capacity", "weight"}, append(notReady, ready...)}, len(notReady)
+	return Table{"Cells", []string{"gateway", "state", "region", "relays", "excluded", "silent", "users", "flows", "load (1 s)", "capacity", "weight"}, append(notReady, ready...)}, len(notReady)
+}
+
+// describeLimit adds the measurement that belongs to the limit, if there is one.
+func describeLimit(diagnosis discovery.Diagnosis) string {
+	switch diagnosis.Limit {
+	case discovery.LimitLoss:
+		return fmt.Sprintf("%s (%.0f%%)", diagnosis.Limit, 100*diagnosis.LossFraction)
+	case discovery.LimitDistance:
+		return fmt.Sprintf("%s (%s)", diagnosis.Limit, formatMilliseconds(diagnosis.RTT.Seconds()))
+	case discovery.LimitFewRelays:
+		return fmt.Sprintf("%s (%d)", diagnosis.Limit, diagnosis.RelayCount)
+	default:
+		return string(diagnosis.Limit)
+	}
 }
 
 // BuildUserTable has one row per element of users.
 func BuildUserTable(title string, manifest *identity.Manifest, users []discovery.UserReport) Table {
-	table := Table{Title: title, Columns: []string{"user", "gateway", "sessions", "flows", "download", "upload", "when backlogged", "total", "errors"}}
+	current := " (" + formatWindow(discovery.CurrentRateWindow) + ")"
+	table := Table{Title: title, Columns: []string{
+		"user", "gateway", "sessions", "flows", "limited by (1 min)", "download" + current, "(1 min)", "upload" + current, "(1 min)", "when backlogged (1 min)", "total", "errors",
+	}}
 	for _, user := range users {
 		errorCount, backloggedRate := 0, ""
 		for _, failure := range user.Errors {
@@ -92,7 +122,8 @@ func BuildUserTable(title string, manifest *identity.Manifest, users []discovery
 		}
 		table.Rows = append(table.Rows, []string{
 			cmp.Or(user.Name, fmt.Sprint(user.User)), GetGatewayName(manifest, user.Gateway), strconv.Itoa(user.SessionCount), strconv.Itoa(user.FlowCount),
-			config.FormatRate(user.DownloadRate), config.FormatRate(user.UploadRate), backloggedRate, config.FormatSize(user.TotalBytes), strconv.Itoa(errorCount),
+			describeLimit(user.Diagnosis), config.FormatRate(user.CurrentDownloadRate), config.FormatRate(user.DownloadRate),
+			config.FormatRate(user.CurrentUploadRate), config.FormatRate(user.UploadRate), backloggedRate, config.FormatSize(user.TotalBytes), strconv.Itoa(errorCount),
 		})
 	}
 	return table
@@ -109,7 +140,7 @@ func BuildUserTables(manifest *identity.Manifest, report discovery.Report) []Tab
 
 // BuildRelayTables returns the classes and rankings of relays in report.
 func BuildRelayTables(manifest *identity.Manifest, report discovery.Report) []Table {
-	columns := []string{"version", "NAT class", "relays", "excluded", "load", "capacity", "failures"}
+	columns := []string{"version", "NAT class", "relays", "excluded", "load (1 s)", "capacity", "failures (since registration)"}
 	formatRelay := func(relay discovery.RelayReport) []string {
 		return []string{
 			cmp.Or(relay.Version, "unknown"), relay.Reachability, strconv.Itoa(relay.RelayCount), strconv.Itoa(relay.ExcludedCount),

@@ -1,6 +1,7 @@
 package flows
 
 import (
+	"lirra.example/lirra/internal/latency"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
@@ -39,6 +40,7 @@ type Flow struct {
 	progressAt machine.Time
 	// endedAt is set from a FIN or a reset until the peer confirms endVersion of the state.
 	endedAt machine.Time
+	timer   phaseTimer
 
 	next     [queueKindCount]*Flow
 	isQueued [queueKindCount]bool
@@ -78,6 +80,7 @@ func (f *Flow) Accept(now machine.Time, socket machine.Socket) {
 	if f.isLive() {
 		f.isAccepted, f.deadline = true, now.Add(resetWriteTimeout)
 		f.queueState(now)
+		f.endPhase(now, latency.Connect)
 	}
 	f.Attach(now, socket)
 }
@@ -198,6 +201,9 @@ func (f *Flow) processEvents(now machine.Time) {
 // finalize frees the flow's buffers and socket. The session keeps the flow until the peer knows its end.
 func (f *Flow) finalize(now machine.Time) {
 	unannouncedSince, result := f.GetUnannouncedSince(now), f.buildResult()
+	if f.send.isFinishDelivered {
+		f.endPhase(now, latency.Delivery) // The report may overtake the last confirmation.
+	}
 	f.recordEnd(f.reason)
 	f.releaseSendSide()
 	f.releaseReceiveSide()

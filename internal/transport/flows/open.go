@@ -115,6 +115,7 @@ func (t *Table) HandleOpen(now machine.Time, open wire.Open) bool {
 		flow.hasOpenArrived, flow.hasOpenCredit = true, flow.hasOpenCredit || open.HasCredit && t.credits.take()
 		flow.setNetwork(open.Target.Network)
 		flow.setUnadmitted(false)
+		flow.timer = startPhaseTimer(now)
 		t.session.AcceptOpen(now, flow, open.Target)
 	}
 	return true

@@ -127,6 +127,7 @@ func (f *Flow) fillSendBuffer(now machine.Time, limit int) int {
 		if !hadPendingBytes {
 			f.startStallTimer(now)
 		}
+		f.timeRead(now, count, hadPendingBytes, wasAtTail)
 		f.table.session.QueueData(now, f)
 	case errors.Is(err, io.EOF), errors.Is(err, machine.ErrFailedAfterEOF):
 		send.isFinished, send.isExhausted, send.isPeerClosed = true, true, true
@@ -163,6 +164,7 @@ func (f *Flow) Confirm(now, sendTime machine.Time, data stream.Range) {
 	send.nextOffset = max(send.nextOffset, data.End)
 	f.releaseConfirmed(data.End)
 	f.confirmIfDrained()
+	f.timeConfirmation(now)
 	f.recordProgress(now, sendTime)
 	if f.getReadDemand() > 0 || f.pendingReset != wire.ReasonNone || f.isOrphaned() {
 		f.requestProcessing()
