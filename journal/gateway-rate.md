@@ -97,6 +97,9 @@ Single runs of the seed and case named, during development. Identical settings d
 - **A base of at most 0.7 s for the session's round trip.** It was meant to show a queue that is older than the session. Fifteen users with a constant round trip of 1 to 2 s were then held at one packet per second for good.
   The base is now the session's own, a steady longer round trip replaces it, and such sessions have no vote: with their votes, eight slow users still got only 7 to 84% of their links after a longer route. Now they get 78 to 95%, against 85 to 95% before the rate.
   The price is that a session which begins behind a long queue has only the lenient limit until that drains. The last two rows of the result predate this: the delays are now 0.66 and 0.11 s (17 and 0 resets), and 1.9 and 1.2 s (42 and 4).
+- **Users' own links without a queue.** Eight simultaneous slow starts at a round trip of 0.3 to 0.6 s started a rate, whose turns kept overflowing those links: up to 188 s for transfers of 18 s.
+  Such loss now needs 16 voters, the user's link is controlled unless a queue is shared, and one clean round no longer restarts the search for a base level. Eight users take 13 to 21 s; 24 still take up to 68 s on half of the seeds.
+  Ignoring all loss without a queue instead reset 154 to 384 flows behind a shared queue of 3 or 10 ms.
 - **A turn without a cost** made the event loop spin.
 
 ## What stands in the way

@@ -54,7 +54,8 @@ func (s *Session) updateLimit(now machine.Time) {
 func (s *Session) isCongestionShared(delay time.Duration, loss float64) bool {
 	limit := s.rate.turn.limit
 	isDominant := limit.Interval*maxDominantRate > time.Duration(limit.PacketCount)*time.Second || limit.Delay > minCommonQueue
-	return isDominant && s.HasBottleneck() && delay <= 2*limit.Delay+ownDelayMargin && loss <= 2*limit.Loss+ownLossMargin
+	// Loss without a shared queue may be that of the turns themselves, in a short queue of the user's link.
+	return isDominant && limit.Delay >= congestion.ExcessThreshold && delay <= 2*limit.Delay+ownDelayMargin && loss <= 2*limit.Loss+ownLossMargin
 }
 
 // getTurnDelay returns the time by which the limit and its bottleneck may delay a confirmation.

@@ -54,3 +54,19 @@ func checkLongRoute(t *testing.T, seed uint64, extraDelay time.Duration, isLater
 	t.Logf("share = %.2f", share)
 	n.require(share >= 0.6, "the downloads used %.2f of their links, expected at least 0.6", share)
 }
+
+// Each link drops much of a slow start without any delay, as a shared policer would.
+func TestShortQueuesOfSeveralUsersAreNoBottleneck(t *testing.T) {
+	runSeeds(t, 4, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.addMixedRelays(24)
+		for range 8 {
+			n.addUser(link.Config{UplinkRate: wire.Mbit, DownlinkRate: wire.Mbit, Delay: drawBetween(n, 150*time.Millisecond, 300*time.Millisecond)})
+		}
+		n.world.RunFor(30 * time.Second)
+		for index, user := range n.users {
+			user.openFlow([]flowPlan{planDownload(1_000_000), planUpload(1_000_000)}[index%2])
+		}
+		n.waitUntil(45*time.Second, "the end of all transfers", n.areFlowsEnded)
+	})
+}

@@ -207,7 +207,7 @@ func (b *Bottleneck) updateCapacity(now machine.Time, seconds float64) {
 // updateBaseLevel undoes the decreases for a longer route, or for random loss beside jitter. At a bottleneck, either the
 // level would have fallen or the deliveries would have stayed. A wrong baseLevel decays while it keeps the bottleneck congested.
 func (b *Bottleneck) updateBaseLevel(seconds float64) {
-	if b.level < targetLevel || b.meanLevel > 0.5 || b.Loss > 0.5 || b.meanLevel > 1.5*b.referenceLevel || b.meanLevel < b.referenceLevel/2 {
+	if b.meanLevel-b.baseLevel < targetLevel || b.meanLevel > 0.5 || b.Loss > 0.5 || b.meanLevel > 1.5*b.referenceLevel || b.meanLevel < b.referenceLevel/2 {
 		b.referenceRate, b.referenceLevel = b.deliveredRate, b.meanLevel
 	}
 	if b.deliveredRate < ineffectiveShare*b.referenceRate {

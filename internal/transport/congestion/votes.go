@@ -16,6 +16,8 @@ const (
 	trimDivisor, minTrimCount = 8, 2
 	// maxPathSpread is the usual bound of the time by which a session's paths are slower than its fastest.
 	maxPathSpread = 150 * time.Millisecond
+	// Fewer than minQueuelessVoterCount users often overflow the short queues of their own links at once.
+	minQueuelessVoterCount = 16
 	// maxVoteWeight is the number of packets beyond which a vote gains no weight.
 	maxVoteWeight = 8
 	// historyRoundCount is the number of rounds that Vote.meanDelivery averages.
@@ -152,6 +154,9 @@ func (b *ballot) countVotes(sessionCount int) Congestion {
 		if vote.missing.packetCount > 0 {
 			vote.meanDelivery += (1 - float32(vote.missing.getLoss()) - vote.meanDelivery) / historyRoundCount
 		}
+	}
+	if len(b.votes) < minQueuelessVoterCount {
+		lost = lossCount{}
 	}
 	return Congestion{
 		Delay:       time.Duration(b.findMedian(func(vote *Vote) float64 { return float64(vote.roundDelay) })),
