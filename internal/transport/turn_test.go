@@ -9,10 +9,10 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// startRate lets ten other users vote for a queue of delay, which starts the lowest rate.
+// startRate lets 16 other users vote for a queue of delay, which starts the lowest rate.
 func startRate(t *testing.T, bottleneck *congestion.Bottleneck, now machine.Time, delay time.Duration) {
 	t.Helper()
-	for user := range wire.UserID(10) {
+	for user := range wire.UserID(16) {
 		vote := &congestion.Vote{}
 		bottleneck.OpenVote(vote, 100+user)
 		vote.AddDelay(delay, 0)

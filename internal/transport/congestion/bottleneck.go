@@ -148,7 +148,7 @@ func (b *Bottleneck) Update(now machine.Time, sessionCount int, lateness time.Du
 	// The delay after a pause falls as fast as time passes.
 	isLasting, followsPause := previousLevel > onsetLevel && previousDelay-b.Delay < elapsed*3/4, lastPause.End >= b.roundStart.Add(-b.Delay)
 	switch {
-	case !b.IsLimiting() && (b.level > onsetLevel && isLasting || b.level > 2*onsetLevel && !followsPause):
+	case !b.IsLimiting() && (b.level > onsetLevel && isLasting || b.level > 2*onsetLevel && !followsPause && len(b.votes) >= minCertainVoterCount):
 		b.capacity, b.laggedCapacity, b.deliveredRate, b.referenceRate = deliveredRate, deliveredRate, deliveredRate, 0
 		b.queue.AddBacklog(now, time.Duration(b.level*float64(time.Second)))
 		b.setRate(sessionCount, delay)

@@ -16,8 +16,9 @@ const (
 	trimDivisor, minTrimCount = 8, 2
 	// maxPathSpread is the usual bound of the time by which a session's paths are slower than its fastest.
 	maxPathSpread = 150 * time.Millisecond
-	// Fewer than minQueuelessVoterCount users often overflow the short queues of their own links at once.
-	minQueuelessVoterCount = 16
+	// Fewer than minCertainVoterCount users often overflow the short queues of their own links at once.
+	// Neither one round of theirs nor their loss without a queue starts a rate.
+	minCertainVoterCount = 16
 	// maxVoteWeight is the number of packets beyond which a vote gains no weight.
 	maxVoteWeight = 8
 	// historyRoundCount is the number of rounds that Vote.meanDelivery averages.
@@ -155,7 +156,7 @@ func (b *ballot) countVotes(sessionCount int) Congestion {
 			vote.meanDelivery += (1 - float32(vote.missing.getLoss()) - vote.meanDelivery) / historyRoundCount
 		}
 	}
-	if len(b.votes) < minQueuelessVoterCount {
+	if len(b.votes) < minCertainVoterCount {
 		lost = lossCount{}
 	}
 	return Congestion{
