@@ -279,9 +279,12 @@ func (s *tcpSocket) Close() {
 	}()
 }
 
-// Reset implements machine.Socket.
+// Reset implements machine.Socket. As in a kernel, a FIN that follows no unwritten byte precedes the reset.
 func (s *tcpSocket) Reset() {
 	if s.markReleased() {
+		if s.isFINQueued && s.unwrittenBytes.Load() == 0 && !s.writeClosed.Load() {
+			_ = s.conn.CloseWrite()
+		}
 		_ = s.conn.Close()
 		s.PipeSocket.Reset()
 	}
