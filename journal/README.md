@@ -104,6 +104,7 @@ Each file records one design decision: the problem, every option with its measur
 - [An omitted data cap keeps the stored one](stored-data-cap.md)
 - [Manifest, policy and keys](signed-documents.md)
 - [The operator's daily work](operator-tools.md)
+- [Showing the operator why users are slow](operator-diagnosis.md)
 - [Logs and the admin port](logging-and-admin-port.md)
 - [Settings, local networks and deployment tests](command-line.md)
 - [Plain HTTP through the proxy](http-proxy.md)

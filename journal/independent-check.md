@@ -313,3 +313,18 @@ Twelve runs leave four cores no idle time. A gateway with fewer than 64 relays t
 At `95c57a7` on seven one-core machines, the directory, each of two gateways, each half of 24 relays and three senders lost power in turn, with unsynced writes discarded.
 Each restarted from its disk. The 2,754 flows had no violation; 12 broke visibly with their gateway, and the longest stall was 7.25 s. Every key and manifest kept its checksum, and no sampled usage count fell.
 A sender's clients die with it, so those flows are checked only at the origin.
+
+## After the restarts and the masks
+
+A tester who wrote none of the code recorded what clients sent and received on real processes under faults, and checked it against the promises. These findings are open, and none has a test in the repository.
+
+| Finding | Seen |
+|---|---|
+| All relays of a small cell restart within 2 s at new ports. The lookups in that time list the old addresses, and the next comes too late, also at a round trip of 20 ms | 2 to 3% of a run's flows; 1 to 2% at `281441b` |
+| A gateway's keeper stays stopped while its serving process ends. The flows are reset and the gateway exits, but the keeper holds the ports, the lock and the origins' sockets | Once, on purpose |
+| With `--tun`, the origin sees one more empty connection after an open was refused as unreachable | 13 opens in one run |
+| A busy flow is reset when the user's address changes at a round trip of 2 s | 2 of 825 flows |
+| A gateway that restarts every few seconds lets a relay that drops large packets get probes beyond its budget, because each new session starts without a healthy path | Up to 4 kB in a minute, for 3 of 14 pairs at round trips of 0.4 and 0.9 s |
+| After a restart of a gateway whose relays are overloaded, senders evict honest relays | 7 and 29 evictions among 30 users; no flow broke |
+| An upload waited 18 s behind a congested gateway link, probably in the retransmission timeout of the connection to its origin | Once. The guarantees exempt only that connection's other direction, and stay as they are |
+| Beside several users with a queue of 20 ms on their own links, a fast user of a small gateway gets 83 to 93% of its link instead of 93% | Virtual time, two seeds |
