@@ -222,8 +222,9 @@ func (s *tcpSocket) Write(buffers [][]byte) (int, error) {
 
 // CloseWrite implements machine.Socket.
 func (s *tcpSocket) CloseWrite() error {
-	s.isFINQueued = true
-	return s.PipeSocket.CloseWrite()
+	err := s.PipeSocket.CloseWrite()
+	s.isFINQueued = s.isFINQueued || err == nil
+	return err
 }
 
 // GetUnacknowledgedBytes implements machine.Socket. It reads the counts in the order
