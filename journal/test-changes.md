@@ -406,5 +406,9 @@ The burst of 4,096 bytes covers that excess for over five minutes. The virtual c
 One unchanged test has a higher rate than its line: `TestRelaysThatDropHandshakesStayWithinTheAllowance/relays=6_restart=false` finds no session within three minutes in 3 of 300 seeds at `281441b`, and in 3 of 700 since.
 `de06272` fails 0 of 1,282. In the one seed examined, all six relays had dropped for two minutes, and the sender sent nothing to the recovered one in the next three, which fits a quarantine of 240 s. This is not fixed.
 
-The reviewer's own changes have no second reviewer. Neither has this later one: `TestSummaryRecordCarriesEveryField` skips the new field `Health`, which the feed omits on purpose.
-`TestFeedIgnoresHealth` asserts that omission, and that the push to a directory carries the field.
+The reviewer's own changes have no second reviewer. Another reviewer checked two later changes:
+
+| Change | Verdict |
+|---|---|
+| `TestSummaryRecordCarriesEveryField` skips the new field `Health`, which the feed omits on purpose | As strict for every earlier field. `TestFeedIgnoresHealth` fails under two mutations, but lists the fields of `CellHealth` itself, so it would miss a new one |
+| Hostile relays count a packet's size on the wire | Stricter, by reading. Swallowed bytes are no longer comparable with earlier runs |
