@@ -80,4 +80,4 @@ Mean cores in the steady state:
 ## The simulation of slow machines
 
 `launch-slow-machines.toml` on seeds 7, 8 and 9, from `281441b` to `4823aae`: the longest stall fell from 25 s to 12–16 s, and the phases with 19 and 27% of failures are gone.
-Two measures got worse. Broken flows rose from 1.2–1.3% to 1.7–2.3%, all of them in the 50 s after the gateway's death, and the failures 40 to 70 s after the last fault from 0.06–0.16% to 0.11–0.23%.
+Two measures got worse. Broken flows rose from 1.2–1.3% to 1.7–2.3%, nearly all within 40 s of the gateway's death, and the failures 40 to 70 s after the last fault from 0.06–0.16% to 0.11–0.23%.
