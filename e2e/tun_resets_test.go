@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"slices"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -58,20 +59,28 @@ func TestTUNRepeatsALostReset(t *testing.T) {
 }
 
 func TestTUNStopEndsPendingConnects(t *testing.T) {
+	const connectCount, retransmissionTimeout = 200, time.Second
 	d := newTUNDeployment(t, "eu")
-	sender := d.startTunnel("")
-	// The filter hides the SYN from the sender, as the time after its stack has stopped does.
-	d.user.runScript("nft 'table ip loss { chain rules { type filter hook postrouting priority 0; tcp dport 80 drop; }; }'")
-	result := make(chan error, 1)
-	go func() {
-		_, err := d.user.dialAddress(t.Context(), "tcp", d.origin.getAddress(80).String())
-		result <- err
-	}()
-	d.user.waitForOutput("ss -Htn state syn-sent", d.origin.getAddress(80).String())
-	sender.stopGracefully()
-	if err := <-result; !errors.Is(err, syscall.ECONNABORTED) {
-		t.Fatalf("connect returned %v, expected %v", err, syscall.ECONNABORTED)
+	checkLeaks, sender := d.startLeakCapture(), d.startTunnel("")
+	// The filter hides the SYNs from the sender, as the time after its stack has stopped does.
+	d.user.runScript("nft 'table ip loss { chain rules { type filter hook postrouting priority 0; oifname lirra0 tcp dport 80 drop; }; }'")
+	results := make(chan error, connectCount)
+	for range connectCount {
+		go func() {
+			_, err := d.user.dialAddress(t.Context(), "tcp", d.origin.getAddress(80).String())
+			results <- err
+		}()
+		// The offsets make a retransmission coincide with each step of the stop.
+		time.Sleep(retransmissionTimeout / connectCount)
 	}
+	d.user.waitForOutput("ss -Htn state syn-sent dport 80 | wc -l", strconv.Itoa(connectCount))
+	sender.stopGracefully()
+	for range connectCount {
+		if err := <-results; !errors.Is(err, syscall.ECONNABORTED) {
+			t.Fatalf("connect returned %v, expected %v", err, syscall.ECONNABORTED)
+		}
+	}
+	checkLeaks(func() {})
 }
 
 func TestRestoreNetworkAbortsBoundSocketsAndContainersConnections(t *testing.T) {

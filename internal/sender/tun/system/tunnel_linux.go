@@ -137,6 +137,8 @@ func (t *Tunnel) Close(isRequested bool) (err error) {
 	defer signal.Stop(t.stopSignals)
 	t.stop()
 	t.tasks.Wait()
+	// Without the routes, a pending connect would retransmit its SYN outside the tunnel.
+	destroyDeviceSockets()
 	t.firewall.guard.removeRules()
 	if isRequested || t.stack == nil && !t.wasBlocked {
 		err = errors.Join(removeRoutes(), removeFirewall())
@@ -146,7 +148,7 @@ func (t *Tunnel) Close(isRequested bool) (err error) {
 	}
 	setPersistence(t.device.File.Fd(), 0)
 	err = errors.Join(err, t.device.File.Close())
-	// A connect that began during the stop would keep repeating its SYN from the vanished address.
+	// A connect that has begun since then would keep repeating its SYN from the vanished address.
 	destroyDeviceSockets()
 	return err
 }
