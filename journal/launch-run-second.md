@@ -10,7 +10,7 @@ It still **misses every target except the steady lookups**, and its steady state
 ## Method
 
 `launch-upgrade.toml` at scale 40, seed 82003 and `f2b41b5`, on 256 machines for 313 core-hours. `launch-slow-machines.toml` had not passed before it.
-Workers had 8 cores instead of 6, so **a part of the gain over the earlier runs may be the machines'**. The run is invalid, because reports of the origin proxies were lost. The limits on CPU use and lag held.
+Workers had 8 cores instead of 6, so **a part of the gain over the earlier runs may be the machines'**. The run is invalid, because reports of the origin proxies were lost on two workers. On one, a round trip of 100 s probably exceeded the 60 s after which the event loop ends a silent connection. On the other, reports were still in transit 45 s after the end. That hop now has no such timeout, and the wait is 2 minutes. The limits on CPU use and lag held.
 
 A run at a quarter of the size came first, at `f3e94db` on 66 machines. It was invalid for CPU use and lag, and did not collapse either: a steady p99 of 2.1 s, and about 1.2% of failures at the end.
 Its upgrade failed 13% of the requests, broke 2.4% of the flows and caused 9,600 lookups/s.
@@ -67,8 +67,9 @@ Mean cores in the steady state:
 ## Why the last were last
 
 1. **Slower machines.** The last workers had 20 to 50% of their CPU time stolen, or their gateway was impaired.
-2. **Queues in the tunnels.** Twelve workers' tunnels had a p99 round trip over 20 s, and up to 100 s; 39 had in the run before. Each tunnel is one thread, and 37% of the bytes between users and relays crossed machines.
-   [The gateway's rate](gateway-rate.md) does not hold such a queue at the users' side.
+2. **Queues in the tunnels.** Twelve paths between a gateway and the worker with most of its relays had a p99 round trip over 20 s, and up to 100 s; 39 had in the run before. Each tunnel is one thread, and 37% of the bytes between users and relays crossed machines.
+   We first blamed a queue in front of all of a worker's users. The samples of the three paths that we traced show otherwise: the worker still received 24,000 to 66,000 packets per second, while the gateway fell to between 300 and 15,000.
+   A worker whose users have left its gateway carries about three times the packets, because each byte then crosses two tunnels. A real network has no such cost.
 3. **Too many gateways count as slow.** From second 60 at least a tenth had a weight of 1%, and late in the run 50 to 63 of the 114 reported impairment. The median machine's p99 rose from 1.2 to 4.7 s and did not return.
 4. **The upgrade.** Every cell starts new sessions at once, on machines whose tunnels are already behind, and the senders that wait ask the directories. One cell on one machine shows [a stall of 5 to 6 s](gateway-restarts.md), but no such storm.
 

@@ -62,6 +62,21 @@ func TestEveryTCPSocketHasKeepalives(t *testing.T) {
 	}
 }
 
+func TestLoopWithoutPeerTimeoutWatchesNoPeer(t *testing.T) {
+	for _, hasNoPeerTimeout := range []bool{false, true} {
+		loop := requireValue(NewLoop(LoopConfig{HasNoPeerTimeout: hasNoPeerTimeout}))
+		local, _ := connectTCPPair(t)
+		socket := requireValue(loop.AdoptTCP(local)).(*tcpSocket)
+		requireValue(socket.Write([][]byte{{0}}))
+		hasKeepalive := requireValue(unix.GetsockoptInt(socket.fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE)) != 0
+		hasTimer := loop.timers.GetNextDeadline() != machine.Never
+		if hasKeepalive == hasNoPeerTimeout || hasTimer == hasNoPeerTimeout {
+			t.Errorf("HasNoPeerTimeout = %t: SO_KEEPALIVE = %t, and the peer timer is scheduled = %t", hasNoPeerTimeout, hasKeepalive, hasTimer)
+		}
+		loop.Close()
+	}
+}
+
 func TestOnlyUnansweredSegmentsCauseAPeerTimeout(t *testing.T) {
 	for info, expected := range map[unix.TCPInfo]bool{
 		{Last_ack_recv: 61_000, Retransmits: 7}: true,

@@ -24,6 +24,12 @@ func enableKeepalive(fd int) {
 	_ = setOption(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, int32(1))
 }
 
+// disablePeerTimeout undoes enableKeepalive for the socket's descriptor fd, and makes watchPeer a no-op.
+func (s *tcpSocket) disablePeerTimeout(fd int) {
+	_ = setOption(fd, unix.SOL_SOCKET, unix.SO_KEEPALIVE, int32(0))
+	s.isPeerWatched = true
+}
+
 // watchPeer follows a write or a FIN, because the kernel sends no keepalive probes until they are acknowledged.
 func (s *tcpSocket) watchPeer() {
 	if !s.isPeerWatched {

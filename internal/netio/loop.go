@@ -43,6 +43,10 @@ type LoopConfig struct {
 	ReadWindowBytes int64
 	// HasSmallSegments gives ListenTCP the limit of ListenWithSmallSegments. The portable implementation ignores it.
 	HasSmallSegments bool
+	// HasNoPeerTimeout disables keepalives and their timeout, so that a connection survives a delay of minutes. It is off
+	// by default, because a dead peer then holds its socket. The fleet's origins set it: journal/launch-run-second.md has
+	// the reason. The portable implementation ignores it.
+	HasNoPeerTimeout bool
 }
 
 // Counters holds the cumulative counts of a Loop. A message is one buffer passed

@@ -59,6 +59,9 @@ func configureTCP(fd int) error {
 // registerTCP takes ownership of fd.
 func (l *Loop) registerTCP(fd int) (*tcpSocket, error) {
 	socket := &tcpSocket{loop: l, buffers: kernelBuffers{unsentLimit: maxUnsentBytes}}
+	if l.config.HasNoPeerTimeout {
+		socket.disablePeerTimeout(fd)
+	}
 	var err error
 	socket.descriptor, err = l.poller.register(fd, tcpEventMask, socket)
 	return socket, err

@@ -37,7 +37,7 @@ func RunProxy(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err := json.NewDecoder(input).Decode(&assignment); err != nil {
 		return fmt.Errorf("read the origin proxy's assignment: %w", err)
 	}
-	loop, err := netio.NewLoop(netio.LoopConfig{})
+	loop, err := netio.NewLoop(netio.LoopConfig{HasNoPeerTimeout: true})
 	if err != nil {
 		return err
 	}

@@ -24,8 +24,8 @@ const (
 	reportHeaderSize = 17
 )
 
-// ReportTimeout bounds the wait for a Proxy's reports after drain_end_s.
-const ReportTimeout = 45 * time.Second
+// ReportTimeout bounds the wait for a Proxy's reports after drain_end_s. Paths between machines have had round trips of 100 s.
+const ReportTimeout = 120 * time.Second
 
 func appendReportHeader(buffer []byte, kind byte, now machine.Time, value int64) []byte {
 	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(buffer, kind), uint64(now)), uint64(value))

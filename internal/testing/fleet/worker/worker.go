@@ -53,7 +53,7 @@ func Run(ctx context.Context, input io.Reader, output io.Writer) error {
 	if err != nil {
 		return fmt.Errorf("read the assignment: %w", err)
 	}
-	if w.loop, err = netio.NewLoop(netio.LoopConfig{CoalesceInterval: link.CoalesceInterval}); err != nil {
+	if w.loop, err = netio.NewLoop(netio.LoopConfig{CoalesceInterval: link.CoalesceInterval, HasNoPeerTimeout: w.OriginProxyAddress.IsValid()}); err != nil {
 		return err
 	}
 	defer w.loop.Close()
