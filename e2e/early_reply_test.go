@@ -1,7 +1,10 @@
+//go:build linux
+
 package e2e
 
 import (
 	"fmt"
+	"net/netip"
 	"strings"
 	"testing"
 )
@@ -14,9 +17,13 @@ func buildProxyProbe(address string) string {
 
 func TestFailedConnectIsAResetOnlyOnceAndOnlyForATLSTarget(t *testing.T) {
 	const socksError = "97"
+	t.Parallel()
 	for flags, isResetExpected := range map[string]bool{"": true, "--fast-open=false": false} {
 		t.Run(flags, func(t *testing.T) {
-			d := newDeployment(newTopology(t), "eu")
+			d := newDeployment(newTopology(t))
+			d.nameServer = d.origin.ip
+			d.origin.startNameServer(map[string][]netip.Addr{"origin.test.": {d.origin.ip}})
+			d.addGateway("eu", "")
 			d.startPublicRelays(2)
 			user := d.addPublicHost().host
 			d.startSender(user, flags)

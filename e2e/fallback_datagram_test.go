@@ -10,6 +10,7 @@ import (
 )
 
 func TestDatagramExpiresDuringAnOutageOverTCP(t *testing.T) {
+	markParallel(t)
 	knownbug.AllowFailure(t, "trace-4", "arrived after the outage", func(t *testing.T) {
 		d := newTUNDeployment(t, "eu")
 		address := d.origin.getAddress(5300).String()

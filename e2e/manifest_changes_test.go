@@ -117,6 +117,7 @@ func TestKeyRotationSyncsItsLastRename(t *testing.T) {
 }
 
 func TestGatewayInAMinorityPartitionRefusesARevokedUser(t *testing.T) {
+	markParallel(t)
 	knownbug.AllowFailure(t, "operator-21", "the revoked user is served", func(t *testing.T) {
 		d := newDeployment(newTopology(t), "eu")
 		majority, user := []*operatorNode{d.addDirectory(), d.addDirectory()}, d.addPublicHost().host

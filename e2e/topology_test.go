@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -45,13 +46,22 @@ type publicHost struct {
 
 func (h publicHost) getAddress(port uint16) netip.AddrPort { return netip.AddrPortFrom(h.ip, port) }
 
+var parallelTests sync.Map
+
+// markParallel is t.Parallel that may be repeated. A test of a known bug needs it twice, because only its child process creates the topology.
+func markParallel(t *testing.T) {
+	if _, isMarked := parallelTests.LoadOrStore(t, true); !isMarked {
+		t.Parallel()
+	}
+}
+
 // newTopology skips the test unless it can create namespaces, and makes it parallel.
 func newTopology(t *testing.T) *topology {
 	if testing.Short() || os.Geteuid() != 0 {
 		t.Skip("tests in network namespaces need root and are not short")
 	}
 	skipWithoutPrograms(t, "ip", "nft", "curl")
-	t.Parallel()
+	markParallel(t)
 	network := &topology{t: t}
 	network.router = network.createHost()
 	return network

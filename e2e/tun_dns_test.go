@@ -158,6 +158,7 @@ func TestTUNFindsTheNAT64PrefixBehindALocalCache(t *testing.T) {
 }
 
 func TestTUNFindsTheNAT64PrefixBehindACacheWithAnUnlistedServer(t *testing.T) {
+	markParallel(t)
 	knownbug.ExpectFailure(t, "adapter-5", "cannot fetch the manifest", func(t *testing.T) { checkNAT64BehindALocalCache(t, "other.conf") })
 }
 

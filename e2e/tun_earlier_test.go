@@ -57,6 +57,7 @@ func TestTUNResetsAnEarlierConnectionToALocalResolver(t *testing.T) {
 }
 
 func TestTUNResetsAContainersEarlierDownload(t *testing.T) {
+	markParallel(t)
 	knownbug.AllowFailure(t, "adapter-2", "i/o timeout, expected connection reset", func(t *testing.T) {
 		d := newTUNDeployment(t, "eu")
 		d.requireEarlierDownloadIsReset(d.addContainers(1)[0].host, d.origin.host, d.origin.getAddress(7000))
@@ -64,6 +65,7 @@ func TestTUNResetsAContainersEarlierDownload(t *testing.T) {
 }
 
 func TestTUNResetsAnEarlierInboundConnectionBehindAStatefulFirewall(t *testing.T) {
+	markParallel(t)
 	knownbug.AllowFailure(t, "adapter-7", "i/o timeout, expected connection reset", func(t *testing.T) {
 		d := newTUNDeployment(t, "eu")
 		d.user.runScript(strictFilterScript + "; nft 'table inet filter { chain rules { type filter hook input priority 0; ct state invalid drop; }; }'")

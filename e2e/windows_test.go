@@ -1,4 +1,4 @@
-//go:build linux
+//go:build linux && !portable
 
 package e2e
 
@@ -7,6 +7,7 @@ import (
 	"io"
 	"syscall"
 	"testing"
+	"time"
 )
 
 func TestWindowsVolunteerAndUser(t *testing.T) {
@@ -31,8 +32,16 @@ func TestWindowsVolunteerAndUser(t *testing.T) {
 	user.runScript("nft 'table ip office { chain rules { type filter hook input priority filter; meta l4proto udp drop; }; }'")
 	waitUntil(t, func() error { return d.downloadPayload(user, "2MB") })
 
-	flow := d.openEndlessFlow(user)
+	flow, err := user.dialThroughProxy(d.origin.getAddress(80).String())
+	requireSuccess(t, err)
+	defer flow.Close()
+	requireSuccess(t, flow.SetDeadline(time.Now().Add(stepTimeout)))
+	_, writeError := io.WriteString(flow, "GET /bytes/1TB HTTP/1.0\r\n\r\n")
+	_, readError := flow.Read(make([]byte, 1))
 	user.runScript("nft 'add rule ip office rules iifname wan drop'")
+	// Without a pending byte, a flow whose last message was complete would survive the outage for over a minute.
+	_, err = flow.Write([]byte{0})
+	requireSuccess(t, errors.Join(writeError, readError, err))
 	if _, err := io.Copy(io.Discard, flow); !errors.Is(err, syscall.ECONNRESET) {
 		t.Errorf("the broken flow ended with %v, expected a reset", err)
 	}
