@@ -68,12 +68,10 @@ func (a *sessionAdmission) admitArrival(now machine.Time) time.Duration {
 // admitSession returns the refusal of user's handshake, or the zero value. It is safe for concurrent use.
 func (g *Gateway) admitSession(now machine.Time, user wire.UserID) handshake.Refusal {
 	switch {
-	case g.isClosed.Load(), g.isDraining.Load() && !g.IsResumingUser(user):
+	case g.isDraining.Load():
 		return handshake.Refusal{Reason: wire.ReasonDraining}
 	case g.sessionCount.Load() >= int64(g.config.Limits.MaxSessionCount):
 		return handshake.Refusal{Reason: wire.ReasonOverloaded}
-	case g.IsResumingUser(user):
-		return handshake.Refusal{}
 	}
 	if delay := g.users.admitUser(now, user, g.config.Limits.UserRate); delay > 0 {
 		return handshake.Refusal{Reason: wire.ReasonOverloaded, RetryAfter: delay}

@@ -19,7 +19,7 @@ type drainState struct {
 	openedFlowCount uint64
 }
 
-// StartDrain refuses the sessions of all but resuming users, and asks senders to open new flows elsewhere.
+// StartDrain refuses new sessions, and asks senders to open new flows elsewhere.
 func (g *Gateway) StartDrain(now machine.Time) {
 	g.isDraining.Store(true)
 	g.drain = drainState{now, g.GetStatus().Transport.OpenedFlows}

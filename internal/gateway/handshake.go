@@ -140,8 +140,7 @@ func (s *shard) runHandshake(now machine.Time, pending *pendingHandshake) {
 		}
 		s.totals.HandshakeCount++
 		if acceptance.Reason == wire.ReasonNone {
-			s.addSession(now, id, acceptance)
-			s.sessionsByID[id].sendIdleBudget(now)
+			s.addSession(now, id, &acceptance.Keys, acceptance.Certificate, s.holdSession(id, &acceptance)).sendIdleBudget(now)
 		}
 		pending.response, pending.expiresAt = acceptance.Response, now.Add(handshakeLifetime/2)
 		queue.answered = append(queue.answered, pending)
@@ -155,7 +154,7 @@ func (s *shard) runHandshake(now machine.Time, pending *pendingHandshake) {
 // drawSessionID returns a random ID that belongs to this shard.
 func (s *shard) drawSessionID() wire.SessionID {
 	for {
-		if id := wire.SessionID(s.random.Uint32()); int(byte(id))%len(s.gateway.shards) == s.index {
+		if id := wire.SessionID(s.random.Uint32()); s.gateway.getShardIndex(id) == s.index {
 			return id
 		}
 	}

@@ -80,14 +80,18 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 		ID: outcome.Session, SendKey: outcome.Keys.Cipher.NewSecret(outcome.Keys.Send), ReceiveKey: outcome.Keys.Cipher.NewSecret(outcome.Keys.Receive), Host: sender.host,
 		Resources: sender.config.Resources, Counters: &sender.counters.Transport, Random: sender.windowConfig.Random, Owner: c,
 	})
-	if c.sender.config.FastOpen != FastOpenOff {
-		c.session.GetFlows().RequestOpenCredits(now)
-	}
+	c.requestOpenCredits(now)
 	c.session.SetInitialRTT(rtt)
-	c.resumeFlows(now, outcome.Keys.Send.DeriveAssociation())
+	c.restart = restartState{secret: handshake.DeriveRestartSecret(outcome.Keys.Cipher, &outcome.Keys.Send)}
 	c.window.SetSession(now, c.session)
 	sender.config.Logger.Info("session established", "gateway", c.gateway.Name)
 	return true
+}
+
+func (c *gatewayConnection) requestOpenCredits(now machine.Time) {
+	if c.sender.config.FastOpen != FastOpenOff {
+		c.session.GetFlows().RequestOpenCredits(now)
+	}
 }
 
 // postponeHandshake obeys the retry time of a crowded cell. Until then the window holds no relay, and no exit asks a directory to replace the gateway.

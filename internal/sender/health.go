@@ -43,16 +43,13 @@ func (c *gatewayConnection) isInOutage() bool {
 
 // isSlowToConnect reports whether a directory should be asked if the gateway is still alive.
 func (c *gatewayConnection) isSlowToConnect(now machine.Time) bool {
-	return !c.isInOutage() && !c.window.AwaitsRestart(now) && c.window.GetReconnectDuration(now) >= c.sender.getConnectTimeout(now)/2
+	return !c.isInOutage() && c.window.GetReconnectDuration(now) >= c.sender.getConnectTimeout(now)/2
 }
 
 // hasFailed reports whether the gateway is leaving, has been in an outage for outageDelay, or has not connected in time.
 func (c *gatewayConnection) hasFailed(now machine.Time, outageDelay time.Duration) bool {
 	if c.isLeaving() {
 		return true
-	}
-	if c.window.AwaitsRestart(now) {
-		return false
 	}
 	if c.isInOutage() {
 		if c.sender.signalRTT.Get(now) > maxFailoverRTT {

@@ -90,7 +90,7 @@ func (e *exit) getLateTime(now machine.Time) machine.Time {
 	}
 	session := e.active.session
 	sentAt := e.opens.getUnansweredTime(session.GetLastReceiveTime())
-	if sentAt == machine.Never || session.HasBottleneck() || session.GetCongestedRTT(now) > 0 {
+	if sentAt == machine.Never || session.HasBottleneck() || session.AwaitsRestart(now) || session.GetCongestedRTT(now) > 0 {
 		return machine.Never
 	}
 	lateAt := sentAt.Add(max(2*session.GetMinRTT()+wire.MaxAckDelay, minLateDelay))

@@ -26,7 +26,7 @@ func (s *pathSet) deleteIndex(index int) {
 // isIdle reports whether the path is active, and neither end has an unvalidated or unreported packet on it.
 // That never holds at a sender, whose other sessions can change the path's inherited packets at any time.
 func (p *Path) isIdle() bool {
-	return p.state == pathActive && !p.isListedByPeer && p.lease.inherited == nil &&
+	return p.state == pathActive && !p.isListedByPeer && p.getBudget() == nil &&
 		p.trackedSince == 0 && p.untrackedSince == 0 && p.lease.loss.since == 0 && p.received.reportCount == 0
 }
 

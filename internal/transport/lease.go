@@ -34,8 +34,6 @@ const (
 type pathLease struct {
 	// peerSince is the send time of the peer's oldest unvalidated packet, or earlier.
 	peerSince machine.Time
-	// inherited points to that of the relay's RelayBudget. It is nil at a gateway.
-	inherited *unresolvedLoss
 	loss      unresolvedLoss
 	// lastLargeAt is the send time of the last packet above smallPacketSize, plus its possible delay beyond maxDelayVariation.
 	lastLargeAt machine.Time
@@ -46,11 +44,20 @@ func (l *pathLease) recordLargePacket(now machine.Time, rtt time.Duration) {
 	l.lastLargeAt = max(l.lastLargeAt, now.Add(min(max(rtt-maxDelayVariation, 0), maxDelayVariation)))
 }
 
-func (l *pathLease) getInherited() unresolvedLoss {
-	if l.inherited == nil {
-		return unresolvedLoss{}
+// getBudget returns nil at a gateway.
+func (p *Path) getBudget() *RelayBudget {
+	if p.unpooled == nil {
+		return nil
 	}
-	return *l.inherited
+	return p.unpooled.budget
+}
+
+// getInherited returns the unvalidated packets that precede a sender's path.
+func (p *Path) getInherited() unresolvedLoss {
+	if budget := p.getBudget(); budget != nil {
+		return budget.inherited
+	}
+	return unresolvedLoss{}
 }
 
 // unresolvedLoss summarizes lost packets. A later confirmed packet may have overtaken them, and passed
@@ -86,7 +93,7 @@ func (l *unresolvedLoss) recordConfirmed(sendTime machine.Time, size int32) {
 
 // getUnvalidatedSince returns the send time of this end's oldest unvalidated packet, or now.
 func (p *Path) getUnvalidatedSince(now machine.Time) machine.Time {
-	return min(cmp.Or(p.trackedSince, now), cmp.Or(p.untrackedSince, now), cmp.Or(p.lease.loss.since, now), cmp.Or(p.lease.getInherited().since, now))
+	return min(cmp.Or(p.trackedSince, now), cmp.Or(p.untrackedSince, now), cmp.Or(p.lease.loss.since, now), cmp.Or(p.getInherited().since, now))
 }
 
 // getUnconfirmedSize returns the size of this end's largest packet that is neither confirmed nor known to be lost, or zero.
@@ -132,6 +139,7 @@ func (s *Session) canArriveWithinBound(now machine.Time, path *Path) bool {
 type closingPath struct {
 	id               wire.PathID
 	unvalidatedSince machine.Time
+	record           *PathRecord
 }
 
 // buildPathReport returns the report for an acknowledgment that is sent now. It is valid until the next call.
@@ -186,12 +194,22 @@ func (s *Session) applyPathAge(now machine.Time, path *Path, report *wire.PathRe
 }
 
 // addClosingPath keeps path in the path reports until the peer confirms its end.
-func (s *Session) addClosingPath(now machine.Time, path *Path) {
-	if since := path.getUnvalidatedSince(now); since < now && s.unconfirmedMessageCount < maxMessageCount && len(s.closingPaths) < MaxPathCount {
-		s.closingPaths = append(s.closingPaths, closingPath{path.ID, since})
+func (s *Session) addClosingPath(now machine.Time, path *Path, record *PathRecord) {
+	since := path.getUnvalidatedSince(now)
+	if since >= now || s.unconfirmedMessageCount >= maxMessageCount || len(s.closingPaths) >= MaxPathCount || s.closeReason != wire.ReasonNone {
+		s.releaseRecord(record)
+		return
+	}
+	if s.closingPaths = append(s.closingPaths, closingPath{path.ID, since, record}); record != nil {
+		record.isClosing = true
 	}
 }
 
 func (s *Session) removeClosingPath(id wire.PathID) {
-	s.closingPaths = slices.DeleteFunc(s.closingPaths, func(path closingPath) bool { return path.id == id })
+	s.closingPaths = slices.DeleteFunc(s.closingPaths, func(path closingPath) bool {
+		if path.id == id {
+			s.releaseRecord(path.record)
+		}
+		return path.id == id
+	})
 }

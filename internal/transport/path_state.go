@@ -65,19 +65,20 @@ func (s *Session) applyPathEvent(now machine.Time, path *Path, event pathEvent) 
 		path.probes = probeSchedule{lastAt: path.probes.lastAt}
 		s.resumeTransmission(now)
 	}
+	path.updateRecord(now)
 	s.scheduleProbe(path, now)
 }
 
 // admitPacket is the one check that every packet passes before it leaves. size is its size on the link.
 func (s *Session) admitPacket(now machine.Time, path *Path, size int32) bool {
-	grantedSize := path.grantedSize
+	grantedSize := int32(path.grantedSize)
 	path.grantedSize = 0
 	return path.state != pathClosed && (size <= grantedSize || s.hasLease(now, path))
 }
 
 // getLeaseAge returns the age of path's lease. It may return too much, unless that is baseDataAge or more.
 func (s *Session) getLeaseAge(now machine.Time, path *Path) time.Duration {
-	if now.Sub(path.leaseStart) >= baseDataAge && !path.lease.getInherited().needsProbe {
+	if now.Sub(path.leaseStart) >= baseDataAge && !path.getInherited().needsProbe {
 		path.leaseStart = s.getLeaseStart(now, path)
 	}
 	return now.Sub(path.leaseStart)
@@ -158,6 +159,7 @@ func (s *Session) resumeTransmission(now machine.Time) {
 func (s *Session) ResetPath(now machine.Time, path *Path) {
 	if path.leaseStart = now; !path.IsHealthy() {
 		s.discardOlderThan(now, path, machine.Never)
+		path.getBudget().inherited = unresolvedLoss{}
 		path.state, path.window, path.lease, path.untrackedSince = pathValidating, congestion.NewWindow(), pathLease{peerSince: now}, 0
 		s.applyPathEvent(now, path, eventConfirmed)
 	}

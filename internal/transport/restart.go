@@ -1,54 +1,66 @@
 package transport
 
 import (
-	"encoding/binary"
-	"slices"
+	"cmp"
+	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
-// A relay that was used before must pass a full-size probe and its echo, because it may have dropped the last large packets. If a whole
-// cell does that at once, it congests the relays. An announced restart therefore lists the paths on which no such packet is in doubt.
+// This file is a sender's end of a gateway's restart (docs/gateway-restarts.md), and holder.go the gateway's.
+// To the session a restart is a change of keys, and the loss of all packets in flight. Paths and leases continue.
 
-// maxCleanPathCount keeps the announcement within smallPacketSize.
-const maxCleanPathCount = 32
+// restartGrace is the silence that a restart explains, in addition to two congested round trips.
+// All the cell's users wait at once, so a search for other relays or gateways would only delay them.
+const restartGrace = 3500 * time.Millisecond
 
-// isClean reports whether the peer has confirmed all of this end's packets above smallPacketSize.
-func (p *Path) isClean() bool {
-	return p.getLargeUnvalidatedTime() == 0 && p.lease.getInherited().size == 0
+// ExpectRestart follows a wire.MessageRestart.
+func (s *SenderSession) ExpectRestart(now machine.Time) {
+	s.monitor.restartUntil = now.Add(restartGrace + 2*s.GetCongestedRTT(now))
 }
 
-// AnnounceRestart ends a gateway's session, and leaves its flows to the next process.
-func (s *Session) AnnounceRestart(now machine.Time) {
-	message := wire.Message{Kind: wire.MessageRestart}
+// AwaitsRestart reports whether a restart of the gateway explains the lack of answers.
+func (s *Session) AwaitsRestart(now machine.Time) bool { return now < s.monitor.restartUntil }
+
+// HandleRestart continues the session with the gateway's next process. The keys must never have been used.
+func (s *SenderSession) HandleRestart(now machine.Time, sendKey, receiveKey Secret) {
+	s.eraseKeys()
+	s.SendKey, s.ReceiveKey = sendKey, receiveKey
+	// The process has its own clock, and has requested nothing.
+	s.createdAt, s.peer.ackSentAt, s.acks, s.progress.reports = now, 0, ackSchedule{dueAt: machine.Never}, nil
+	s.ExpectRestart(now)
+	s.recordConfirmation(now)
+	s.monitor.outageEndedAt = now
+	s.rate.sampler.Restart()
 	for _, path := range s.paths {
-		if path.isClean() && len(message.Payload) < 2*maxCleanPathCount {
-			message.Payload = binary.BigEndian.AppendUint16(message.Payload, uint16(path.getShortID()))
-		}
+		s.restartPath(now, path)
 	}
-	for _, option := range s.rankPaths(now, maxCopyCount) {
-		s.sealPacket(now, option.path, message.Append(s.beginPacket(option.path)))
-	}
-	s.flows.Abandon()
-	s.Close(now, wire.ReasonRestarted, false)
+	s.flows.ResumeFlows(now)
+	s.requestPoll(now)
 }
 
-// HandleRestart ends a sender's session for a wire.MessageRestart. The relays whose paths are clean
-// at both ends keep the start of their lease, and their next path needs only the echo of a small probe.
-func (s *SenderSession) HandleRestart(now machine.Time, message wire.Message) {
-	leaseStarts := map[*RelayBudget]machine.Time{}
-	for encoded := range slices.Chunk(message.Payload[:len(message.Payload)/2*2], 2) {
-		path := s.findPathByShortID(wire.ShortPathID(binary.BigEndian.Uint16(encoded)))
-		if path != nil && path.IsHealthy() && path.isClean() && path.unpooled.budget.pathCount == 1 {
-			leaseStarts[path.unpooled.budget] = s.getLeaseStart(now, path)
-		}
+// restartPath begins the path's packet numbers again. Its unconfirmed packets stay unvalidated, but count against no relay.
+func (s *SenderSession) restartPath(now machine.Time, path *Path) {
+	loss := path.lease.loss
+	isOnlyInterrupted := path.state == pathSuspect && !loss.needsProbe && path.trackedSince >= s.monitor.confirmedSendTime
+	if size := path.getUnconfirmedSize(); size > 0 {
+		loss.add(min(cmp.Or(path.trackedSince, now), cmp.Or(path.untrackedSince, now)), 0, size)
 	}
-	s.Close(now, wire.ReasonRestarted, false)
-	for budget, leaseStart := range leaseStarts {
-		budget.inherited = unresolvedLoss{since: leaseStart, size: smallPacketSize}
+	for packet := path.getOldest(); packet != nil; packet = packet.next {
+		s.loop.credit.add(now, 1)
+	}
+	s.discardOlderThan(now, path, machine.Never)
+	path.lease.loss, path.untrackedSince, path.hasLatePacket = loss, 0, false
+	path.nextNumber, path.skippedNumber, path.received = 1, 0, receivedPackets{highestAt: path.received.highestAt}
+	if s.restartProbes(now, path); isOnlyInterrupted {
+		s.applyPathEvent(now, path, eventConfirmed)
 	}
 }
 
-// NeedsLargeProbe reports whether the relay's next path must pass a full-size probe before it carries data.
-func (b *RelayBudget) NeedsLargeProbe() bool { return b.inherited.needsProbe }
+// AnnounceRestart tells a gateway's sender to expect a pause.
+func (s *Session) AnnounceRestart(now machine.Time) {
+	for _, option := range s.rankPaths(now, restartCopyCount) {
+		s.sendUntracked(now, option.path, wire.Message{Kind: wire.MessageRestart}.Append(s.beginPacket(option.path)))
+	}
+}

@@ -10,6 +10,7 @@ const (
 	TypeData Type = 1 + iota
 	TypeHandshakeRequest
 	TypeHandshakeResponse
+	// TypeStatelessReset also carries a restart notice, which has another size.
 	TypeStatelessReset
 )
 

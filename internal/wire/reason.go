@@ -28,7 +28,7 @@ const (
 	ReasonResolverFailed
 	// ReasonGatewayFull refuses an open that another gateway has room for. Applications get ReasonOverloaded instead.
 	ReasonGatewayFull
-	// ReasonRestarted ends a session whose TCP flows the gateway's next process holds.
+	// ReasonRestarted ends a flow that the gateway's next process cannot continue.
 	ReasonRestarted
 )
 

@@ -14,21 +14,16 @@ func GetPacketTag(packet []byte) PacketTag {
 	return PacketTag(binary.BigEndian.Uint64(packet[len(packet)-8:]))
 }
 
-func buildResetStatement(session SessionID, tag PacketTag, trailer []byte) []byte {
-	return append(AppendUint(AppendUint([]byte("lirra stateless reset"), uint64(session), 4), uint64(tag), 8), trailer...)
+func buildResetStatement(session SessionID, tag PacketTag) []byte {
+	return AppendUint(AppendUint([]byte("lirra stateless reset"), uint64(session), 4), uint64(tag), 8)
 }
 
 // AppendStatelessReset appends a gateway's signed statement that it has no
 // session for the packet with the given route and tag.
 func AppendStatelessReset(buffer []byte, route Route, tag PacketTag, key ed25519.PrivateKey) []byte {
-	return appendSignedReset(buffer, route, tag, key, nil)
-}
-
-// appendSignedReset puts trailer, which the signature covers, after the signature.
-func appendSignedReset(buffer []byte, route Route, tag PacketTag, key ed25519.PrivateKey, trailer []byte) []byte {
 	route.Type = TypeStatelessReset
 	buffer = AppendUint(route.Append(buffer), uint64(tag), 8)
-	return append(append(buffer, ed25519.Sign(key, buildResetStatement(route.Session, tag, trailer))...), trailer...)
+	return append(buffer, ed25519.Sign(key, buildResetStatement(route.Session, tag))...)
 }
 
 // VerifyStatelessReset reports whether datagram is a reset signed by key for a
@@ -37,5 +32,5 @@ func VerifyStatelessReset(datagram []byte, session SessionID, key ed25519.Public
 	reader := NewReader(datagram)
 	reader.ReadBytes(RouteSize)
 	tag, signature := PacketTag(reader.ReadUint(8)), reader.ReadBytes(ed25519.SignatureSize)
-	return reader.Err() == nil && isOutstanding(tag) && ed25519.Verify(key, buildResetStatement(session, tag, reader.ReadBytes(reader.Len())), signature)
+	return reader.Err() == nil && isOutstanding(tag) && ed25519.Verify(key, buildResetStatement(session, tag), signature)
 }

@@ -15,8 +15,7 @@ type Cookie = uint64
 // Flow is the record of a flow that a session of this process serves. It implements flows.Journal.
 // AddAttempt is safe for concurrent use, and the other methods run on the loop of its Arena.
 type Flow struct {
-	arena *Arena
-	// session is the one that opened the flow, or nil if its record is gone.
+	arena   *Arena
 	session *Session
 	// mutex orders AddAttempt with the flow's end. record is nil after Release.
 	mutex  sync.Mutex
@@ -27,20 +26,17 @@ type Flow struct {
 
 var _ flows.Journal = (*Flow)(nil)
 
-// AddFlow records a flow of user before its first connect. opener is the session of key, or nil for an inherited one.
-func (a *Arena) AddFlow(opener *Session, user wire.UserID, key wire.FlowKey) *Flow {
-	t := a.table
+// AddFlow records a flow before its first connect.
+func (s *Session) AddFlow(id wire.FlowID) *Flow {
+	t := s.arena.table
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	record := t.flows.allocate(t, func(record *flowRecord) { record.state.Store(stateFree) })
 	record.finalMark.Store(0)
 	record.lookaheadMark.Store(0)
-	record.cookie, record.attempts = 0, [MaxAttemptCount]atomic.Uint64{}
-	t.activateRecord(&record.recordHeader, recordKey{user, key}, stateConnecting)
-	if opener == nil {
-		opener = t.sessionsByKey[sessionKey{user, key.Association}]
-	}
-	return &Flow{arena: a, session: opener, record: record}
+	record.detachedAt, record.cookie, record.attempts = 0, 0, [MaxAttemptCount]atomic.Uint64{}
+	t.activateRecord(&record.recordHeader, s.serial, uint64(id), stateConnecting)
+	return &Flow{arena: s.arena, session: s, record: record}
 }
 
 func (f *Flow) hasState(state uint32) bool { return f.record != nil && f.record.state.Load() == state }
@@ -129,15 +125,15 @@ func (f *Flow) Release(isEndConfirmed bool) {
 	record, t := f.record, f.arena.table
 	f.record = nil
 	f.mutex.Unlock()
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !isEndConfirmed && f.session != nil {
-		f.session.releaseLocked()
+	if !isEndConfirmed {
+		f.session.Release()
 	}
 	t.freeFlowRecord(record)
 }
 
 func (t *Table) freeFlowRecord(record *flowRecord) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	record.state.Store(stateFree)
 	record.eraseOrigin()
 	t.flows.free = append(t.flows.free, record)

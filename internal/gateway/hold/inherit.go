@@ -1,11 +1,9 @@
 package hold
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport/flows"
@@ -29,27 +27,6 @@ func resetSockets(sockets []Socket) {
 	}
 }
 
-type sessionKey struct {
-	user        wire.UserID
-	association wire.Association
-}
-
-// inheritance indexes the records of previous processes that no session has taken.
-type inheritance struct {
-	sessionsByKey      map[sessionKey]*Session
-	sessionsByID       map[wire.SessionID]*Session
-	sessionCountByUser map[wire.UserID]int
-	flowsByKey         map[recordKey]*inheritedFlow
-	// oldestAt is a lower bound of the records' detachedAt.
-	oldestAt machine.Time
-}
-
-func newInheritance() inheritance {
-	return inheritance{
-		map[sessionKey]*Session{}, map[wire.SessionID]*Session{}, map[wire.UserID]int{}, map[recordKey]*inheritedFlow{}, machine.Never,
-	}
-}
-
 type inheritedFlow struct {
 	record *flowRecord
 	// sockets has at most one element unless the flow is connecting.
@@ -64,10 +41,16 @@ func (t *Table) load(now machine.Time, sockets []Socket) error {
 	segments, err := t.mapSegments()
 	flowsBySerial := map[uint64]*inheritedFlow{}
 	var inherited []*inheritedFlow
+	var paths []*pathRecord
 	for index := 0; index < len(segments) && err == nil; index++ {
 		switch segment := segments[index]; segment.getHeader().kind {
 		case sessionKind:
-			err = t.sessions.load(segment, func(record *recordHeader) bool { return t.inheritSession(now, record) })
+			err = t.sessions.load(segment, t.inheritSession)
+		case pathKind:
+			err = t.paths.load(segment, func(record *pathRecord) bool {
+				paths = append(paths, record)
+				return record.isValid()
+			})
 		case flowKind:
 			err = t.flows.load(segment, func(record *flowRecord) bool {
 				if record.state.Load() == stateFree {
@@ -82,7 +65,7 @@ func (t *Table) load(now machine.Time, sockets []Socket) error {
 	}
 	for index := 0; index < len(segments) && err == nil; index++ {
 		switch segment := segments[index]; segment.getHeader().kind {
-		case sessionKind, flowKind:
+		case sessionKind, pathKind, flowKind:
 		case chunkKind:
 			err = loadBuffers(&t.chunks, segment, flowsBySerial, (*inheritedFlow).addChunk)
 		case smallBufferKind:
@@ -95,7 +78,18 @@ func (t *Table) load(now machine.Time, sockets []Socket) error {
 		return err
 	}
 	releasePages(t.memory, t.chunks.free)
-	t.inheritFlows(now, inherited, sockets)
+	arena, sessionsBySerial := t.NewArena(), map[uint64]*Session{}
+	for _, session := range t.inherited {
+		session.arena, sessionsBySerial[session.serial] = arena, session
+	}
+	for _, record := range paths {
+		if session := sessionsBySerial[record.owner]; session != nil && record.state.Load() != stateFree {
+			session.inheritedPaths = append(session.inheritedPaths, &record.content)
+		} else {
+			t.freePathRecord(record)
+		}
+	}
+	arena.inheritFlows(now, inherited, sessionsBySerial, sockets)
 	return nil
 }
 
@@ -122,37 +116,15 @@ func (t *Table) mapSegments() (segments []*Segment, _ error) {
 	return segments, nil
 }
 
-func (t *Table) markDetached(now machine.Time, record *recordHeader) {
-	if record.detachedAt == 0 || record.detachedAt > now {
-		record.detachedAt = now
-	}
-	t.oldestAt = min(t.oldestAt, record.detachedAt)
-}
-
-func (t *Table) inheritSession(now machine.Time, record *recordHeader) (isValid bool) {
+func (t *Table) inheritSession(record *sessionRecord) (isValid bool) {
 	if record.state.Load() == stateFree {
-		t.sessions.free = append(t.sessions.free, record)
+		record.identity, t.sessions.free = Identity{}, append(t.sessions.free, record)
 		return true
 	}
-	t.markDetached(now, record)
-	session := &Session{table: t, record: record, openCreditCount: flows.OpenCreditCount}
-	t.sessionsByKey[sessionKey{record.key.user, record.key.Association}], t.sessionsByID[wire.SessionID(record.key.Flow)] = session, session
-	t.sessionCountByUser[record.key.user]++
-	return record.isValid()
-}
-
-// forgetSession removes session from the indexes if it is inherited.
-func (t *Table) forgetSession(session *Session) {
-	user, id := session.record.key.user, wire.SessionID(session.record.key.Flow)
-	if key := (sessionKey{user, session.record.key.Association}); t.sessionsByKey[key] == session {
-		delete(t.sessionsByKey, key)
-		if t.sessionCountByUser[user]--; t.sessionCountByUser[user] == 0 {
-			delete(t.sessionCountByUser, user)
-		}
-	}
-	if t.sessionsByID[id] == session {
-		delete(t.sessionsByID, id)
-	}
+	t.inherited = append(t.inherited, &Session{
+		serial: record.serial, record: record, inheritedFlows: map[wire.FlowID]*inheritedFlow{}, openCreditCount: flows.OpenCreditCount,
+	})
+	return record.isValid() && record.owner == record.computeIdentityChecksum()
 }
 
 // loadBuffers passes the buffers with an owner to add, which reports false for a duplicate.
@@ -182,26 +154,31 @@ func (f *inheritedFlow) addSmallBuffer(added *smallBuffer) bool {
 	return isNew
 }
 
-// inheritFlows gives each flow its sockets, and resets the other sockets.
-func (t *Table) inheritFlows(now machine.Time, inherited []*inheritedFlow, sockets []Socket) {
+// inheritFlows gives each flow its sockets and its session, and resets the other sockets.
+func (a *Arena) inheritFlows(now machine.Time, inherited []*inheritedFlow, sessionsBySerial map[uint64]*Session, sockets []Socket) {
+	t := a.table
 	socketsByCookie := make(map[Cookie]Socket, len(sockets))
 	for _, socket := range sockets {
 		socketsByCookie[socket.GetCookie()] = socket
 	}
-	arena := t.NewArena()
 	for _, flow := range inherited {
 		record := flow.record
-		t.markDetached(now, &record.recordHeader)
+		if record.detachedAt == 0 || record.detachedAt > now {
+			record.detachedAt = now
+		}
 		if !flow.claimSockets(socketsByCookie) || record.state.Load() == stateEnded {
-			flow.end(arena, wire.ReasonSessionLost)
+			flow.end(a, wire.ReasonSessionLost)
 		}
-		// Only a sender that breaks the protocol uses a key twice.
-		if duplicate := t.flowsByKey[record.key]; duplicate != nil {
-			t.discardFlow(arena, duplicate)
+		// Only a sender that breaks the protocol uses an ID twice.
+		if session, id := sessionsBySerial[record.owner], wire.FlowID(record.id); session == nil || session.inheritedFlows[id] != nil {
+			flow.discard(a)
+		} else {
+			session.inheritedFlows[id] = flow
+			t.inheritedFlowCount.Add(1)
 		}
-		t.flowsByKey[record.key] = flow
 	}
-	t.chunks.free, t.smallBuffers.free = append(t.chunks.free, arena.chunks.free...), append(t.smallBuffers.free, arena.smallBuffers.free...)
+	t.chunks.free, t.smallBuffers.free = append(t.chunks.free, a.chunks.free...), append(t.smallBuffers.free, a.smallBuffers.free...)
+	a.chunks.free, a.smallBuffers.free = nil, nil
 	for _, socket := range sockets {
 		if socketsByCookie[socket.GetCookie()] != nil {
 			socket.Reset()
@@ -254,65 +231,11 @@ func (f *inheritedFlow) freeBuffers(arena *Arena) {
 	f.chunks, f.smallBuffer = nil, nil
 }
 
-// discardFlow deletes a flow that no sender has taken. The caller holds the mutex.
-func (t *Table) discardFlow(arena *Arena, flow *inheritedFlow) {
-	key := flow.record.key
-	if session := t.sessionsByKey[sessionKey{key.user, key.Association}]; session != nil {
-		session.releaseLocked()
-	}
-	flow.end(arena, wire.ReasonSessionLost)
-	delete(t.flowsByKey, key)
-	t.freeFlowRecord(flow.record)
-}
-
-// Expire resets the flows, and deletes the sessions, that were inherited at least timeout ago.
-func (a *Arena) Expire(now machine.Time, timeout time.Duration) {
-	t := a.table
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if now.Add(-timeout) < t.oldestAt {
-		return
-	}
-	t.oldestAt = machine.Never
-	isExpired := func(record *recordHeader) bool {
-		if now.Sub(record.detachedAt) < timeout {
-			t.oldestAt = min(t.oldestAt, record.detachedAt)
-			return false
-		}
-		return true
-	}
-	for _, session := range t.sessionsByKey {
-		if isExpired(session.record) {
-			session.releaseLocked()
-		}
-	}
-	// A fixed order keeps simulations reproducible.
-	for _, flow := range slices.SortedFunc(maps.Values(t.flowsByKey), compareSerials) {
-		if isExpired(&flow.record.recordHeader) {
-			t.discardFlow(a, flow)
-		}
-	}
-}
-
-func compareSerials(a, b *inheritedFlow) int { return cmp.Compare(a.record.serial, b.record.serial) }
-
-// HasInheritedSession reports whether a previous process had the session id when it ended.
-func (t *Table) HasInheritedSession(id wire.SessionID) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.sessionsByID[id] != nil
-}
-
-// HasInheritedUser reports whether HasInheritedSession holds for a session of user.
-func (t *Table) HasInheritedUser(user wire.UserID) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.sessionCountByUser[user] > 0
+// discard deletes a flow that no sender has taken.
+func (f *inheritedFlow) discard(arena *Arena) {
+	f.end(arena, wire.ReasonSessionLost)
+	arena.table.freeFlowRecord(f.record)
 }
 
 // CountInheritedFlows returns the number of flows that wait for their senders.
-func (t *Table) CountInheritedFlows() int {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.flowsByKey)
-}
+func (t *Table) CountInheritedFlows() int { return int(t.inheritedFlowCount.Load()) }

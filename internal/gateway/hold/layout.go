@@ -1,6 +1,10 @@
 package hold
 
 import (
+	"hash/crc32"
+	"lirra.example/lirra/internal/identity"
+	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/wire/handshake"
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
@@ -14,7 +18,7 @@ import (
 // The process can end between any two stores, so a structure's first field is stored last and cleared first.
 
 // layoutID also tells 32-bit from 64-bit programs.
-const layoutID = 0x4c52_484f_4c44_0100 | bits.UintSize
+const layoutID = 0x4c52_484f_4c44_0200 | bits.UintSize
 
 // SegmentSize is the unit in which a table grows, in bytes.
 const SegmentSize = 2 << 20
@@ -31,6 +35,7 @@ const (
 	flowKind
 	chunkKind
 	smallBufferKind
+	pathKind
 )
 
 type segmentHeader struct {
@@ -67,25 +72,21 @@ const (
 	stateEnded      uint32 = 0xc847_12de
 )
 
-// recordHeader starts the record of a session or a flow. A session's key has its ID as Flow.
+// recordHeader starts the record of a session, a path or a flow.
 type recordHeader struct {
 	state    atomic.Uint32
 	checksum uint32
 	// serial is unique in the table, and never zero.
 	serial uint64
-	key    recordKey
-	// detachedAt is zero, or the start of the first process that has inherited the record and found no session for it.
-	detachedAt machine.Time
-}
-
-type recordKey struct {
-	user wire.UserID
-	wire.FlowKey
+	// owner is the serial of a path's or a flow's session, or the checksum of a session's Identity.
+	owner uint64
+	// id is that of a session or a flow.
+	id uint64
 }
 
 func (h *recordHeader) computeChecksum() uint32 {
 	var sum uint64
-	for _, value := range [...]uint64{h.serial, uint64(h.key.user), uint64(h.key.Association), uint64(h.key.Flow)} {
+	for _, value := range [...]uint64{h.serial, h.owner, h.id} {
 		sum = bits.RotateLeft64(sum^value, 31) * 0x9e37_79b9_7f4a_7c15
 	}
 	return uint32(sum >> 32)
@@ -102,11 +103,43 @@ func (h *recordHeader) isValid() bool {
 	}
 }
 
+// Identity is the part of a session's record that never changes.
+type Identity struct {
+	Secret      handshake.RestartSecret
+	Certificate identity.Certificate
+}
+
+type sessionRecord struct {
+	recordHeader
+	// generation counts the processes that have inherited the session.
+	generation atomic.Uint64
+	// firstOpenID is the least ID of a flow that, if it has no record, has made no connect.
+	firstOpenID atomic.Uint64
+	identity    Identity
+	estimates   transport.SessionRecord
+}
+
+func (r *sessionRecord) computeIdentityChecksum() uint64 {
+	return uint64(crc32.ChecksumIEEE(unsafe.Slice((*byte)(unsafe.Pointer(&r.identity)), unsafe.Sizeof(r.identity))))
+}
+
+type pathRecord struct {
+	recordHeader
+	content transport.PathRecord
+}
+
+// findPathRecord returns the record that contains content.
+func findPathRecord(content *transport.PathRecord) *pathRecord {
+	return (*pathRecord)(unsafe.Add(unsafe.Pointer(content), -int(unsafe.Sizeof(recordHeader{}))))
+}
+
 // MaxAttemptCount is the most connects of one flow that run at once.
 const MaxAttemptCount = 8
 
 type flowRecord struct {
 	recordHeader
+	// detachedAt is zero, or the start of the first process that has inherited the flow and got no request for it.
+	detachedAt machine.Time
 	// finalMark is zero, or one more than the upload's final offset.
 	finalMark atomic.Uint64
 	// lookaheadMark is zero, or one more than the offset of the byte that the last read may have put into lookahead.

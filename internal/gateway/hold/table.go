@@ -1,4 +1,4 @@
-// Package hold keeps a gateway's flows in memory that outlives its process (docs/gateway-restarts.md).
+// Package hold keeps a gateway's sessions and flows in memory that outlives its process (docs/gateway-restarts.md).
 //
 // Every store precedes the system call that it describes. The kernel's counters tell the next process how far that call got.
 package hold
@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/wire"
 )
 
 // Memory is a sequence of segments that outlives the process.
@@ -31,15 +30,18 @@ type Table struct {
 	memory Memory
 	header *tableHeader
 	// failure is the reason for which the next process will get no flows.
-	failure atomic.Pointer[error]
+	failure            atomic.Pointer[error]
+	inheritedFlowCount atomic.Int64
 
 	// mutex guards the fields below it, and the allocation of slots.
 	mutex        sync.Mutex
-	sessions     slab[recordHeader]
+	sessions     slab[sessionRecord]
+	paths        slab[pathRecord]
 	flows        slab[flowRecord]
 	chunks       slab[chunk]
 	smallBuffers slab[smallBuffer]
-	inheritance
+	// inherited holds the sessions of the previous process until TakeSessions.
+	inherited []*Session
 }
 
 // Open returns the table in memory, with the flows of the previous process, whose sockets it takes over. If the table
@@ -66,7 +68,7 @@ func Open(now machine.Time, memory Memory, sockets []Socket) (*Table, error) {
 }
 
 func newTable(memory Memory) *Table {
-	table := &Table{memory: memory, inheritance: newInheritance()}
+	table := &Table{memory: memory, paths: slab[pathRecord]{kind: pathKind}}
 	table.sessions.kind, table.flows.kind, table.chunks.kind, table.smallBuffers.kind = sessionKind, flowKind, chunkKind, smallBufferKind
 	return table
 }
@@ -104,9 +106,9 @@ func (t *Table) IsManifestCurrent(version uint64) bool {
 }
 
 // activateRecord fills a record whose state is stateFree. The caller holds the mutex.
-func (t *Table) activateRecord(record *recordHeader, key recordKey, state uint32) {
+func (t *Table) activateRecord(record *recordHeader, owner, id uint64, state uint32) {
 	t.header.lastSerial++
-	record.serial, record.key, record.detachedAt = t.header.lastSerial, key, 0
+	record.serial, record.owner, record.id = t.header.lastSerial, owner, id
 	record.checksum = record.computeChecksum()
 	record.state.Store(state)
 }
@@ -153,39 +155,4 @@ func (s *slab[Slot]) load(segment *Segment, visit func(*Slot) bool) error {
 	}
 	s.current = segment
 	return nil
-}
-
-// Session is the record of a session. While it exists, a flow that the session opened and that has no record has made no connect.
-type Session struct {
-	table *Table
-	// record is nil once the session has been released.
-	record *recordHeader
-	// openCreditCount is the number of repeated opens that may still bypass admission.
-	openCreditCount int
-}
-
-// AddSession must precede the handshake's response.
-func (t *Table) AddSession(user wire.UserID, id wire.SessionID, association wire.Association) *Session {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	record := t.sessions.allocate(t, func(record *recordHeader) { record.state.Store(stateFree) })
-	t.activateRecord(record, recordKey{user, wire.FlowKey{Association: association, Flow: wire.FlowID(id)}}, stateOpen)
-	return &Session{table: t, record: record}
-}
-
-// Release deletes the record, unless that has happened. s may be nil.
-func (s *Session) Release() {
-	if s != nil {
-		s.table.mutex.Lock()
-		defer s.table.mutex.Unlock()
-		s.releaseLocked()
-	}
-}
-
-func (s *Session) releaseLocked() {
-	if record := s.record; record != nil {
-		s.table.forgetSession(s)
-		record.state.Store(stateFree)
-		s.record, s.table.sessions.free = nil, append(s.table.sessions.free, record)
-	}
 }

@@ -20,26 +20,19 @@ type Connection struct {
 // AdoptFunc moves connection to the caller's event loop, or resets it and returns the reason.
 type AdoptFunc func(connection Connection) (machine.Socket, wire.Reason)
 
-// TakeFlow answers request, which has arrived in a session of user. It gives each flow to one caller.
-func (a *Arena) TakeFlow(user wire.UserID, request wire.Resume, adopt AdoptFunc) flows.HeldFlow {
-	t, key, hasOpen := a.table, recordKey{user, request.Key}, request.Flags&wire.ResumeHasOpen != 0
-	t.mutex.Lock()
-	inherited, session := t.flowsByKey[key], t.sessionsByKey[sessionKey{user, key.Association}]
-	delete(t.flowsByKey, key)
-	canOpen := inherited == nil && hasOpen && session != nil
-	hasCredit := canOpen && session.openCreditCount > 0
-	if hasCredit {
-		session.openCreditCount--
-	}
-	t.mutex.Unlock()
-	if canOpen {
-		return flows.HeldFlow{State: flows.HeldUnanswered, HasOpenCredit: hasCredit}
-	} else if inherited == nil {
-		return flows.LostFlow
+// TakeFlow answers the sender's request. It gives each flow to one caller.
+func (s *Session) TakeFlow(request wire.Resume, adopt AdoptFunc) flows.HeldFlow {
+	a, inherited, hasOpen := s.arena, s.takeInheritedFlow(request.Flow), request.Flags&wire.ResumeHasOpen != 0
+	if inherited == nil {
+		if !hasOpen || s.record == nil || uint64(request.Flow) < s.record.firstOpenID.Load() {
+			return flows.LostFlow
+		}
+		s.openCreditCount = max(s.openCreditCount-1, -1)
+		return flows.HeldFlow{State: flows.HeldUnanswered, HasOpenCredit: s.openCreditCount >= 0}
 	}
 
 	record, reason := inherited.record, wire.ReasonSessionLost
-	flow := &Flow{arena: a, session: session, record: record}
+	flow := &Flow{arena: a, session: s, record: record}
 	record.detachedAt = 0
 	switch record.state.Load() {
 	case stateConnecting:

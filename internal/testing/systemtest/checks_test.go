@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"crypto/ed25519"
 	"hash/crc32"
 	"net/netip"
 	"slices"
@@ -170,7 +171,8 @@ type packetIdentity struct {
 type datagramMonitor struct {
 	// digest covers the time, addresses and content of every datagram.
 	digest  uint64
-	packets map[packetIdentity]bool
+	packets map[packetIdentity]uint16
+	notices map[wire.SessionID][]string
 	// extraCounts counts, by checksum, the datagrams that the impaired network added. They are not a user's traffic.
 	extraCounts map[uint32]int
 	// forgedSourceCredit is, per forged source, the bytes sent in its name minus the bytes sent to it.
@@ -181,7 +183,8 @@ type datagramMonitor struct {
 
 func newDatagramMonitor() datagramMonitor {
 	return datagramMonitor{
-		packets: map[packetIdentity]bool{}, extraCounts: map[uint32]int{}, forgedSourceCredit: map[netip.AddrPort]int{}, probingSources: map[netip.AddrPort]bool{},
+		packets: map[packetIdentity]uint16{}, notices: map[wire.SessionID][]string{},
+		extraCounts: map[uint32]int{}, forgedSourceCredit: map[netip.AddrPort]int{}, probingSources: map[netip.AddrPort]bool{},
 	}
 }
 
@@ -215,7 +218,12 @@ func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []b
 	case route.Type == wire.TypeData && sourceRole != roleRelay:
 		identity := packetIdentity{source: sourceRole}
 		copy(identity.header[:], datagram[wire.SessionIndex:])
-		n.requireSafety(!m.packets[identity], "nonce reuse")
-		m.packets[identity] = true
+		// Each distinct restart notice replaces the session's keys once.
+		n.requireSafety(int(m.packets[identity]) <= len(m.notices[route.Session]), "nonce reuse")
+		m.packets[identity]++
+	case route.Type == wire.TypeStatelessReset && sourceRole == roleGateway && len(datagram) < ed25519.SignatureSize:
+		if notice := string(datagram[wire.RouteSize:]); !slices.Contains(m.notices[route.Session], notice) {
+			m.notices[route.Session] = append(m.notices[route.Session], notice)
+		}
 	}
 }

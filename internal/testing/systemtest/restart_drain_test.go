@@ -8,7 +8,7 @@ import (
 	"lirra.example/lirra/internal/testing/deployment"
 )
 
-// The drain starts before any sender has a session with the new process.
+// The drain starts before any sender has resumed a flow.
 func TestDrainAfterARestartWaitsForTheInheritedFlows(t *testing.T) {
 	runSeeds(t, 6, func(t *testing.T, seed uint64) {
 		n, g, user := newRestartNetwork(t, networkConfig{seed: seed})
@@ -17,7 +17,7 @@ func TestDrainAfterARestartWaitsForTheInheritedFlows(t *testing.T) {
 		previous := g.Machine
 		drawOne(n, g.Crash, g.Upgrade)(deployment.RestartDelay)
 		n.world.RunFor(deployment.RestartDelay + time.Millisecond)
-		n.require(g.Machine != previous && g.Machine.GetStatus().SessionCount == 0, "expected a new process without sessions")
+		n.require(g.Machine != previous && g.Machine.GetStatus().FlowCount == 0, "expected a new process without flows")
 		g.Post(g.Machine.StartDrain)
 		isDrained := false
 		pollDrain := func() bool {

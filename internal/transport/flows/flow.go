@@ -208,7 +208,7 @@ func (f *Flow) finalize(now machine.Time) {
 	f.releaseSendSide()
 	f.releaseReceiveSide()
 	switch {
-	case f.isResetByPeer || f.table.session.GetCloseReason() != wire.ReasonNone && (!f.send.isResuming || !f.table.isSuspended()):
+	case f.isResetByPeer || f.table.session.GetCloseReason() != wire.ReasonNone:
 		f.confirmedVersion = f.stateVersion
 	case f.reason != wire.ReasonNone:
 		f.target = nil

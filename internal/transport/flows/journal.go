@@ -52,14 +52,6 @@ type HeldFlow struct {
 // LostFlow is the answer for a flow without a record. It counts as accepted, because a refusal would tell the sender that a retry is safe.
 var LostFlow = HeldFlow{Ending: wire.FlowState{Flags: wire.FlowAccepted, Reason: wire.ReasonSessionLost}}
 
-// GetResumedKey returns the key under which a sender has repeated the flow's open, if it has.
-func (f *Flow) GetResumedKey() (_ wire.FlowKey, isResumed bool) {
-	if f.resumption == nil {
-		return wire.FlowKey{}, false
-	}
-	return f.resumption.key, true
-}
-
 // GetJournal returns the argument of SetJournal or the journal of a HeldFlow until its release, or nil.
 func (f *Flow) GetJournal() Journal {
 	journal, _ := f.send.buffer.GetStore().(Journal)
@@ -86,9 +78,6 @@ func (f *Flow) releaseJournal() {
 	}
 }
 
-// Abandon leaves a gateway's flows as they are, for the next process.
-func (t *Table) Abandon() { t.isAbandoned = true }
-
 // HandleResume processes a sender's request or a gateway's answer, and reports whether its packet may be confirmed.
 func (t *Table) HandleResume(now machine.Time, frame wire.Resume) bool {
 	switch {
@@ -112,7 +101,7 @@ func (f *Flow) restore(now machine.Time, request wire.Resume, held HeldFlow) {
 		f.restoreEnding(now, held)
 		return
 	}
-	f.resumption = &resumption{key: request.Key, requestedOffset: request.Offset, writtenOffset: held.WrittenOffset}
+	f.resumption = &resumption{requestedOffset: request.Offset, writtenOffset: held.WrittenOffset}
 	if f.hasOpenCredit = held.HasOpenCredit; held.State == HeldUnanswered && held.Journal != nil {
 		// The answer waits for the connect's result, because the origin may have sent bytes while no process ran.
 		f.SetJournal(held.Journal)

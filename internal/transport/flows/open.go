@@ -86,8 +86,8 @@ func (t *Table) retireFlowID(now machine.Time, id wire.FlowID) bool {
 	if !t.traits.acceptsFlows || t.seenFlowIDs.Contains(idRange) {
 		return false
 	}
-	// Each gap, and each flow here, corresponds to a flow that the sender still holds or has just ended.
-	if t.seenFlowIDs.Len() > MaxFlowCount || len(t.flows) >= 4*MaxFlowCount {
+	// Each gap, and each flow here, corresponds to a flow that the sender still holds or has just ended. The flows that it resumed leave as many gaps.
+	if t.seenFlowIDs.Len() > 2*MaxFlowCount || len(t.flows) >= 4*MaxFlowCount {
 		t.session.Close(now, wire.ReasonProtocolViolation, true)
 		return false
 	}

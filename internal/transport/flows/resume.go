@@ -1,17 +1,16 @@
 package flows
 
 import (
+	"slices"
+
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
-// This file is the sender's end of a resumption (docs/gateway-restarts.md). A session that ends with
-// wire.ReasonRestarted keeps its TCP flows and their timers, until AdoptFlows moves them to the next one.
+// This file is the sender's end of a resumption (docs/gateway-restarts.md). Its flows keep their IDs and their timers.
 
 // resumption is the state of a sender's TCP flow, or of a gateway's resumed one, that only a resumption needs.
 type resumption struct {
-	// key is zero until the first resumption.
-	key wire.FlowKey
 	// target is kept until the origin has accepted.
 	target *wire.Target
 	// requestedOffset is the Offset of the request, and writtenOffset that of the answer.
@@ -20,63 +19,40 @@ type resumption struct {
 	waitStart, lastReceiveAt machine.Time
 }
 
-// suspend reports whether the flow can outlive its session, and stops its transmissions.
-func (f *Flow) suspend(now machine.Time) bool {
-	if f.resumption == nil {
-		return false
-	}
-	// A flow that the gateway has reset only delivers what it has received.
-	if resumption, session := f.resumption, f.table.session; !f.send.isResuming && !f.isResetByPeer {
-		resumption.waitStart, resumption.lastReceiveAt = max(f.receive.progressAt, session.GetWaitStart(now)), session.GetLastReceiveTime()
-		f.send.isResuming, f.table.stallAt = true, now
-	}
-	return true
-}
-
-// isSuspended reports whether the table's flows wait for AdoptFlows.
-func (t *Table) isSuspended() bool {
-	return !t.traits.acceptsFlows && t.session.GetCloseReason() == wire.ReasonRestarted
-}
-
-// AdoptFlows moves the flows of previous, which was the table of the session association, to a new sender's table.
-func (t *Table) AdoptFlows(now machine.Time, previous *Table, association wire.Association) {
-	previous.ProcessEvents(now)
-	for _, flow := range previous.flows {
-		if flow.resumption == nil {
-			continue
+// ResumeFlows asks the gateway's new process for a sender's flows. No packet for the previous one may be outstanding.
+func (t *Table) ResumeFlows(now machine.Time) {
+	t.ProcessEvents(now)
+	t.credits.limit, t.credits.serial, t.stallAt = t.credits.usedCount, 0, now
+	for _, flow := range slices.Clone(t.flows) {
+		switch {
+		case flow.resumption == nil:
+			flow.isResetByPeer = true
+			flow.Fail(now, wire.ReasonRestarted)
+			flow.confirmState(flow.stateVersion)
+		case !flow.isResetByPeer: // Otherwise it only delivers what it has received.
+			flow.startResumption(now)
 		}
-		if flow.resumption.key == (wire.FlowKey{}) {
-			flow.resumption.key = wire.FlowKey{Association: association, Flow: flow.id}
-		}
-		t.adoptFlow(now, flow)
 	}
-	previous.flows = nil
+	t.session.ScheduleProgressRound(now)
 }
 
-func (t *Table) adoptFlow(now machine.Time, flow *Flow) {
-	send, receive, pool := &flow.send, &flow.receive, t.memory.pool
-	flow.next, flow.isQueued = [queueKindCount]*Flow{}, [queueKindCount]bool{}
-	t.insertFlow(flow, t.nextFlowID)
-	t.nextFlowID++
-	if !flow.isClosed {
-		t.extraWindowBytes += receive.window - InitialWindow
+// startResumption stops the flow's transmissions until finishResumption.
+func (f *Flow) startResumption(now machine.Time) {
+	send, receive, resumption, session, pool := &f.send, &f.receive, f.resumption, f.table.session, f.table.memory.pool
+	if !send.isResuming {
+		resumption.waitStart, resumption.lastReceiveAt = max(receive.progressAt, session.GetWaitStart(now)), session.GetLastReceiveTime()
+	}
+	if !f.isClosed {
 		// What the previous process confirmed is void, and a progress report must not exceed what the new one has sent.
 		send.confirmed.Clear()
 		send.confirmed.ReleaseStorage(pool)
 		send.resend.Clear()
 		send.repair.release(pool)
 		receive.buffer.DiscardOutOfOrder(pool)
-		send.heldBytes, receive.heldBytes = 0, 0
-		flow.updateHeldBytes()
-		flow.requestProcessing()
-		flow.schedulePoll(now, finishPollDelay)
-		t.stallAt = now
-		t.session.ScheduleProgressRound(now)
+		f.updateHeldBytes()
 	}
-	if flow.resumption.requestedOffset = receive.buffer.GetContiguousEnd(); send.isResuming {
-		flow.isAnnouncementOverdue = true
-		flow.queueState(now)
-	}
+	send.isResuming, f.isAnnouncementOverdue, resumption.requestedOffset = true, true, receive.buffer.GetContiguousEnd()
+	f.queueState(now)
 }
 
 // hasResumeFrame holds for a sender until the answer arrives, and for a gateway until that is confirmed.
@@ -89,7 +65,7 @@ func (f *Flow) appendResume(packet []byte) []byte {
 	if f.table.traits.acceptsFlows {
 		return f.buildAnswer().Append(packet)
 	}
-	request := wire.Resume{Flow: f.id, Offset: f.resumption.requestedOffset, Key: f.resumption.key}
+	request := wire.Resume{Flow: f.id, Offset: f.resumption.requestedOffset}
 	if f.isAccepted || !f.isLive() {
 		return request.Append(packet)
 	}

@@ -34,7 +34,7 @@ func TestRetainedUploadsAreBoundedAndTheirLossIsVisible(t *testing.T) {
 	}
 	first, last := table.flows[0], table.flows[flowCount-1]
 	for _, flow := range []*Flow{first, last} {
-		flow.suspend(testTime)
+		flow.startResumption(testTime)
 		table.HandleResume(testTime, wire.Resume{Flow: flow.id, Offset: 100})
 	}
 	if !first.isLive() || first.CountUnsentBytes() != uploadSize-100 || last.reason != wire.ReasonSessionLost {

@@ -45,8 +45,6 @@ type Table struct {
 	unadmittedCount int32
 	// extraWindowBytes is the growth of all receive windows beyond their initial size.
 	extraWindowBytes int32
-	// isAbandoned stops all processing of a gateway's flows.
-	isAbandoned bool
 }
 
 // NewTable returns a table without flows. It must not be copied once it has one.
@@ -61,9 +59,6 @@ func NewTable(session Session, traits *Traits, memory *Memory, counters *Counter
 
 // Advance runs the flows' expired timers, and moves data between their sockets and buffers.
 func (t *Table) Advance(now machine.Time) {
-	if t.isAbandoned {
-		return
-	}
 	if now >= t.stallAt {
 		t.breakStalledFlows(now)
 	}
@@ -81,14 +76,12 @@ func (t *Table) GetDeadline(now machine.Time) machine.Time {
 	return min(t.pollAt, t.stallAt)
 }
 
-// FailAll breaks every flow with reason at the next Advance. A sender suspends those that outlive wire.ReasonRestarted.
+// FailAll breaks every flow with reason at the next Advance.
 func (t *Table) FailAll(now machine.Time, reason wire.Reason) {
 	for _, flow := range t.flows {
-		switch {
-		case t.isAbandoned, reason == wire.ReasonRestarted && t.isSuspended() && flow.suspend(now):
-		case flow.isClosed:
+		if flow.isClosed {
 			flow.releaseJournal()
-		default:
+		} else {
 			flow.Fail(now, reason)
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
-	"encoding/binary"
 	"fmt"
 	"reflect"
 
@@ -73,11 +72,4 @@ func deriveKey(secret []byte, epoch wire.KeyEpoch) []byte {
 	mac := hmac.New(sha256.New, secret)
 	mac.Write(wire.AppendUint(wire.AppendUint([]byte("lirra packet key"), uint64(epoch.Path), 4), uint64(epoch.Packet), 4))
 	return mac.Sum(nil)
-}
-
-// DeriveAssociation returns the session's name. s is the secret of the direction from the sender to the gateway.
-func (s *Secret) DeriveAssociation() wire.Association {
-	mac := hmac.New(sha256.New, s[packetKeySize:])
-	mac.Write([]byte("lirra association"))
-	return wire.Association(binary.BigEndian.Uint64(mac.Sum(nil)))
 }
