@@ -31,7 +31,7 @@ func (n *network) checkPeriodically(now machine.Time) {
 	for _, f := range n.flows {
 		switch {
 		case f.isResolved() || now < f.user.unavailableUntil:
-		case f.client.socket == nil, n.allowsWaitForSession && f.origin.socket == nil && f.handle.GetGateway() == 0:
+		case f.client.socket == nil:
 			f.openDuration += checkInterval
 			n.require(f.openDuration <= maxOpenDuration+f.plan.connectDelay, "unanswered open: %v", f)
 		default:

@@ -58,11 +58,9 @@ type network struct {
 	flows        []*flow
 	addressCount uint16
 	usesFastOpen bool
-	// allowsWaitForSession applies the bound of an open, and not the stall bound, while the open of an attached socket waits for a session.
-	allowsWaitForSession bool
-	monitor              datagramMonitor
-	impairment           impairment
-	readBuffer           [transferSize]byte
+	monitor      datagramMonitor
+	impairment   impairment
+	readBuffer   [transferSize]byte
 }
 
 // newNetwork starts the operator's nodes. Odd seeds run without pooled relay

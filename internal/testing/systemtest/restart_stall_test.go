@@ -36,3 +36,22 @@ func TestStallCountsFromTheCrashThroughAResumption(t *testing.T) {
 		idle.waitUntil(2*maxStall, "the reset", idle.isResolved)
 	})
 }
+
+// The application's bytes first wait for a session, whose gateway is then lost.
+func TestStallOfEarlyBytesIncludesTheirWaitForASession(t *testing.T) {
+	runSeeds(t, 6, func(t *testing.T, seed uint64) {
+		n := newNetwork(t, networkConfig{seed: seed})
+		n.addMixedRelays(12)
+		g, user := n.deployment.Gateways[0], n.addUser(link.Config{Delay: 20 * time.Millisecond})
+		n.waitUntil(maxStall, "the first session", user.isConnected)
+		g.Process.Kill()
+		n.waitUntil(maxStall, "the outage", func() bool { return !user.isConnected() })
+		f := user.openEarlyFlow(planUpload(1000))
+		user.allowFailures(0)
+		n.world.RunFor(2 * time.Second)
+		g.Start()
+		n.waitUntil(maxStall, "the next session", user.isConnected)
+		g.Process.Kill()
+		f.waitUntil(2*maxStall, "the reset", f.isResolved)
+	})
+}

@@ -155,7 +155,7 @@ func TestRelaysStayRegisteredThroughCrashesWithoutDirectories(t *testing.T) {
 func TestCrashesAmongRandomFaults(t *testing.T) {
 	runSeeds(t, 40, func(t *testing.T, seed uint64) {
 		n := newNetwork(t, networkConfig{seed: seed, shardCount: 1 + int(seed%3)})
-		n.usesFastOpen, n.allowsWaitForSession = n.drawChance(0.3), true
+		n.usesFastOpen = n.drawChance(0.3)
 		n.runRandomFaults(func(user *userNode) {
 			user.scheduleRandomFlow(0)
 			if g := n.deployment.Gateways[0]; n.drawChance(0.3) {

@@ -127,6 +127,9 @@ func (f *Flow) HandleSocketEvents(now machine.Time, events machine.SocketEvents)
 	f.send.isReadable = f.send.isReadable || events&machine.Readable != 0 && !f.send.isExhausted
 	f.send.isPeerClosed = f.send.isPeerClosed || events&machine.PeerClosed != 0
 	f.receive.isWritable = f.receive.isWritable || events&machine.Writable != 0
+	if events&machine.Readable != 0 && f.table == nil {
+		f.recordEarlyWrite(now)
+	}
 	if events&machine.Failed != 0 {
 		f.handleSocketError(now)
 	}

@@ -27,7 +27,33 @@ func NewFlow(now machine.Time, target wire.Target, observer Observer, counters *
 }
 
 // SetEarlyData makes data the first bytes of a flow that belongs to no session yet. It retains data.
-func (f *Flow) SetEarlyData(data []byte) { f.target.earlyData, f.hasEarlyData = data, len(data) > 0 }
+func (f *Flow) SetEarlyData(data []byte) {
+	if f.target.earlyData, f.hasEarlyData = data, len(data) > 0; f.hasEarlyData {
+		f.recordEarlyWrite(f.deadline.Add(-OpenTimeout))
+	}
+}
+
+// recordEarlyWrite starts the stall bound of a sender's flow that the origin has not accepted. Neither a session nor a confirmation restarts it.
+func (f *Flow) recordEarlyWrite(now machine.Time) {
+	if resumption := f.resumption; resumption != nil && resumption.target != nil && resumption.firstWriteAt == 0 {
+		resumption.firstWriteAt = now
+	}
+}
+
+// getEarlyWriteDeadline returns when the bytes of recordEarlyWrite have used up the stall bound.
+func (f *Flow) getEarlyWriteDeadline() machine.Time {
+	if resumption := f.resumption; resumption != nil && resumption.target != nil && resumption.firstWriteAt != 0 {
+		return resumption.firstWriteAt.Add(WatermarkTimeout)
+	}
+	return machine.Never
+}
+
+// ExcludeWaitForSession precedes AddFlow on a link that is too slow to start a session and a flow within the stall bound.
+func (f *Flow) ExcludeWaitForSession(now machine.Time) {
+	if f.getEarlyWriteDeadline() != machine.Never {
+		f.resumption.firstWriteAt = now
+	}
+}
 
 // AddFlow transmits the open of a flow that belongs to no session yet.
 func (t *Table) AddFlow(now machine.Time, flow *Flow) {

@@ -13,6 +13,8 @@ import (
 type resumption struct {
 	// target is kept until the origin has accepted.
 	target *wire.Target
+	// firstWriteAt is zero, or the arrival of the first byte or FIN that waits for the origin to accept.
+	firstWriteAt machine.Time
 	// requestedOffset is the Offset of the request, and writtenOffset that of the answer.
 	requestedOffset, writtenOffset wire.Offset
 	// waitStart is the earliest time from which bytes may have waited at the gateway. lastReceiveAt precedes the end of its process.

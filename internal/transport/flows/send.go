@@ -112,6 +112,9 @@ func (f *Flow) fillSendBuffer(now machine.Time, limit int) int {
 	peerMayHaveTail := send.isTail(send.getMaxSentEnd())
 	count, err := send.buffer.Fill(f.table.memory.pool, limit, f.socket)
 	send.isReadable = err == nil && (send.buffer.HasMore() || send.isPeerClosed)
+	if !f.isAccepted && !errors.Is(err, machine.ErrWouldBlock) {
+		f.recordEarlyWrite(now)
+	}
 	switch {
 	case err == nil:
 		f.updateHeldBytes()

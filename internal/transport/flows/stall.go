@@ -47,11 +47,15 @@ func (f *Flow) recordProgress(now, sendTime machine.Time) {
 // getStallDeadline returns when the flow breaks unless it progresses. Bytes
 // beyond the peer's credit wait for a slow reader and are not pending.
 func (f *Flow) getStallDeadline() machine.Time {
-	if f.send.isResuming && f.isLive() {
-		// No watermark covers the flow.
-		return min(f.getTransferDeadline(), f.resumption.waitStart.Add(WatermarkTimeout))
+	if !f.isLive() {
+		return machine.Never
 	}
-	return f.getTransferDeadline()
+	deadline := min(f.getTransferDeadline(), f.getEarlyWriteDeadline())
+	if f.send.isResuming {
+		// No watermark covers the flow.
+		return min(deadline, f.resumption.waitStart.Add(WatermarkTimeout))
+	}
+	return deadline
 }
 
 func (f *Flow) getTransferDeadline() machine.Time {
@@ -60,8 +64,6 @@ func (f *Flow) getTransferDeadline() machine.Time {
 		deadline = f.receive.waitingSince.Add(ReceiveStallTimeout)
 	}
 	switch {
-	case !f.isLive():
-		return machine.Never
 	case f.target != nil:
 		return min(f.deadline, f.progressAt.Add(StallTimeout))
 	case f.send.hasPendingBytes():
