@@ -35,7 +35,7 @@ func (g *Gateway) StopDrain() {
 // IsDrained reports whether no flow is open or inherited, and every user who can move has done so. Poll it after StartDrain.
 // A sender opens flows here until its next gateway delivers, which takes about ten round trips.
 func (g *Gateway) IsDrained(now machine.Time) bool {
-	hasInheritedFlows, status := g.config.Table != nil && g.config.Table.CountInheritedFlows() > 0, g.GetStatus()
+	hasInheritedFlows, status := g.countInheritedFlows() > 0, g.GetStatus()
 	if hasInheritedFlows || status.FlowCount > 0 || status.Transport.OpenedFlows != g.drain.openedFlowCount {
 		g.drain = drainState{now, status.Transport.OpenedFlows}
 		return false

@@ -63,6 +63,21 @@ func (g *Gateway) recordManifest() {
 	}
 }
 
+// countInheritedFlows returns the number of flows that wait for their senders. It is safe for concurrent use.
+func (g *Gateway) countInheritedFlows() int {
+	if g.config.Table == nil {
+		return 0
+	}
+	return g.config.Table.CountInheritedFlows()
+}
+
+// saveBottleneck runs at each housekeeping.
+func (s *shard) saveBottleneck(now machine.Time) {
+	if holder := s.getHolder(); holder != nil && holder.inherited == nil {
+		*s.gateway.config.Table.GetBottleneck(s.index) = s.resources.Bottleneck.BuildRecord(now)
+	}
+}
+
 // maintainHeldState runs at the shard's start, and then once per trimInterval.
 func (s *shard) maintainHeldState(now machine.Time) {
 	holder := s.getHolder()
@@ -111,6 +126,9 @@ func (s *shard) holdSession(id wire.SessionID, acceptance *handshake.Acceptance)
 
 func (s *shard) restoreSessions(now machine.Time) {
 	holder := s.getHolder()
+	if holder.inherited != nil {
+		s.resources.Bottleneck.Restore(now, *s.gateway.config.Table.GetBottleneck(s.index))
+	}
 	for _, record := range holder.inherited {
 		inherited := record.Adopt(holder.arena)
 		notice, keys := inherited.Secret.BuildNotice(inherited.Generation, s.entropy.DrawSeed())

@@ -19,7 +19,7 @@ func (g *Gateway) CaptureTable(now machine.Time) { g.registry.CaptureTable(now, 
 func (g *Gateway) FinishTable() discovery.CellTable {
 	now, table, status := g.tableSource.GetTime(), g.tableSource.BuildTable(), g.GetStatus()
 	summary := &table.Summary
-	summary.UserCount, summary.FlowCount = status.activeSessionCount, status.FlowCount
+	summary.UserCount, summary.FlowCount = status.activeSessionCount, status.FlowCount+g.countInheritedFlows()
 	summary.RefusedFlowCount, summary.BlackholeCount = status.Transport.RefusedFlows, status.BlackholeCount
 	summary.Pressure = g.overload.getPressure()
 	summary.Saturated, summary.Impaired, summary.Draining = status.Saturated, status.Impaired, status.Draining

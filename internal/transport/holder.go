@@ -44,14 +44,14 @@ type PathRecord struct {
 
 // SessionRecord holds the estimates with which the next process starts. It is part of the layout of package hold.
 type SessionRecord struct {
-	rtt         time.Duration
-	bandwidth   wire.Rate
-	highestPath wire.PathID
+	rtt, baseRTT time.Duration
+	bandwidth    wire.Rate
+	highestPath  wire.PathID
 }
 
 // BuildRecord returns the session's current estimates.
 func (s *Session) BuildRecord() SessionRecord {
-	return SessionRecord{min(s.rate.commonRTT.latest, s.rate.commonRTT.previous), s.rate.access.GetBandwidth(), s.pathIDs.highest}
+	return SessionRecord{min(s.rate.commonRTT.latest, s.rate.commonRTT.previous), s.GetBaseRTT(), s.rate.access.GetBandwidth(), s.pathIDs.highest}
 }
 
 func (s flowSession) TakeHeldFlow(now machine.Time, flow *flows.Flow, request wire.Resume) flows.HeldFlow {
@@ -102,7 +102,11 @@ func (p *Path) updateRecord(now machine.Time) {
 
 // Restore gives a gateway's new session the state of its previous process. No path has a lease before the sender's next path report.
 func (s *Session) Restore(now machine.Time, record SessionRecord, paths []*PathRecord) {
-	s.SetInitialRTT(record.rtt)
+	if s.SetInitialRTT(record.rtt); record.baseRTT > 0 {
+		// The first samples may be behind a queue, which would otherwise pass for the route.
+		s.rate.commonRTT.base.Update(now, record.baseRTT)
+		s.rate.turn.vote.AddRTT(now, record.baseRTT, record.baseRTT, false)
+	}
 	s.rate.access.Init(cmp.Or(record.bandwidth, s.traits.initialRate))
 	s.pathIDs.highest, s.monitor.outageEndedAt, s.peer.needsPathScan = record.highestPath, now, true
 	for _, record := range paths {

@@ -3,6 +3,8 @@ package hold
 import (
 	"bytes"
 	"hash/crc32"
+
+	"lirra.example/lirra/internal/transport/congestion"
 )
 
 // SaveCheckpoint replaces the opaque state for the next process, which gets either data or its predecessor in full.
@@ -27,3 +29,8 @@ func (t *Table) LoadCheckpoint() []byte {
 }
 
 func (c *checkpoint) getData() []byte { return c.data[:min(c.size, MaxCheckpointSize)] }
+
+// GetBottleneck returns the record of the event loop at index, which only that loop may use.
+func (t *Table) GetBottleneck(index int) *congestion.BottleneckRecord {
+	return &t.header.bottlenecks[index]
+}

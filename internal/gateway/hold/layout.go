@@ -10,6 +10,7 @@ import (
 	"unsafe"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
 	"lirra.example/lirra/internal/transport/stream"
 	"lirra.example/lirra/internal/wire"
 )
@@ -54,10 +55,12 @@ type tableHeader struct {
 	lastSerial      uint64
 	checkpointIndex atomic.Uint64
 	checkpoints     [2]checkpoint
+	// bottlenecks has one element per event loop.
+	bottlenecks [256]congestion.BottleneckRecord
 }
 
 // MaxCheckpointSize holds about 4,000 relays.
-const MaxCheckpointSize = SegmentSize/2 - 1024
+const MaxCheckpointSize = SegmentSize/2 - 8192
 
 type checkpoint struct {
 	size, checksum uint32

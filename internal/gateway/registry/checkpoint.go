@@ -60,5 +60,6 @@ func (r *Registry) RestoreCheckpoint(now machine.Time, checkpoint []byte) {
 		relay.State.SetRTT(relay.rtt)
 		relay.State.RestoreCheckpoint(now, &reader)
 		r.addRelay(relay)
+		r.balancer.startAt = now.Add(loadAveragingDuration)
 	}
 }

@@ -19,7 +19,7 @@ func (r *Relay) AppendCheckpoint(now machine.Time, buffer []byte) []byte {
 	}
 	for _, value := range [...]uint64{
 		uint64(r.Pacer.GetRate()), limitFlag, uint64(r.queueLimit.Load()), uint64(r.users.limit), r.failures.confirmingUsers,
-		uint64(r.failures.exclusionCount), uint64(max(machine.Time(r.excludedUntil.Load()).Sub(now), 0)),
+		uint64(r.failures.exclusionCount), uint64(max(machine.Time(r.excludedUntil.Load()).Sub(now), 0)), uint64(r.meanLoad),
 	} {
 		buffer = binary.AppendUvarint(buffer, value)
 	}
@@ -44,10 +44,13 @@ func (r *Relay) RestoreCheckpoint(now machine.Time, reader *wire.Reader) {
 	if remaining := time.Duration(reader.ReadVarint()); remaining > 0 {
 		r.excludedUntil.Store(int64(now.Add(remaining)))
 	}
+	// A cell without load would give its relays to other cells, and offer them to every user.
+	r.meanLoad = wire.Rate(min(reader.ReadVarint(), uint64(r.ceiling)))
+	r.load = r.meanLoad
 	for index := range r.largestTotals {
 		r.largestTotals[index] = confirmedTotal{wire.UserID(reader.ReadVarint()), int32(min(reader.ReadVarint(), maxConfirmedCount))}
 	}
 	r.provenPacketCount.Store(r.largestTotals[0].packetCount)
-	// All senders are about to reconnect.
+	// The packets of the previous process are lost.
 	r.cell.settledAt.Store(int64(now.Add(reconnectDuration)))
 }
