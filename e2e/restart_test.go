@@ -82,6 +82,9 @@ func TestFlowsSurviveCrashesAndUpgrades(t *testing.T) {
 		case 3:
 			gateway.runScript("keeper=$(pgrep -P %d); kill -KILL $keeper; until pgrep -P %[1]d | grep -vx $keeper; do sleep 0.01; done", gateway.readProcessInfo().ServingPID)
 			gateway.crashGateway(syscall.SIGKILL)
+		case 5:
+			gateway.runScript("keeper=$(pgrep -P %d); kill -STOP $keeper; until grep -q stopped /proc/$keeper/status; do sleep 0.01; done", gateway.readProcessInfo().ServingPID)
+			gateway.crashGateway(syscall.SIGKILL)
 		case 4:
 			// The second crash meets the resumptions.
 			gateway.crashGateway(syscall.SIGKILL)

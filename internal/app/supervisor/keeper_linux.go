@@ -92,6 +92,8 @@ func cloneKeeper(keeper *keeperArguments) (uintptr, syscall.Errno) {
 		_, _, _ = syscall.RawSyscall6(unix.SYS_RT_SIGPROCMASK, unix.SIG_SETMASK, uintptr(unsafe.Pointer(&keeper.oldSignals)), 0, keeper.signalSetSize, 0, 0)
 		return pid, errno
 	}
+	// A keeper that has been stopped would hold the ports. SIGCONT acts although it is blocked.
+	_, _, _ = syscall.RawSyscall6(unix.SYS_PRCTL, unix.PR_SET_PDEATHSIG, uintptr(unix.SIGCONT), 0, 0, 0, 0)
 	if count, _, _ := syscall.RawSyscall6(unix.SYS_READ, handoverFD, uintptr(unsafe.Pointer(&keeper.request)), 1, 0, 0, 0); count == 1 {
 		_, _, _ = syscall.RawSyscall6(unix.SYS_EXECVE, uintptr(unsafe.Pointer(keeper.path)),
 			uintptr(unsafe.Pointer(unsafe.SliceData(keeper.arguments))), uintptr(unsafe.Pointer(unsafe.SliceData(keeper.environment))), 0, 0, 0)
