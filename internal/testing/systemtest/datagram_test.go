@@ -31,7 +31,9 @@ type datagramEnd struct {
 // connect returns the socket of process that is connected to e.
 func (e *datagramEnd) connect(process *simulation.Process) (local *simulation.Socket) {
 	local, e.socket = simulation.NewSocketPair(process, e.network.applications, simulation.SocketConfig{})
-	e.reader, e.delays = udpframe.NewReader(e), map[machine.Time]time.Duration{}
+	if e.reader = udpframe.NewReader(e); e.delays == nil {
+		e.delays = map[machine.Time]time.Duration{}
+	}
 	e.socket.SetHandler(e)
 	return local
 }

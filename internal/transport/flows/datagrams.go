@@ -38,6 +38,8 @@ type datagramBatch struct {
 // datagramState is the additional state of a wire.NetworkUDP flow, whose
 // sendSide.creditOffset is the end of the batches released to the scheduler.
 type datagramState struct {
+	// target is set at a sender.
+	target *wire.Target
 	// batches covers the send buffer.
 	batches   []datagramBatch
 	droppedAt machine.Time
@@ -51,6 +53,19 @@ func (f *Flow) setNetwork(network wire.Network) {
 	if network == wire.NetworkUDP {
 		f.datagrams, f.send.creditOffset, f.receive.creditOffset = &datagramState{}, 0, 0
 	}
+}
+
+// reopenDatagrams drops the datagrams of a sender's flow, and opens it again from offset zero. The application keeps its socket.
+func (f *Flow) reopenDatagrams(now machine.Time) {
+	target := f.datagrams.target
+	f.releaseSendSide()
+	f.releaseReceiveSide()
+	f.send = sendSide{pauseFlags: wire.FlowPaused, isReadable: f.socket != nil, isPeerClosed: f.send.isPeerClosed}
+	f.receive = receiveSide{window: InitialWindow, isWritable: f.receive.isWritable, progressAt: now}
+	f.datagrams, f.target, f.deadline = &datagramState{target: target}, &openRequest{Target: *target}, now.Add(OpenTimeout)
+	f.isAccepted, f.stateVersion, f.confirmedVersion = false, 0, 0
+	f.startStallTimer(now)
+	f.queueState(now)
 }
 
 func (d *datagramState) findBatchAfter(offset wire.Offset) int {

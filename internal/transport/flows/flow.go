@@ -34,7 +34,7 @@ type Flow struct {
 	receive receiveSide
 	// datagrams is nil for a stream.
 	datagrams *datagramState
-	// resumption is set for a sender's TCP flow, and for a gateway's resumed one.
+	// resumption is set for a sender's stream, and for a gateway's resumed one.
 	resumption *resumption
 	// progressAt is the time of the last progress, or at which bytes became pending.
 	progressAt machine.Time

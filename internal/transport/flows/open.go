@@ -20,7 +20,9 @@ func NewFlow(now machine.Time, target wire.Target, observer Observer, counters *
 	flow.target, flow.observer, flow.deadline = &openRequest{Target: target, counters: counters}, observer, now.Add(OpenTimeout)
 	flow.setNetwork(target.Network)
 	flow.send.pauseFlags = wire.FlowPaused
-	if target.Network == wire.NetworkTCP {
+	if flow.datagrams != nil {
+		flow.datagrams.target = &flow.target.Target
+	} else {
 		flow.resumption = &resumption{target: &flow.target.Target}
 	}
 	return flow

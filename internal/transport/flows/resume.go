@@ -9,7 +9,7 @@ import (
 
 // This file is the sender's end of a resumption (docs/gateway-restarts.md). Its flows keep their IDs and their timers.
 
-// resumption is the state of a sender's TCP flow, or of a gateway's resumed one, that only a resumption needs.
+// resumption is the state of a sender's stream, or of a gateway's resumed one, that only a resumption needs.
 type resumption struct {
 	// target is kept until the origin has accepted.
 	target *wire.Target
@@ -27,7 +27,9 @@ func (t *Table) ResumeFlows(now machine.Time) {
 	t.credits.limit, t.credits.serial, t.stallAt = t.credits.usedCount, 0, now
 	for _, flow := range slices.Clone(t.flows) {
 		switch {
-		case flow.resumption == nil:
+		case flow.datagrams != nil && flow.isLive() && !flow.send.isExhausted && !flow.receive.hasFinalOffset:
+			flow.reopenDatagrams(now)
+		case flow.datagrams != nil:
 			flow.isResetByPeer = true
 			flow.Fail(now, wire.ReasonRestarted)
 			flow.confirmState(flow.stateVersion)
