@@ -77,6 +77,9 @@ func (r *Recipient) SetClasses(serial uint64, classes wire.ClassPair) {
 	}
 }
 
+// GetClasses returns the sender's NAT classes, and whether it has reported them.
+func (r *Recipient) GetClasses() (wire.ClassPair, bool) { return r.classes, r.classSerial != 0 }
+
 // RecordState notes whether the session waits for its relays from now on, and reports whether an offer of capacity is due.
 // A backlog that waits for the user's own link would gain nothing from further relays.
 func (r *Recipient) RecordState(now machine.Time, hasBacklog, waitsForRelays bool) bool {
