@@ -6,7 +6,7 @@ import (
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
-	"lirra.example/lirra/internal/relay/portmap"
+	"lirra.example/lirra/internal/nat/portmap"
 )
 
 // requestPortMappings runs on the event loop whenever the gateway finds the relay filtered. If there already
@@ -27,7 +27,7 @@ func (c *Config) allowsPortMapping() bool {
 
 // startPortMapping only deletes the mappings of an earlier process unless the configuration allows mappings.
 func (r *Relay) startPortMapping(ctx context.Context) {
-	request := portmap.Request{Protocol: portmap.UDP, Port: r.config.ListenAddress.Port()}
+	request := portmap.Request{Protocol: portmap.UDP, Port: r.config.ListenAddress.Port(), Description: "Lirra relay"}
 	digest := sha256.Sum256(append([]byte("lirra port mapping nonce"), r.state.key.Private[:]...))
 	copy(request.Nonce[:], digest[:])
 	// Users whose network blocks UDP connect to the same port.

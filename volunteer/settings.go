@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 
 	"lirra.example/lirra/internal/identity"
-	"lirra.example/lirra/internal/relay/portmap"
+	"lirra.example/lirra/internal/nat/portmap"
 )
 
 const settingsFormatVersion = 1

@@ -31,7 +31,7 @@ import (
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/fallback"
 	"lirra.example/lirra/internal/relay"
-	"lirra.example/lirra/internal/relay/portmap"
+	"lirra.example/lirra/internal/nat/portmap"
 	"lirra.example/lirra/internal/wire"
 )
 

@@ -1,12 +1,13 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/gateway/registry"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
+	"lirra.example/lirra/internal/wire/relaywire"
 )
 
 // minReplacementInterval bounds the samples that one session causes.
@@ -19,16 +20,18 @@ type replacementState struct {
 	pathCount int32
 	// isNeeded is set once the window has lost a member, or has tried a candidate in vain.
 	isNeeded bool
+	// needsTraversable is set from a traversal, which uses up a candidate, until the gateway has found others.
+	needsTraversable bool
 }
 
 func (r *replacementState) recordPathCount(count int) {
 	r.isNeeded, r.pathCount = r.isNeeded || int32(count) < r.pathCount, int32(count)
 }
 
-// sendReplacements sends one message of candidates, drawn like those of a directory.
+// sendReplacements sends a few candidates, drawn like those of a directory.
 func (s *session) sendReplacements(now machine.Time) {
 	state := &s.offers.replacements
-	if !state.isNeeded || now < state.nextAt || s.HasBottleneck() || s.GetOutageStart() != 0 {
+	if !state.isNeeded && !state.needsTraversable || now < state.nextAt || s.HasBottleneck() || s.GetOutageStart() != 0 {
 		return
 	}
 	classes, isReported := s.offers.GetClasses()
@@ -36,11 +39,26 @@ func (s *session) sendReplacements(now machine.Time) {
 	if !isReported || sampler == nil {
 		return
 	}
-	state.isNeeded, state.nextAt = false, now.Add(minReplacementInterval)
-	request := discovery.LookupRequest{Reachability: classes[wire.IPv4], IPv6Reachability: classes[wire.IPv6]}
-	candidates := slices.DeleteFunc(sampler.Sample(s.getViewer(), request, s.Random), func(candidate discovery.Candidate) bool {
-		_, hasPath := s.GetOutcome(candidate.ID)
-		return hasPath
-	})
-	s.sendCandidates(now, wire.Message{Kind: wire.MessageReplacements}, candidates[:min(len(candidates), candidatesPerMessage)])
+	request := discovery.LookupRequest{Reachability: classes[wire.IPv4], IPv6Reachability: classes[wire.IPv6], CanTraverse: state.needsTraversable}
+	var reachable, traversable []discovery.Candidate
+	for _, candidate := range sampler.Sample(s.getViewer(), request, s.Random) {
+		switch _, hasPath := s.GetOutcome(candidate.ID); {
+		case hasPath:
+		case classes.CanReach(wire.ClassPair{candidate.FindEndpoint(wire.IPv4).Reachability, candidate.FindEndpoint(wire.IPv6).Reachability}):
+			if state.isNeeded && len(reachable) < candidatesPerMessage {
+				reachable = append(reachable, candidate)
+			}
+		case len(traversable) < candidatesPerMessage && s.mayTraverse(now, s.shard.gateway.registry.FindByID(candidate.ID)):
+			traversable = append(traversable, candidate)
+		}
+	}
+	state.isNeeded, state.needsTraversable, state.nextAt = false, state.needsTraversable && len(traversable) == 0, now.Add(minReplacementInterval)
+	s.sendCandidates(now, wire.Message{Kind: wire.MessageReplacements}, append(reachable, traversable...))
+}
+
+// mayTraverse reports whether relay, which may be nil, has NAT entries for a traversal. One without probes would cost
+// its sender ten seconds. The last entries are left to the senders that have the fewest relays.
+func (s *session) mayTraverse(now machine.Time, relay *registry.Relay) bool {
+	requiredRoom := min(1+s.CountPaths()/2, relaywire.MaxTraversalRoom)
+	return relay != nil && int(relay.TraversalRoom.Load()) >= requiredRoom && !relay.State.IsSilent(now.Add(-2*time.Second))
 }

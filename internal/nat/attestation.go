@@ -17,8 +17,8 @@ import (
 // port toward that peer, so its side must send first. The relay leads because Linux also uses that
 // other port for all later peers, which makes the relay unreachable at its listed address.
 const (
-	LeadingProbeCount      = 512
-	TraversalProbeCount    = 2048
+	LeadingProbeCount      = 128
+	TraversalProbeCount    = 512
 	TraversalProbeInterval = 2500 * time.Microsecond
 	TraversalPause         = 5 * time.Second
 )

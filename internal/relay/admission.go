@@ -12,9 +12,9 @@ import (
 const MaxSenderLimit = 4096
 
 const (
-	baseSenderLimit         = 64
-	sendersPerMbit          = 96
-	unconfiguredSenderLimit = 1024
+	baseSenderLimit       = 64
+	sendersPerMbit        = 96
+	maxDefaultSenderLimit = maxNATEntryCount - reservedEntryCount
 	// maxEndpointAttachmentCount bounds the attachments of one IP address and
 	// port. A sender needs more than one only after a lost Detach.
 	maxEndpointAttachmentCount = 4
@@ -33,9 +33,9 @@ func computeSenderLimit(config Config) int {
 	case config.MaxSenderCount > 0:
 		return min(config.MaxSenderCount, MaxSenderLimit)
 	case config.Rate > 0:
-		return int(min(baseSenderLimit+sendersPerMbit*float64(config.Rate)/float64(wire.Mbit), MaxSenderLimit))
+		return int(min(baseSenderLimit+sendersPerMbit*float64(config.Rate)/float64(wire.Mbit), maxDefaultSenderLimit))
 	default:
-		return unconfiguredSenderLimit
+		return maxDefaultSenderLimit
 	}
 }
 

@@ -64,8 +64,8 @@ func TestAttachmentsAndCookiesExpire(t *testing.T) {
 }
 
 func TestDefaultAdmissionLimit(t *testing.T) {
-	checkAdmissionLimit(t, 10*wire.Mbit, 1024)
-	// A relay without a rate also admits 1,024, so only this case shows that the rate applies.
+	checkAdmissionLimit(t, 10*wire.Mbit, 896)
+	// A relay without a rate also admits 896, so only this case shows that the rate applies.
 	checkAdmissionLimit(t, 2*wire.Mbit, 256)
 }
 

@@ -32,7 +32,7 @@ type Config struct {
 	// Rate limits all sent bytes, IP and UDP headers included. Zero means no limit.
 	Rate wire.Rate
 	// MaxSenderCount limits the attachments, up to 4,096. Zero selects 64 plus
-	// 96 per Mbit/s of Rate, or 1,024 without a Rate.
+	// 96 per Mbit/s of Rate, up to the 896 that a relay without a Rate gets.
 	MaxSenderCount int
 	// Version is reported to the operator.
 	Version string
@@ -82,6 +82,7 @@ type Relay struct {
 	attachments attachmentTable
 	admission   admission
 	traversals  traversalTable
+	natEntries  natEntries
 	shaper      shaper
 	activity    activityMeter
 

@@ -212,9 +212,10 @@ func (r *Relay) handleIntroduction(now machine.Time, sealed []byte) {
 		case err != nil || r.link == nil || !isAllowedSender(opened.Sender, r.link.gateway.Addresses):
 			r.counters.RejectedPackets++
 		case verified != nil:
-			r.startTraversal(verified)
+			r.startTraversal(now, verified)
 		case existing == nil || existing.toSender.destination != opened.Sender:
 			r.admission.unansweredIntroductionCount++
+			r.natEntries.addEntry(now)
 			r.sendSignal(now, opened.Sender, r.buildChallenge(now, opened.Sender, opened.Token))
 		}
 	})

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	maxTraversalCount = 4
+	maxTraversalCount = 6
 	// maxAttestationAge covers the way from the directory to the sender, to the relay and back on slow links.
 	maxAttestationAge    = 15 * time.Second
 	maxClockRequestCount = 4
@@ -26,11 +26,8 @@ const (
 	portStride   = 7919
 )
 
-// Each probe occupies an entry of the relay's NAT for about 30 s.
-var (
-	totalProbeLimit = machine.RateLimit{PerSecond: 30, Burst: 2 * nat.TraversalProbeCount}
-	hostProbeLimit  = machine.RateLimit{PerSecond: 10, Burst: nat.TraversalProbeCount}
-)
+// hostProbeLimit bounds what one address can draw to itself.
+var hostProbeLimit = machine.RateLimit{PerSecond: 10, Burst: nat.TraversalProbeCount}
 
 // traversal probes the ports of a sender behind a symmetric NAT, which has opened many toward the relay.
 type traversal struct {
@@ -44,8 +41,8 @@ type traversal struct {
 }
 
 type traversalTable struct {
-	active []*traversal
-	probes replyBudget
+	active     []*traversal
+	hostProbes [replyBucketCount]machine.TokenBucket
 	// batchTime is when probeRateShare allows the next batch.
 	batchTime machine.Time
 }
@@ -67,10 +64,11 @@ func verifyTraversal(introduction identity.Introduction, manifest *identity.Mani
 	return &traversal{attestation: attestation, directory: directory, probesNearPorts: introduction.ProbesNearPorts}
 }
 
-func (r *Relay) startTraversal(t *traversal) {
+func (r *Relay) startTraversal(now machine.Time, t *traversal) {
 	r.endTraversal(t.attestation.Token)
-	if t.clockToken = wire.AttachToken(r.random.Uint64()); len(r.traversals.active) < maxTraversalCount {
+	if t.clockToken = wire.AttachToken(r.random.Uint64()); r.getTraversalRoom(now) > 0 {
 		r.traversals.active = append(r.traversals.active, t)
+		r.link.isHeartbeatRequested = true
 	}
 }
 
@@ -116,12 +114,13 @@ func (r *Relay) transmitTraversal(now machine.Time, t *traversal) bool {
 		return true
 	}
 	r.traversals.batchTime = now
-	ip, budget := t.attestation.Address.Addr(), &r.traversals.probes
-	hostBucket := &budget.byIP[r.mac.ComputeForHost(ip)%replyBucketCount]
+	ip := t.attestation.Address.Addr()
+	hostBucket := &r.traversals.hostProbes[r.mac.ComputeForHost(ip)%replyBucketCount]
 	for range probeBatchSize {
-		if !hostBucket.Take(now, hostProbeLimit, 1) || !budget.total.Take(now, totalProbeLimit, 1) {
+		if !hostBucket.Take(now, hostProbeLimit, 1) || r.countFreeNATEntries(now) <= t.countProtectedEntries() {
 			return false
 		}
+		r.natEntries.addEntry(now)
 		t.transmissionCount++
 		r.counters.TraversalProbeCount++
 		destination := netip.AddrPortFrom(ip, t.getProbePort())
@@ -137,6 +136,14 @@ func (r *Relay) transmitTraversal(now machine.Time, t *traversal) bool {
 		t.transmitTime = now.Add(nat.TraversalPause)
 	}
 	return t.transmissionCount < nat.TraversalProbeCount
+}
+
+// countProtectedEntries returns the free NAT entries that t must leave. A probe after the pause succeeds far less often than a leading one.
+func (t *traversal) countProtectedEntries() int {
+	if t.transmissionCount < nat.LeadingProbeCount {
+		return 0
+	}
+	return 2 * nat.LeadingProbeCount
 }
 
 // getProbePort returns a distinct port for each transmissionCount: alternately above and below the attested one, or spread over all.

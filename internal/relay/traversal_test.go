@@ -63,19 +63,41 @@ func TestOnlyAFreshAttestationForTheRelayDrawsProbes(t *testing.T) {
 	}
 }
 
-func TestProbesHaveABudgetPerHostAndInTotal(t *testing.T) {
-	const traversalCount = 10
-	const seconds = traversalCount * 12
-	for variesIP, limit := range map[bool]int{false: nat.TraversalProbeCount + 10*seconds, true: 2*nat.TraversalProbeCount + 30*seconds} {
-		f := newFixture(t, relay.Config{}, link.Config{})
-		ip, probeCount := f.AllocateIP(), 0
-		for range traversalCount {
-			if probeCount += f.countProbedPorts(f.newSender(ip).attest(f.getStatus().ID)); variesIP {
-				ip = f.AllocateIP()
+func TestProbesHaveABudgetPerHost(t *testing.T) {
+	f := newFixture(t, relay.Config{}, link.Config{})
+	ip, start, probeCount := f.AllocateIP(), f.Now(), 0
+	for range 10 {
+		probeCount += f.countProbedPorts(f.newSender(ip).attest(f.getStatus().ID))
+	}
+	if limit := nat.TraversalProbeCount + int(10*f.Now().Sub(start).Seconds()); probeCount > limit || probeCount < limit*3/4 {
+		t.Errorf("%d probes, expected nearly the budget of %d", probeCount, limit)
+	}
+}
+
+func TestProbesAndAttachmentsStayWithinTheNATEntries(t *testing.T) {
+	const attachmentCount = 40
+	for maxSenderCount, limit := range map[int]int{0: 1024, 64: 512} {
+		f := newFixture(t, relay.Config{MaxSenderCount: maxSenderCount}, link.Config{})
+		for range attachmentCount {
+			f.attachSender().isForwarding()
+		}
+		var probeCounts []int
+		for second := range 80 {
+			if second%2 == 0 {
+				introduction := f.newSender(f.AllocateIP()).attest(f.getStatus().ID)
+				sealed := identitytest.RequireValue(identity.NewIntroductionKey([32]byte{1}).Seal(f.relay.Key.Public, introduction, f.Entropy))
+				f.getGateway().Introduce(f.Now(), discovery.Introduction{Relay: f.getStatus().ID, Sealed: sealed})
+				f.RunFor(time.Second - roundTrip)
+			} else {
+				f.RunFor(time.Second)
+			}
+			probeCounts = append(probeCounts, int(f.getStatus().Counters.TraversalProbeCount))
+			if recentCount := probeCounts[second] - append(make([]int, 30), probeCounts...)[second]; recentCount+attachmentCount > limit {
+				t.Fatalf("%d probes in the 30 s up to second %d, expected at most %d entries", recentCount, second, limit)
 			}
 		}
-		if probeCount > limit || probeCount < limit*3/4 {
-			t.Errorf("%d probes, expected nearly the budget of %d", probeCount, limit)
+		if count := probeCounts[len(probeCounts)-1]; count < 3*limit/2 {
+			t.Errorf("only %d probes in 80 s with %d entries", count, limit)
 		}
 	}
 }

@@ -77,6 +77,7 @@ func newSenderCommand(p *cmdline.Program) *cobra.Command {
 	flags.StringVar(&settings.Proxy.Username, "username", "", "proxy user `NAME` that goes with --password (default: any)")
 	flags.StringVar(&settings.Proxy.Password, "password", "", passwordUsage)
 	AddFastOpenFlag(flags, &settings.FastOpen)
+	config.AddBoolean(flags, &settings.MapsPort, "port-mapping", true, "ask the router for a port by PCP, NAT-PMP or UPnP if its NAT keeps relays out of reach")
 	// --tun spares configuring each application. It is off because it needs root and changes the machine's routes. Turn it on for a personal Linux machine: journal/tun-device.md.
 	config.AddBoolean(flags, &settings.UsesTUN, "tun", false, "carry all of this machine's traffic, and block the rest; needs Linux, and root or CAP_NET_ADMIN")
 	command.AddCommand(&cobra.Command{

@@ -33,6 +33,7 @@ type SenderConfig struct {
 	UDPAddress netip.AddrPort
 	FastOpen   sender.FastOpen
 	UsesTUN    bool
+	MapsPort   bool
 }
 
 // GetRole implements RoleConfig.
@@ -79,7 +80,7 @@ func (c *SenderConfig) StartService(ctx context.Context, node lifecycle.NodeConf
 }
 
 func (s *senderService) start(ctx context.Context, node lifecycle.NodeConfig, config *SenderConfig) (err error) {
-	clientConfig := client.Config{RetriesManifest: true, ProxyPort: node.ListenAddress.Port(), FastOpen: config.FastOpen}
+	clientConfig := client.Config{RetriesManifest: true, ProxyPort: node.ListenAddress.Port(), FastOpen: config.FastOpen, MapsPort: config.MapsPort}
 	if config.UsesTUN {
 		if s.tunnel, err = system.OpenTunnel(node.Logger); err != nil {
 			return fmt.Errorf("--tun: %w", err)

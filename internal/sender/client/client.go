@@ -43,6 +43,8 @@ type Config struct {
 	ProxyPort uint16
 	// RetriesManifest lets Start succeed if the first download of the manifest fails. Flows are refused until a later one succeeds.
 	RetriesManifest bool
+	// MapsPort lets the sender ask the router for a port mapping, once a NAT keeps relays out of its reach.
+	MapsPort bool
 	// ProtectSocket, unless nil, exempts each of the sender's own sockets from a tunnel.
 	ProtectSocket func(fd uintptr) error
 	// ListResolvers, unless nil, maps the address of a configured DNS server to those that a protected socket may query.
@@ -156,6 +158,9 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 	}
 	senderConfig.RequestContact = func(lookup discovery.LookupRequest) {
 		contacts.requestContact(contactRequest{lookup, client.sender.GetEntryRelays().SelectList(0)})
+	}
+	if config.MapsPort && !config.ListenAddress.Addr().IsLoopback() {
+		senderConfig.RequestPortMapping = client.newPortMapper(lifetime, endpoint)
 	}
 	senderConfig.Masks = mask.NewSenderLayer(endpoint, [32]byte{})
 	senderConfig.Ports = nat.NewPortSet(senderConfig.Masks, senderConfig.Masks)

@@ -15,7 +15,7 @@ const agePerExtraAttach = 30 * time.Second
 
 // BuildLookup returns a request for the candidates of gateway.
 func (c *Config) BuildLookup(gateway wire.GatewayID) discovery.LookupRequest {
-	request := discovery.LookupRequest{Gateway: gateway, CanTraverse: c.Ports != nil && c.NAT.families[wire.IPv4].isSymmetric}
+	request := discovery.LookupRequest{Gateway: gateway, CanTraverse: c.Ports != nil && c.NAT.families[wire.IPv4].getReachability() == wire.ReachabilitySymmetric}
 	c.NAT.describeInLookup(&request)
 	request.ProtocolVersion = wire.ProtocolVersion
 	return c.Policy.PrepareLookup(request)

@@ -14,6 +14,7 @@ import (
 
 const (
 	maxObservationCount = 8
+	maxNearPortDistance = 1024
 	// maxSymmetricFailures is the number of symmetric relays that a sender tries before it concludes
 	// that it is filtered. It tries one more after symmetricRetryInterval.
 	maxSymmetricFailures   = 3
@@ -34,7 +35,11 @@ type familyNAT struct {
 	isUnfiltered          bool
 	symmetricFailureCount int
 	symmetricFailureAt    machine.Time
-	lifetime              nat.LifetimeTest
+	// mappedPort is the external port of the router's mapping, or zero. isMappingProven is set
+	// while relays reach the sender there, which a further NAT may prevent.
+	mappedPort      uint16
+	isMappingProven bool
+	lifetime        nat.LifetimeTest
 }
 
 func (n *familyNAT) observe(peer, address netip.AddrPort) {
@@ -66,6 +71,8 @@ func (n *familyNAT) observe(peer, address netip.AddrPort) {
 
 func (n *familyNAT) getReachability() wire.Reachability {
 	switch {
+	case n.isMappingProven:
+		return wire.ReachabilityPublic
 	case n.isSymmetric:
 		return wire.ReachabilitySymmetric
 	case n.symmetricFailureCount >= maxSymmetricFailures:
@@ -82,6 +89,7 @@ func (n *familyNAT) recordSymmetricAttach(now machine.Time, hasSucceeded bool) {
 		n.isUnfiltered, n.symmetricFailureCount = true, 0
 	} else {
 		n.symmetricFailureCount, n.symmetricFailureAt = n.symmetricFailureCount+1, now
+		n.isMappingProven = n.isMappingProven && n.symmetricFailureCount < maxSymmetricFailures
 	}
 }
 
@@ -89,7 +97,7 @@ func (n *familyNAT) recordSymmetricAttach(now machine.Time, hasSucceeded bool) {
 func (n *familyNAT) hasNearPorts() bool {
 	nearCount := 0
 	for _, entry := range n.observations {
-		if distance := int(entry.address.Port()) - int(n.address.Port()); max(distance, -distance) <= nat.TraversalProbeCount/2 {
+		if distance := int(entry.address.Port()) - int(n.address.Port()); max(distance, -distance) <= maxNearPortDistance {
 			nearCount++
 		}
 	}
@@ -101,7 +109,9 @@ type NAT struct {
 	families [wire.IPVersionCount]familyNAT
 	// hasOpenPorts is set once a peer has answered from another port than discovery.HTTPSPort.
 	hasOpenPorts bool
-	search       familySearch
+	// mappingRequestAt is the earliest time of the next call of Config.RequestPortMapping.
+	mappingRequestAt machine.Time
+	search           familySearch
 }
 
 func (n *NAT) getFamily(peer netip.AddrPort) *familyNAT { return &n.families[wire.GetIPVersion(peer)] }
@@ -123,7 +133,7 @@ func (n *NAT) Invalidate() {
 func (n *NAT) InvalidateFamily(family wire.IPVersion) {
 	invalid := &n.families[family]
 	invalid.observations, invalid.symmetricFailureCount = invalid.observations[:0], min(invalid.symmetricFailureCount, maxSymmetricFailures-1)
-	n.hasOpenPorts, n.search = false, familySearch{}
+	invalid.isMappingProven, n.hasOpenPorts, n.search = false, false, familySearch{}
 }
 
 // GetAddress returns the sender's public address, in IPv4 unless it has never had one.

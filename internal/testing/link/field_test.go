@@ -56,7 +56,7 @@ func TestMappedPortAcceptsEverySourceAndDoesNotExpire(t *testing.T) {
 			address, expected := f.openMapping(0), grants && kind == wire.ReachabilityCone
 			mappedAddress, isGranted := f.host.MapPort()
 			f.RunFor(time.Minute)
-			if isGranted != expected || (mappedAddress == address) != expected || f.isReachable(1, address) != expected {
+			if isGranted != grants || (mappedAddress == address) != expected || f.isReachable(1, address) != expected || grants && !f.isReachable(1, mappedAddress) {
 				t.Errorf("%v NAT with GrantsPortMapping %v: MapPort returned %v, %v for %v", kind, grants, mappedAddress, isGranted, address)
 			}
 		}

@@ -29,7 +29,7 @@ type NATConfig struct {
 	// IdleTimeout ends a mapping, and a peer's permission, that has carried no
 	// packet in either direction. Zero disables expiry.
 	IdleTimeout time.Duration
-	// GrantsPortMapping lets Host.MapPort succeed on a cone NAT.
+	// GrantsPortMapping lets Host.MapPort succeed. A symmetric NAT then uses the mapped port only toward the peers that have sent to it.
 	GrantsPortMapping bool
 }
 
@@ -92,7 +92,7 @@ func (n *nat) send(now machine.Time, peer peerKey, datagram []byte) {
 }
 
 func (n *nat) mapPort(now machine.Time) (address netip.AddrPort, isGranted bool) {
-	if config := n.host.config.NAT; config.Kind != wire.ReachabilityCone || !config.GrantsPortMapping {
+	if !n.host.config.NAT.GrantsPortMapping {
 		return address, false
 	}
 	mapped := n.getMapping(now, 0)
@@ -200,9 +200,13 @@ func (m *mapping) HandleDatagram(now machine.Time, source netip.AddrPort, datagr
 		return
 	}
 	n.host.observeDatagram(now, peer, datagram, true)
-	if now >= m.expiryTime || n.hasMappingPerPeer && peer != m.peer || n.isFilteringCone && !m.isMapped && now >= n.permissions.Get(peer) {
+	if now >= m.expiryTime || !m.isMapped && (n.hasMappingPerPeer && peer != m.peer || n.isFilteringCone && now >= n.permissions.Get(peer)) {
 		n.host.filteredPackets++
 		return
+	}
+	if m.isMapped && n.hasMappingPerPeer {
+		n.mappingsByPeer.Set(peer, m)
+		n.lastMapping = nil
 	}
 	n.refreshMapping(now, m, peer)
 	if observe := n.host.config.OnInbound; observe != nil {

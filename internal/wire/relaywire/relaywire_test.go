@@ -24,7 +24,7 @@ var (
 		{Type: TypeObservationRequest, Token: 1, RequestsProbe: true, MappedPort: 6},
 	}
 	testMessages = []Message{
-		{Kind: KindHeartbeat, Heartbeat: Heartbeat{SendTime: 1_800_000_000_000_001_000, SentBytes: 1 << 40, QueuedBytes: 9000, Full: true}},
+		{Kind: KindHeartbeat, Heartbeat: Heartbeat{SendTime: 1_800_000_000_000_001_000, SentBytes: 1 << 40, QueuedBytes: 9000, Full: true, TraversalRoom: MaxTraversalRoom}},
 		{Kind: KindHeartbeat, Heartbeat: Heartbeat{ReplyOverdue: true}},
 		{Kind: KindLeaving},
 		{Kind: KindAttestedClaim, Attestation: []byte("signed")},

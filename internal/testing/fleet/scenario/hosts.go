@@ -82,7 +82,7 @@ func (s *Scenario) GetUser(index int) User {
 	link.UplinkBytesPerS = class.UplinkKbitS.Sample(random) * BytesPerKbit
 	link.DownlinkBytesPerS = class.DownlinkKbitS.Sample(random) * BytesPerKbit
 	link.RegionIndex = s.pickRegion("user region", index, getUserShare)
-	class.drawFieldConditions(&link, 0, s.NewRandom("user conditions", index))
+	class.drawFieldConditions(&link, class.PortMappingShare, s.NewRandom("user conditions", index))
 	// A random position in each block spreads these users over any partition of the indexes.
 	blockStart := index - index%socksBlockSize
 	blockSize := max(min(socksBlockSize, s.Population.UserCount-blockStart), 1)

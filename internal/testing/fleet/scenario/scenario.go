@@ -138,10 +138,11 @@ type RelayClass struct {
 type UserClass struct {
 	LinkClass
 
-	Name          string       `key:"name"`
-	Share         float64      `key:"share" max:"1"`
-	DownlinkKbitS Distribution `key:"downlink_kbit_s"`
-	UplinkKbitS   Distribution `key:"uplink_kbit_s"`
+	Name             string       `key:"name"`
+	Share            float64      `key:"share" max:"1"`
+	DownlinkKbitS    Distribution `key:"downlink_kbit_s"`
+	UplinkKbitS      Distribution `key:"uplink_kbit_s"`
+	PortMappingShare float64      `key:"port_mapping_share" max:"1"`
 }
 
 // DestinationClass describes a kind of origin.

@@ -30,7 +30,7 @@ type entry struct {
 
 // createClients returns a client of each mapping protocol, in order of preference.
 func (e *entry) createClients(router Router, lease Lease) []client {
-	request := Request{Protocol: lease.Protocol, Port: lease.Target.Port(), Nonce: e.request.Nonce}
+	request := Request{Protocol: lease.Protocol, Port: lease.Target.Port(), Description: e.request.Description, Nonce: e.request.Nonce}
 	return []client{
 		&pcpClient{router.Address, request, lease.ExternalPort},
 		newNATPMPClient(router, request, lease.ExternalPort),

@@ -1,5 +1,5 @@
 // Package portmap keeps a port mapping on the local router, with PCP, NAT-PMP
-// or UPnP. A router's answer proves nothing: the gateway's probe verifies the mapping.
+// or UPnP. A router's answer proves nothing: only a datagram that arrives verifies the mapping.
 package portmap
 
 import (
@@ -79,6 +79,8 @@ type Request struct {
 	Protocol Protocol
 	// Port is the local port, and the preferred external one.
 	Port uint16
+	// Description appears in a UPnP router's list of mappings.
+	Description string
 	// Nonce must be secret and the same after a restart: a PCP router renews a mapping only for its nonce.
 	Nonce [12]byte
 }

@@ -170,7 +170,7 @@ func (c *upnpClient) addMappingAt(ctx context.Context, service *goupnp.Service) 
 		err := performAction(ctx, service, "AddPortMapping", &struct {
 			NewRemoteHost, NewExternalPort, NewProtocol, NewInternalPort               string
 			NewInternalClient, NewEnabled, NewPortMappingDescription, NewLeaseDuration string
-		}{"", fmt.Sprint(externalPort), string(c.request.Protocol), fmt.Sprint(c.request.Port), c.localIP, "1", "Lirra relay", fmt.Sprint(int(lease.Seconds()))}, nil)
+		}{"", fmt.Sprint(externalPort), string(c.request.Protocol), fmt.Sprint(c.request.Port), c.localIP, "1", c.request.Description, fmt.Sprint(int(lease.Seconds()))}, nil)
 		switch code := getFaultCode(err); {
 		case err == nil:
 			c.service, c.externalPort = service, externalPort
