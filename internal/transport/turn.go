@@ -54,6 +54,9 @@ func (s *Session) updateLimit(now machine.Time) {
 func (s *Session) isCongestionShared(delay time.Duration, loss float64) bool {
 	limit := s.rate.turn.limit
 	isDominant := limit.Interval*maxDominantRate > time.Duration(limit.PacketCount)*time.Second || limit.Delay > minCommonQueue
+	if lateness := s.Resources.Bottleneck.GetLateness(); s.HasBottleneck() && lateness > congestion.ExcessThreshold {
+		isDominant, limit.Delay = true, max(limit.Delay, lateness)
+	}
 	// Loss without a shared queue may be that of the turns themselves, in a short queue of the user's link.
 	return isDominant && limit.Delay >= congestion.ExcessThreshold && delay <= 2*limit.Delay+ownDelayMargin && loss <= 2*limit.Loss+ownLossMargin
 }
@@ -70,6 +73,13 @@ func (s *Session) getTurnAckDelay() time.Duration {
 
 // getTransmitDeadline returns when transmit has work.
 func (s *Session) getTransmitDeadline() machine.Time {
+	if s.rate.turn.room > 0 {
+		return min(s.getTurnDeadline(), s.transmitAt)
+	}
+	return s.getTurnDeadline()
+}
+
+func (s *Session) getTurnDeadline() machine.Time {
 	return max(min(s.getControlDeadline(), s.transmitAt), s.rate.turn.nextAt)
 }
 
@@ -83,8 +93,10 @@ func (s *Session) transmit(now machine.Time) {
 	case turn.peerLimit.PacketCount == 0 && !turn.isAnnounced && s.acks.dueAt == machine.Never && s.acks.lastReceivePath != nil:
 		// Behind a growing queue, the answer to an idle sender's next poll would come long after that has begun to search for relays.
 		turn.isAnnounced, s.acks.dueAt = true, now.Add(s.drawJitter(minPollInterval))
-	case now >= s.getTransmitDeadline():
+	case now >= s.getTurnDeadline():
 		s.takeTurn(now)
+	case now >= s.getTransmitDeadline():
+		s.transmitData(now)
 	}
 }
 
@@ -118,6 +130,8 @@ func (s *Session) takeTurn(now machine.Time) {
 	cost := time.Duration(min(max(float64(room-turn.room)/float64(limit.PacketCount), minTurnShare), 1) * (0.75 + s.Random.Float64()/2) * float64(max(turn.limit.Interval, limit.Interval)))
 	turn.paidUntil = max(turn.paidUntil, now.Add(-min(savedTurnCount, time.Duration(limit.PacketCount/2))*limit.Interval)).Add(cost)
 	turn.nextAt = max(turn.paidUntil, now.Add(cost/savedTurnSpeedup+wire.TickDuration))
+	// The pacers admit only short bursts, so data may use the rest of minTurnShare before the next turn.
+	turn.room += int(minTurnShare*float64(room)) - room
 }
 
 // chargeTurn counts a packet that leaves now.
