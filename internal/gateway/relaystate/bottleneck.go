@@ -1,7 +1,6 @@
 package relaystate
 
 import (
-	"math/bits"
 	"sync/atomic"
 	"time"
 
@@ -13,8 +12,9 @@ import (
 const (
 	// minRelayCount is the size of the smallest cell in which most relays cannot share a fault by chance.
 	minRelayCount = 64
-	// A delay is common if minSharedCount of the last 64 heartbeats had it.
-	minSharedCount = 24
+	// A delay is common if minSharedCount of the last 64 heartbeats had at least half of it.
+	// A long queue in front of some relays must not hide behind the short ones of others.
+	minSharedCount = 32
 	// severeExcess is the common delay that can cause timeouts.
 	severeExcess = 2 * largeExcess
 	// maxCommonLossPermille bounds the discount, so that relays still slow down if most of them are congested.
@@ -27,34 +27,38 @@ const (
 // gatewayBottleneck recognizes the delay and loss that most relays of a cell show at once. They arise
 // in the gateway's machine or link, and say nothing about the rate or the honesty of any relay.
 type gatewayBottleneck struct {
-	late, severelyLate     heartbeatHistory
+	excesses               heartbeatHistory
 	relayCount             atomic.Int32
 	lossPermille           atomic.Int32
 	isLimited, isSevere    atomic.Bool
 	jitter, congestedUntil atomic.Int64
 }
 
-// heartbeatHistory has one bit for each of the cell's last 64 heartbeats.
-type heartbeatHistory struct{ atomic.Uint64 }
-
-func (h *heartbeatHistory) addBit(isSet bool) {
-	history := h.Load() << 1
-	if isSet {
-		history |= 1
-	}
-	h.Store(history)
+// heartbeatHistory holds the unpredicted delays of the cell's last heartbeats.
+type heartbeatHistory struct {
+	values [64]atomic.Int64
+	count  atomic.Uint32
 }
 
-func (b *gatewayBottleneck) isShared(history *heartbeatHistory) bool {
-	return b.relayCount.Load() >= minRelayCount && bits.OnesCount64(history.Load()) >= minSharedCount
+func (h *heartbeatHistory) addExcess(excess time.Duration) {
+	h.values[h.count.Add(1)%uint32(len(h.values))].Store(int64(excess))
+}
+
+// isShared reports whether minSharedCount heartbeats have exceeded excess.
+func (b *gatewayBottleneck) isShared(excess time.Duration) bool {
+	count := 0
+	for index := range b.excesses.values {
+		if b.excesses.values[index].Load() > int64(excess) {
+			count++
+		}
+	}
+	return b.relayCount.Load() >= minRelayCount && count >= minSharedCount
 }
 
 // recordHeartbeat adds the unpredicted delay of one heartbeat, and reports whether it is late for the common reason.
 func (b *gatewayBottleneck) recordHeartbeat(excess time.Duration) bool {
-	isLate := excess > congestion.ExcessThreshold
-	b.late.addBit(isLate)
-	b.severelyLate.addBit(excess > severeExcess)
-	return isLate && (b.isSevere.Load() || !b.isLimited.Load() && b.isShared(&b.late))
+	b.excesses.addExcess(excess)
+	return excess > congestion.ExcessThreshold && (b.isSevere.Load() || !b.isLimited.Load() && b.isShared(max(excess/2, congestion.ExcessThreshold)))
 }
 
 // updateBottleneck is called every UpdateInterval.
@@ -65,7 +69,7 @@ func (b *gatewayBottleneck) updateBottleneck(now machine.Time, relays []*Relay) 
 		medianLoss = computeMedianLossPermille(relays)
 	}
 	b.lossPermille.Store(max(medianLoss, b.lossPermille.Load()*15/16))
-	if b.isSevere.Load() || b.isShared(&b.severelyLate) {
+	if b.isSevere.Load() || b.isShared(severeExcess) {
 		end := max(machine.Time(b.congestedUntil.Load()), now).Add(congestionHoldFactor * UpdateInterval)
 		b.congestedUntil.Store(int64(min(end, now.Add(reconnectDuration))))
 	}

@@ -13,10 +13,14 @@ func TestOnlyARelaysOwnDelayLowersItsRate(t *testing.T) {
 	for _, test := range []struct {
 		relayCount, delayedCount int
 		isLimited, isSevere      bool
-		isLowered                bool
+		// otherDelay is that of the relays beyond delayedCount.
+		otherDelay time.Duration
+		isLowered  bool
 	}{
 		{relayCount: 300, delayedCount: 1, isLowered: true},
 		{relayCount: 300, delayedCount: 300},
+		{relayCount: 300, delayedCount: 20, otherDelay: 30 * time.Millisecond, isLowered: true},
+		{relayCount: 300, delayedCount: 20, otherDelay: 150 * time.Millisecond},
 		{relayCount: 40, delayedCount: 40, isLimited: true, isSevere: true},
 		{relayCount: 40, delayedCount: 1, isLimited: true, isLowered: true},
 		{relayCount: 8, delayedCount: 8, isLimited: true, isLowered: true},
@@ -37,6 +41,8 @@ func TestOnlyARelaysOwnDelayLowersItsRate(t *testing.T) {
 				heartbeat := Heartbeat{SendTime: now, SentBytes: uint64(step * byteCount)}
 				if step >= 10 && index < test.delayedCount {
 					heartbeat.SendTime = now.Add(-200 * time.Millisecond)
+				} else if step >= 9 {
+					heartbeat.SendTime = now.Add(-test.otherDelay)
 				}
 				relay.Charge(now, byteCount)
 				relay.HandleHeartbeat(now, heartbeat)
