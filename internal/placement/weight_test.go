@@ -30,7 +30,7 @@ func (f *weightFixture) runFor(duration time.Duration, usage Usage, peers *Peers
 	return weight
 }
 
-func TestWeightAfterThirtySeconds(t *testing.T) {
+func TestWeightAfterALastingUsage(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		usage    Usage
@@ -50,8 +50,37 @@ func TestWeightAfterThirtySeconds(t *testing.T) {
 		"halfway to a limit":             {Usage{LimitShare: (lowLimitShare + fullLimitShare) / 2}, &Peers{}, 0.5},
 		"at a limit without a directory": {Usage{LimitShare: 1}, nil, 0},
 	} {
-		if actual := new(weightFixture).runFor(30*time.Second, c.usage, c.peers); math.Abs(actual-c.expected) > 1e-9 {
+		if actual := new(weightFixture).runFor(sustainedDuration+shedDuration, c.usage, c.peers); math.Abs(actual-c.expected) > 1e-9 {
 			t.Errorf("%s: weight = %v, expected %v", name, actual, c.expected)
+		}
+	}
+}
+
+func TestOnlyAStarvedGatewayLosesWeightEarly(t *testing.T) {
+	peers := &Peers{RegionMedian: time.Millisecond, FleetMedian: time.Millisecond}
+	if weight := new(weightFixture).runFor(24*time.Second, Usage{Delay: 26 * time.Millisecond}, peers); weight != 1 {
+		t.Errorf("weight = %v after 24 s with a rate in force, expected 1", weight)
+	}
+	if weight := new(weightFixture).runFor(21*time.Second, Usage{Delay: 45 * time.Millisecond}, peers); weight != minDelayWeight {
+		t.Errorf("weight = %v after 21 s with a rate and a late event loop, expected %v", weight, minDelayWeight)
+	}
+}
+
+func TestWeightStopsFallingWhenTheDelayEnds(t *testing.T) {
+	var f weightFixture
+	lowered := f.runFor(13*time.Second, Usage{Delay: 60 * time.Millisecond}, &Peers{})
+	if held := f.runFor(minHoldTime-time.Second, Usage{}, &Peers{}); lowered < 0.4 || lowered > 0.6 || held != lowered {
+		t.Errorf("the weight is %v at the end of the delay and %v later, expected about 0.5 for both", lowered, held)
+	}
+}
+
+func TestCheckpointKeepsALoweredWeightForTheHoldTime(t *testing.T) {
+	for delay, expected := range map[time.Duration]float64{0: 1, 60 * time.Millisecond: minDelayWeight} {
+		var previous, next weightFixture
+		previous.runFor(time.Minute, Usage{Delay: delay}, &Peers{})
+		next.estimator.RestoreCheckpoint(new(wire.NewReader(previous.estimator.AppendCheckpoint(nil))))
+		if before, after := next.runFor(minHoldTime-time.Second, Usage{}, &Peers{}), next.runFor(2*time.Second, Usage{}, &Peers{}); before != expected || after != 1 {
+			t.Errorf("delay %v: the restored weight is %v within minHoldTime and %v after it, expected %v and 1", delay, before, after, expected)
 		}
 	}
 }

@@ -10,11 +10,12 @@ import (
 )
 
 // checkpointVersion changes with the encoding here, in relaywire or in relaystate. Relays register again after such an upgrade.
-const checkpointVersion = 1
+const checkpointVersion = 2
 
-// AppendCheckpoint encodes the relays for the gateway's next process, as far as they fit into maxSize bytes.
+// AppendCheckpoint encodes the weight and the relays for the gateway's next process, as far as they fit into maxSize bytes.
 func (r *Registry) AppendCheckpoint(now machine.Time, buffer []byte, maxSize int) []byte {
 	buffer = wire.AppendUint(append(buffer, checkpointVersion, wire.RelayProtocolVersion), uint64(r.config.Gateway), 4)
+	buffer = r.weightEstimator.AppendCheckpoint(buffer)
 	for _, relay := range r.relays {
 		if !relay.isConfirmed || relay.isMoving(now) {
 			continue
@@ -40,6 +41,7 @@ func (r *Registry) RestoreCheckpoint(now machine.Time, checkpoint []byte) {
 	if reader.ReadUint(1) != checkpointVersion || reader.ReadUint(1) != wire.RelayProtocolVersion || wire.GatewayID(reader.ReadUint(4)) != r.config.Gateway {
 		return
 	}
+	r.weightEstimator.RestoreCheckpoint(&reader)
 	for reader.Len() > 0 {
 		relay := &Relay{isConfirmed: true, acceptTime: now, lastHeardTime: now}
 		reader.ReadInto(relay.key[:])

@@ -81,6 +81,9 @@ func (f *fleetView) computeNeed(c *cellView) cellNeed {
 	}
 	utilization := divide(c.meanLoad, float64(c.summary.SupplyCapacity))
 	pressure := min(c.meanPressure, 1) * min(max((utilization-minUtilization)/(busyUtilization-minUtilization), 0), 1)
+	if c.summary.Impaired {
+		pressure = 0 // Its sessions wait for the gateway's rate.
+	}
 	return cellNeed{
 		value:    need * (1 + needPerPressure*pressure),
 		minShare: max(minNeedRatio*users, total.getMinCellRelayCount()/float64(total.relayCount)),

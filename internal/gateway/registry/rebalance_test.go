@@ -47,6 +47,12 @@ func TestBacklogBesideIdleCapacityDrawsNoRelays(t *testing.T) {
 	expectSettledCount(t, n, 30, 60)
 }
 
+func TestBacklogBehindTheGatewaysRateDrawsNoRelays(t *testing.T) {
+	n := startLoadedFleet(t, 4, 60)
+	n.Gateways[0].Pressure, n.Gateways[0].IsImpaired = 1, true
+	expectSettledCount(t, n, 48, 72)
+}
+
 func TestInflatedLoadFlowsAndBacklogAtMostDoubleACell(t *testing.T) {
 	n := startLoadedFleet(t, 8, 40)
 	g := n.Gateways[0]

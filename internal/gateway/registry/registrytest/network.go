@@ -104,6 +104,7 @@ func (n *Network) exchangeSummaries(now machine.Time) {
 		if g.SetUsage(now, g.UserCount, placement.Usage{Delay: g.Delay}); !n.IsDirectoryDown {
 			g.Summary = g.BuildTable(now).Summary
 			g.Summary.UserCount, g.Summary.FlowCount, g.Summary.Load, g.Summary.Pressure = g.UserCount, g.FlowCount, g.Load, g.Pressure
+			g.Summary.Impaired = g.IsImpaired
 			published = append(published, g.Summary)
 			g.SetCells(now, n.view.Cells)
 		}
@@ -185,10 +186,11 @@ type Gateway struct {
 	Process *simulation.Process
 	// Data receives the forwarded datagrams of registered relays.
 	Data *Peer
-	// Summary is the last one published. UserCount, FlowCount, Load, Pressure and Delay go into it.
+	// Summary is the last one published. UserCount, FlowCount, Load, Pressure, IsImpaired and Delay go into it.
 	Summary              discovery.CellSummary
 	Delay                time.Duration
 	Pressure             float64
+	IsImpaired           bool
 	UserCount, FlowCount int
 	Load                 wire.Rate
 
