@@ -126,13 +126,13 @@ func TestGatewayNamesTheBestLiveAndHealthyStandby(t *testing.T) {
 }
 
 func TestIdleUsersLeaveForADelayButNotForALimit(t *testing.T) {
-	for _, hasHighDelay := range []bool{false, true} {
+	for _, isShedding := range []bool{false, true} {
 		fleet := newFleet(slowCell, openCell)
-		fleet.HasHighDelay = hasHighDelay
+		fleet.IsShedding = isShedding
 		var redirector Redirector
 		redirector.SetFleet(fleet)
-		if count := countRedirects(&redirector, listUsers(fleet, 1, 100), false); (count > 0) != hasHighDelay {
-			t.Errorf("%d redirects with HasHighDelay = %t", count, hasHighDelay)
+		if count := countRedirects(&redirector, listUsers(fleet, 1, 100), false); (count > 0) != isShedding {
+			t.Errorf("%d redirects with IsShedding = %t", count, isShedding)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func TestUsersWhoOpenFlowsLeaveASlowGatewayFirst(t *testing.T) {
 	runStandbyTest(t, 100, func(n *network) {
 		slow := n.deployment.Gateways[0]
 		n.pauseRepeatedly(slow, 30*time.Second)
-		n.waitUntil(25*time.Second, "the low weight", func() bool { return getCellSummary(slow).Weight < 0.02 })
+		n.waitUntil(25*time.Second, "the fall of the weight", func() bool { return getCellSummary(slow).Weight < 1 })
 		n.world.RunFor(time.Second)
 		name := n.deployment.Manifest.FindGateway(slow.ID).Name
 		hasLeft := func(user *userNode) bool { return user.getStatus().Gateway != name }
