@@ -34,7 +34,7 @@ func TestPacedSessionUsesTheShareThatItsTurnsPayFor(t *testing.T) {
 		gateway.rate.access.Init(accessRate)
 	}
 	// The limit is about 100 packets per second, and the access link's pacer admits 70.
-	if byteCount, expected := int(pair.sender.socket.writtenBytes-startBytes), accessRate.GetByteCount(duration)*2/3; byteCount < expected {
+	if byteCount, expected := pair.sender.socket.writtenBytes-startBytes, accessRate.GetByteCount(duration)*2/3; byteCount < expected {
 		t.Errorf("the download moved %d bytes, expected at least %d", byteCount, expected)
 	}
 }

@@ -17,6 +17,8 @@ const (
 	needPerPressure = 1
 	// A backlog counts in full from busyUtilization on, and not at minUtilization, where the users' links or the gateway must be its cause.
 	busyUtilization = 0.6
+	// The sessions of an impaired gateway wait for its rate, so its relays must be busier by impairedUtilization.
+	impairedUtilization = 0.3
 	// A need is at least minNeedRatio times the cell's share of the users, and at most maxNeedRatio times that or its
 	// region's mean. Hostile users can inflate load, flows and backlog, but their number only with invitations.
 	minNeedRatio, maxNeedRatio = 0.5, 2
@@ -80,10 +82,10 @@ func (f *fleetView) computeNeed(c *cellView) cellNeed {
 		need = max(need, load, minFlowRatio*divide(float64(c.summary.FlowCount), float64(total.flowCount)))
 	}
 	utilization := divide(c.meanLoad, float64(c.summary.SupplyCapacity))
-	pressure := min(c.meanPressure, 1) * min(max((utilization-minUtilization)/(busyUtilization-minUtilization), 0), 1)
 	if c.summary.Impaired {
-		pressure = 0 // Its sessions wait for the gateway's rate.
+		utilization -= impairedUtilization
 	}
+	pressure := min(c.meanPressure, 1) * min(max((utilization-minUtilization)/(busyUtilization-minUtilization), 0), 1)
 	return cellNeed{
 		value:    need * (1 + needPerPressure*pressure),
 		minShare: max(minNeedRatio*users, total.getMinCellRelayCount()/float64(total.relayCount)),
