@@ -18,26 +18,26 @@ import (
 )
 
 const (
-	// HeaderSize bytes are XORed with the encryption of the cipher block that follows them.
+	// HeaderSize bytes, or all that precede the last cipher block, are XORed with the encryption of that block.
 	HeaderSize = wire.PacketHeaderSize
 	minSize    = HeaderSize + aes.BlockSize
 
-	// The low bits of a header's first byte are a forwarded type, or sealedType if the header is a nonce.
-	// The high bits of a forwarded datagram count its padding in units of paddingUnit.
+	// The low bits of the first byte are a forwarded type or sealedType, and its high bits count the bytes of padding.
 	typeBitCount = 4
 	typeBits     = 1<<typeBitCount - 1
 	sealedType   = 0
-	paddingUnit  = 2
+	// maxPadding gives each length a chance of 1 in 13. An Attach with a packet must have room for twice as many bytes.
+	maxPadding = 12
 	// Data packets from maxPaddedSize on keep their size, because segmentation offload needs equal ones.
 	maxPaddedSize = 256
 
-	lengthSize     = 2
-	sealOverhead   = HeaderSize + lengthSize + chacha20poly1305.Overhead
-	maxSealPadding = 32
+	// nonceSize includes the first byte. A repeated nonce forges nothing, because the mask of another tag is unknown.
+	nonceSize    = 7
+	sealOverhead = nonceSize + chacha20poly1305.Overhead
 	// MeanSealOverhead is what a signal gains in size on average.
-	MeanSealOverhead = sealOverhead + maxSealPadding/2
+	MeanSealOverhead = sealOverhead + maxPadding/2
 	// MaxSealedSize is the size of the largest datagram that can be sealed whatever its content.
-	MaxSealedSize = wire.MaxDatagramSize - sealOverhead
+	MaxSealedSize = wire.MaxDatagramSize - sealOverhead - maxPadding - 1
 )
 
 // Key encodes and decodes the datagrams to and from one relay. It is not safe for concurrent use.
@@ -47,7 +47,7 @@ type Key struct {
 	aead  cipher.AEAD
 	// mask and nonce are arguments of interface methods, which would otherwise be allocated in each call.
 	mask  [aes.BlockSize]byte
-	nonce [HeaderSize]byte
+	nonce [chacha20poly1305.NonceSize]byte
 }
 
 // NewKey derives the key of the relay with the given public key, which only a lookup or an offer reveals.
@@ -64,8 +64,9 @@ func (k *Key) IsFor(relay wire.PublicKey) bool { return k != nil && k.relay == r
 
 // maskHeader writes the XOR of datagram's header and its mask to destination.
 func (k *Key) maskHeader(destination, datagram []byte) {
-	k.block.Encrypt(k.mask[:], datagram[HeaderSize:])
-	subtle.XORBytes(destination, datagram[:HeaderSize], k.mask[:])
+	sampleIndex := len(datagram) - aes.BlockSize
+	k.block.Encrypt(k.mask[:], datagram[sampleIndex:])
+	subtle.XORBytes(destination, datagram[:min(HeaderSize, sampleIndex)], k.mask[:])
 }
 
 func appendRandom(buffer []byte, byteCount int, random *rand.Rand) []byte {
@@ -75,45 +76,58 @@ func appendRandom(buffer []byte, byteCount int, random *rand.Rand) []byte {
 	return buffer
 }
 
+// needsSeal is false for a data packet, which is unique and looks random after its header. A handshake is resent unchanged.
+// A full-size signal keeps its size, by omitting its last zeros.
+func needsSeal(datagram []byte) bool {
+	if wire.Type(datagram[0]) == wire.TypeData {
+		return len(datagram) < minSize
+	}
+	return len(datagram) <= MaxSealedSize || len(datagram) == wire.MaxDatagramSize && len(bytes.TrimRight(datagram, "\x00")) <= MaxSealedSize
+}
+
 // Encode returns the masked form of datagram in buffer, which must be empty and may start where datagram does.
-// It returns nil for an empty datagram, and for a signal with more than MaxSealedSize bytes before its trailing zeros.
+// It returns nil for an empty datagram, and for a signal above MaxSealedSize unless zeros pad it to wire.MaxDatagramSize.
 func (k *Key) Encode(buffer, datagram []byte, random *rand.Rand) []byte {
-	if len(datagram) == 0 {
+	switch {
+	case len(datagram) == 0:
 		return nil
-	}
-	// Only a data packet is unique and looks random after its header. A handshake is resent unchanged.
-	datagramType := wire.Type(datagram[0])
-	if (datagramType != wire.TypeData || len(datagram) < minSize) && len(bytes.TrimRight(datagram, "\x00")) <= MaxSealedSize {
-		return k.seal(buffer, datagram, random)
-	}
-	if !datagramType.IsForwarded() {
+	case isProbe(datagram):
+		return k.encodeProbe(buffer, datagram, random)
+	case needsSeal(datagram):
+		buffer = k.seal(buffer, datagram, random)
+	case !wire.Type(datagram[0]).IsForwarded():
 		return nil
-	}
-	if buffer = append(buffer, datagram...); len(buffer) < maxPaddedSize {
-		unitCount := random.IntN(1 << (8 - typeBitCount))
-		buffer = appendRandom(buffer, unitCount*paddingUnit, random)
-		buffer[0] |= byte(unitCount) << typeBitCount
+	case len(datagram) < maxPaddedSize:
+		paddingSize := random.IntN(maxPadding + 1)
+		buffer = appendRandom(append(buffer, datagram...), paddingSize, random)
+		buffer[0] |= byte(paddingSize) << typeBitCount
+	default:
+		buffer = append(buffer, datagram...)
 	}
 	k.maskHeader(buffer, buffer)
 	return buffer
 }
 
-// seal gives a full-size signal its own size, by omitting its last zeros.
 func (k *Key) seal(buffer, datagram []byte, random *rand.Rand) []byte {
-	const contentIndex = HeaderSize + lengthSize
-	end := contentIndex + min(len(datagram)+random.IntN(maxSealPadding+1), MaxSealedSize)
-	buffer = buffer[:end]
-	clear(buffer[contentIndex+copy(buffer[contentIndex:], datagram):])
-	binary.BigEndian.PutUint16(appendRandom(buffer[:0], HeaderSize, random)[HeaderSize:contentIndex], uint16(len(datagram)))
-	buffer[0] = buffer[0]&^typeBits | sealedType
-	buffer = k.aead.Seal(buffer[:HeaderSize], buffer[:HeaderSize], buffer[HeaderSize:], nil)
-	k.maskHeader(buffer, buffer)
-	return buffer
+	paddingSize := random.IntN(maxPadding + 1)
+	buffer = buffer[:min(len(datagram)+paddingSize+sealOverhead, wire.MaxDatagramSize)-chacha20poly1305.Overhead]
+	clear(buffer[nonceSize+copy(buffer[nonceSize:], datagram):])
+	appendRandom(append(buffer[:0], byte(paddingSize)<<typeBitCount|sealedType), nonceSize-1, random)
+	return k.aead.Seal(buffer[:nonceSize], k.extendNonce(buffer), buffer[nonceSize:], nil)
+}
+
+// extendNonce returns the nonce of an unmasked, sealed datagram with the zeros that the cipher needs.
+func (k *Key) extendNonce(datagram []byte) []byte {
+	clear(k.nonce[copy(k.nonce[:], datagram[:nonceSize]):])
+	return k.nonce[:]
 }
 
 // ReadHeader returns the header of a datagram that is not sealed, without changing datagram. The result is valid until k's next use.
 func (k *Key) ReadHeader(datagram []byte) (header []byte, isSealed bool) {
-	if len(datagram) < minSize {
+	if probe := k.decodeProbe(datagram); probe != nil {
+		return probe, false
+	}
+	if len(datagram) <= sealOverhead {
 		return nil, false
 	}
 	if k.maskHeader(k.nonce[:], datagram); k.nonce[0]&typeBits == sealedType {
@@ -126,25 +140,26 @@ func (k *Key) ReadHeader(datagram []byte) (header []byte, isSealed bool) {
 // Decode reverses Encode in place. It returns nil for a malformed or forged datagram, except that a data packet has no
 // authentication on this hop. nonce identifies a sealed datagram, and is zero for any other.
 func (k *Key) Decode(datagram []byte) (decoded []byte, nonce uint64) {
-	if len(datagram) < minSize || len(datagram) > wire.MaxDatagramSize {
+	if probe := k.decodeProbe(datagram); probe != nil {
+		return append(datagram[:0], probe...), 0
+	}
+	if len(datagram) <= sealOverhead || len(datagram) > wire.MaxDatagramSize {
 		return nil, 0
 	}
 	k.maskHeader(datagram, datagram)
+	size := len(datagram) - int(datagram[0]>>typeBitCount)
 	if datagram[0]&typeBits != sealedType {
-		size := len(datagram) - paddingUnit*int(datagram[0]>>typeBitCount)
 		if datagram[0] &= typeBits; size < minSize {
 			return nil, 0
 		}
 		return datagram[:size], 0
 	}
-	nonce = max(binary.BigEndian.Uint64(datagram[HeaderSize-8:]), 1)
-	plaintext, err := k.aead.Open(datagram[HeaderSize:HeaderSize], datagram[:HeaderSize], datagram[HeaderSize:], nil)
-	reader := wire.NewReader(plaintext)
-	size := int(reader.ReadUint(lengthSize))
-	// A request must not claim more bytes than it has, because its size bounds that of its answer.
-	if err != nil || size == 0 || size > len(datagram) {
+	plaintext, err := k.aead.Open(datagram[nonceSize:nonceSize], k.extendNonce(datagram), datagram[nonceSize:], nil)
+	if size -= sealOverhead; err != nil || size <= 0 {
 		return nil, 0
 	}
-	clear(datagram[copy(datagram, reader.ReadRest()):])
-	return datagram[:size], nonce
+	if clear(datagram[copy(datagram, plaintext):]); len(datagram) == wire.MaxDatagramSize {
+		size = wire.MaxDatagramSize
+	}
+	return datagram[:size], binary.BigEndian.Uint64(k.nonce[:]) | 1
 }

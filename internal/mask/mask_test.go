@@ -23,14 +23,17 @@ func buildDataPacket(size int, random *rand.Rand) []byte {
 
 var attachRequest = wire.Signal{Type: wire.TypeAttach, Token: 1, Gateway: 2}.Append(nil)
 
+var traversalProbe = wire.Signal{Type: wire.TypeTraversalProbe, Token: 1}.Append(nil)
+
 func FuzzDecodeReversesEncode(f *testing.F) {
-	for _, size := range []int{minSize, maxPaddedSize - 1, maxPaddedSize, wire.MaxDatagramSize} {
+	for _, size := range []int{minSize, maxPaddedSize - 1, maxPaddedSize, MaxSealedSize, MaxSealedSize + 1, wire.MaxDatagramSize} {
 		f.Add(buildDataPacket(size, newRandom()))
 		f.Add(wire.AppendPadding(bytes.Clone(attachRequest), size))
 		f.Add(bytes.Repeat([]byte{byte(wire.TypeAttach - 1)}, size))
 	}
 	f.Add([]byte{byte(wire.TypeKeepalive)})
 	f.Add([]byte{byte(wire.TypeData)})
+	f.Add(traversalProbe)
 	key, random := NewKey(wire.PublicKey{1}), newRandom()
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		if len(datagram) == 0 || len(datagram) > wire.MaxDatagramSize {
@@ -44,8 +47,8 @@ func FuzzDecodeReversesEncode(f *testing.F) {
 			}
 			return
 		}
-		if len(encoded) < len(datagram) || len(encoded) > wire.MaxDatagramSize {
-			t.Fatalf("%d bytes became %d", len(datagram), len(encoded))
+		if least, largest := GetEncodedSizes(datagram); len(encoded) < max(least, len(datagram)) || len(encoded) > min(largest, wire.MaxDatagramSize) {
+			t.Fatalf("%d bytes became %d, expected %d to %d", len(datagram), len(encoded), least, largest)
 		}
 		if decoded, _ := key.Decode(encoded); !bytes.Equal(decoded, datagram) {
 			t.Fatalf("decoded %x, expected %x", decoded, datagram)
@@ -56,6 +59,7 @@ func FuzzDecodeReversesEncode(f *testing.F) {
 func FuzzStrangerFormsNoSignal(f *testing.F) {
 	f.Add(attachRequest)
 	f.Add(encode(NewKey(wire.PublicKey{2}), attachRequest, newRandom()))
+	f.Add(encode(NewKey(wire.PublicKey{2}), traversalProbe, newRandom()))
 	key := NewKey(wire.PublicKey{1})
 	f.Fuzz(func(t *testing.T, datagram []byte) {
 		if decoded, nonce := key.Decode(bytes.Clone(datagram)); nonce != 0 || decoded != nil && (len(decoded) < minSize || !wire.Type(decoded[0]).IsForwarded()) {
@@ -76,12 +80,20 @@ func TestEveryChangeOfASealedDatagramIsDetected(t *testing.T) {
 	}
 }
 
+// A request's size bounds that of its answer.
 func TestSealedDatagramCannotClaimALargerSize(t *testing.T) {
-	key, nonce := NewKey(wire.PublicKey{1}), make([]byte, HeaderSize)
-	sealed := key.aead.Seal(bytes.Clone(nonce), nonce, append(wire.AppendUint(nil, wire.MaxDatagramSize, lengthSize), attachRequest...), nil)
-	key.maskHeader(sealed, sealed)
-	if decoded, _ := key.Decode(sealed); decoded != nil {
-		t.Errorf("%d bytes were decoded to %d", len(sealed), len(decoded))
+	key := NewKey(wire.PublicKey{1})
+	for paddingSize := range 1 << (8 - typeBitCount) {
+		for plaintextSize := range wire.MaxDatagramSize - sealOverhead + 1 {
+			nonce := wire.AppendPadding([]byte{byte(paddingSize) << typeBitCount}, nonceSize)
+			sealed := key.aead.Seal(nonce, key.extendNonce(nonce), bytes.Repeat([]byte{byte(wire.TypeAttach)}, plaintextSize), nil)
+			key.maskHeader(sealed, sealed)
+			if decoded, _ := key.Decode(sealed); decoded != nil {
+				if least, _ := GetEncodedSizes(decoded); least > len(sealed) {
+					t.Fatalf("%d bytes were decoded to a request that counts as %d", len(sealed), least)
+				}
+			}
+		}
 	}
 }
 
@@ -92,6 +104,7 @@ func TestNoBitAndNoSmallLengthIsConstant(t *testing.T) {
 	for name, build := range map[string]func() []byte{
 		"keepalive": func() []byte { return []byte{byte(wire.TypeKeepalive)} },
 		"attach":    func() []byte { return attachRequest },
+		"traversal": func() []byte { return traversalProbe },
 		"handshake": func() []byte { return handshake },
 		"poll":      func() []byte { return buildDataPacket(60, random) },
 	} {
@@ -165,7 +178,13 @@ func TestStaleListingOfAnAddressDoesNotInterruptItsRelay(t *testing.T) {
 	if f.SetRelayKey(relayAddress, other); !f.isSentWith(other, attachRequest) || !f.isSentWith(current, packet) || !f.isReceivedWith(current, relayAddress, packet) {
 		t.Error("an unanswered signal has changed the key of the data packets")
 	}
-	if !f.isReceivedWith(other, relayAddress, attachRequest) || !f.isSentWith(other, packet) || !f.isReceivedWith(other, relayAddress, packet) {
+	if !f.isReceivedWith(other, relayAddress, traversalProbe) || !f.isSentWith(other, packet) {
+		t.Error("a traversal's probe has not changed the key of the data packets")
+	}
+	if f.SetRelayKey(relayAddress, current); !f.isReceivedWith(current, relayAddress, attachRequest) {
+		t.Error("the first key is not accepted again")
+	}
+	if f.SetRelayKey(relayAddress, other); !f.isReceivedWith(other, relayAddress, attachRequest) || !f.isSentWith(other, packet) || !f.isReceivedWith(other, relayAddress, packet) {
 		t.Error("an answer has not changed the key of the data packets")
 	}
 }

@@ -85,9 +85,9 @@ func (l *SenderLayer) SelectKey(destination netip.AddrPort, datagram []byte) *Ke
 	}
 }
 
-// openCopy returns the content of a datagram that is sealed with key, or nil. It leaves datagram unchanged.
+// openCopy returns the content of a signal that is encoded with key, or nil. It leaves datagram unchanged.
 func openCopy(key *Key, datagram []byte) (decoded []byte) {
-	if _, isSealed := key.ReadHeader(datagram); isSealed {
+	if header, isSealed := key.ReadHeader(datagram); isSealed || isProbe(header) {
 		decoded, _ = key.Decode(bytes.Clone(datagram))
 	}
 	return decoded

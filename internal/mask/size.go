@@ -1,15 +1,27 @@
 package mask
 
-import "lirra.example/lirra/internal/wire"
+import (
+	"crypto/aes"
 
-// GetMeanEncodedSize returns the mean size of the results of Key.Encode for datagram.
-func GetMeanEncodedSize(datagram []byte) int {
+	"lirra.example/lirra/internal/wire"
+)
+
+// GetEncodedSizes returns the least and the largest size of the results of Key.Encode for datagram, which is not empty.
+func GetEncodedSizes(datagram []byte) (least, largest int) {
 	switch size := len(datagram); {
-	case size < minSize || wire.Type(datagram[0]) != wire.TypeData:
-		return min(size+MeanSealOverhead, wire.MaxDatagramSize)
+	case isProbe(datagram):
+		return aes.BlockSize, aes.BlockSize + maxPadding
+	case needsSeal(datagram):
+		return min(size+sealOverhead, wire.MaxDatagramSize), min(size+sealOverhead+maxPadding, wire.MaxDatagramSize)
 	case size < maxPaddedSize:
-		return size + paddingUnit*(1<<(8-typeBitCount)-1)/2
+		return size, size + maxPadding
 	default:
-		return size
+		return size, size
 	}
+}
+
+// GetMeanEncodedSize returns the mean size of those results.
+func GetMeanEncodedSize(datagram []byte) int {
+	least, largest := GetEncodedSizes(datagram)
+	return (least + largest) / 2
 }

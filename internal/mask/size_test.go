@@ -11,7 +11,7 @@ import (
 func TestMeanEncodedSizeMatchesEncode(t *testing.T) {
 	const sampleCount = 2000
 	key, random := NewKey(wire.PublicKey{1}), newRandom()
-	for _, datagram := range [][]byte{attachRequest, buildDataPacket(60, random), buildDataPacket(maxPaddedSize, random), wire.AppendPadding(bytes.Clone(attachRequest), wire.MaxDatagramSize)} {
+	for _, datagram := range [][]byte{attachRequest, traversalProbe, buildDataPacket(60, random), buildDataPacket(maxPaddedSize, random), wire.AppendPadding(bytes.Clone(attachRequest), wire.MaxDatagramSize)} {
 		totalSize := 0
 		for range sampleCount {
 			totalSize += len(encode(key, datagram, random))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -40,8 +41,8 @@ func (r *Relay) forwardDatagram(now machine.Time, source netip.AddrPort, datagra
 	case a == nil:
 		return false
 	case source == a.toGateway.destination:
-		if len(datagram) <= a.unverifiedBytes {
-			a.unverifiedBytes -= len(datagram)
+		if _, maskedSize := mask.GetEncodedSizes(datagram); maskedSize <= a.unverifiedBytes {
+			a.unverifiedBytes -= maskedSize
 			r.sendUnqueued(now, a.unverified, datagram)
 		} else if a.isProvisional() {
 			r.attachments.hold(a, datagram)

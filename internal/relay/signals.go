@@ -7,6 +7,7 @@ import (
 
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/mask"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -66,7 +67,12 @@ func (r *Relay) handleSignal(now machine.Time, source netip.AddrPort, datagram [
 		return true
 	}
 	encoded := wire.AppendPadding(answer.Append(r.host.GetSendBuffer()), answerSize)
-	remainingBytes := len(datagram) - len(encoded)
+	requestSize, _ := mask.GetEncodedSizes(datagram)
+	_, maskedSize := mask.GetEncodedSizes(encoded)
+	remainingBytes := requestSize - maskedSize
+	if remainingBytes < 0 && !isVerified {
+		return false
+	}
 	r.sendUnqueued(now, source, encoded)
 	if a := r.attachments.byToken[request.Token]; answer.IsProvisional {
 		a.unverified, a.unverifiedBytes = source, remainingBytes

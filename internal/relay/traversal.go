@@ -126,7 +126,7 @@ func (r *Relay) transmitTraversal(now machine.Time, t *traversal) bool {
 		destination := netip.AddrPortFrom(ip, t.getProbePort())
 		probe := wire.Signal{Type: wire.TypeTraversalProbe, Token: t.attestation.Token}.Append(r.host.GetSendBuffer())
 		if r.shaper.rate > 0 {
-			seconds := float64(getLinkSize(destination, probe)+mask.MeanSealOverhead) / (probeRateShare * float64(r.shaper.rate))
+			seconds := float64(mask.GetMeanEncodedSize(probe)+wire.IPOverhead) / (probeRateShare * float64(r.shaper.rate))
 			r.traversals.batchTime = r.traversals.batchTime.Add(time.Duration(seconds * float64(time.Second)))
 		}
 		r.sendUnqueued(now, destination, probe)

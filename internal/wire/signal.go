@@ -35,13 +35,15 @@ const (
 
 // signalRequestSize is the padded size of the signals that a node answers
 // without having verified their source address. No answer is larger.
-const signalRequestSize = 32
+// addressRequestSize has room for an IPv6 address and the padding of a relay's mask.
+const signalRequestSize, addressRequestSize = 32, 42
 
 const (
 	// MaxAttachPacketSize is the size of the largest Signal.Packet. It covers a handshake request and a small probe.
 	MaxAttachPacketSize = 400
-	// packetAttachSize is the least size of an Attach with a Packet, so that a Challenge and the answer to a small probe together are no larger.
-	packetAttachSize = 160
+	// packetAttachSize is the least size of an Attach with a Packet, so that a Challenge and the answer to a small probe together
+	// are no larger, whatever the padding of their masks.
+	packetAttachSize = 176
 	// attachTrailerSize zeros follow a Packet.
 	attachTrailerSize = 6
 )
@@ -104,6 +106,8 @@ func (s Signal) Append(buffer []byte) []byte {
 		buffer = append(buffer, byte(s.Cause))
 	case TypeReceipt:
 		buffer = AppendUint(buffer, s.ReceivedBytes, 8)
+	case TypeAddressRequest:
+		buffer = AppendPadding(buffer, start+addressRequestSize)
 	case TypeAddressResponse:
 		buffer = AppendAddress(buffer, s.ObservedAddress)
 	case TypeClock:

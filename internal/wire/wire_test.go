@@ -85,7 +85,7 @@ func TestAckBlockRejectsPacketNumbersAbove32Bits(t *testing.T) {
 func FuzzSignalRoundTrip(f *testing.F) {
 	for signalType := TypeAttach; signalType <= TypeAddressResponse; signalType++ {
 		encoded := Signal{Type: signalType, Token: 5, Cookie: 6, ObservedAddress: netip.MustParseAddrPort("[2001:db8::1]:9")}.Append(nil)
-		if len(encoded) > signalRequestSize {
+		if len(encoded) > signalRequestSize && !signalType.IsRequest() {
 			f.Fatalf("signal type %d has %d bytes, which amplifies a %d-byte request", signalType, len(encoded), signalRequestSize)
 		}
 		f.Add(encoded)

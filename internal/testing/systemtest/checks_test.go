@@ -209,7 +209,8 @@ func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []b
 	route, err := wire.ParseRoute(datagram)
 	switch sourceRole, destinationRole := getRole(source), getRole(destination); {
 	case destinationRole == roleForgedSource:
-		m.forgedSourceCredit[destination] -= len(datagram)
+		_, maskedSize := getMaskedSizes(source, datagram)
+		m.forgedSourceCredit[destination] -= maskedSize
 		n.requireSafety((err != nil || m.probingSources[destination]) && m.forgedSourceCredit[destination] >= 0, "amplification: %v sent %d bytes of type %#x to a forged source",
 			source, len(datagram), datagram[0])
 	case err != nil:

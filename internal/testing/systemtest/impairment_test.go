@@ -52,7 +52,8 @@ func (n *network) filterDatagram(source, destination netip.AddrPort, datagram []
 		n.injectExtra(source, destination, garbage)
 	case n.drawChance(faults.forgery):
 		forgedSource := netip.AddrPortFrom(n.allocateAddress(roleForgedSource), 1)
-		n.monitor.forgedSourceCredit[forgedSource] += len(datagram)
+		maskedSize, _ := getMaskedSizes(destination, datagram)
+		n.monitor.forgedSourceCredit[forgedSource] += maskedSize
 		n.monitor.probingSources[forgedSource] = len(unwrapPacket(datagram)) < len(datagram)
 		// The forged copy overtakes the original, so that replay protection does not reject it.
 		n.world.Inject(forgedSource, destination, datagram)

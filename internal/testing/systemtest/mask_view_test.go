@@ -58,3 +58,11 @@ func (v *maskView) Encode(source, destination netip.AddrPort, datagram []byte) [
 	}
 	return datagram
 }
+
+// getMaskedSizes bounds the size with which datagram travels between node and a stranger.
+func getMaskedSizes(node netip.AddrPort, datagram []byte) (least, largest int) {
+	if getRole(node) != roleRelay || len(datagram) == 0 {
+		return len(datagram), len(datagram)
+	}
+	return mask.GetEncodedSizes(datagram)
+}

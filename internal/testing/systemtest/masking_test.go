@@ -38,7 +38,7 @@ func TestTrafficBetweenUserAndRelaysHasNoCommonByteOrSmallLength(t *testing.T) {
 		captured := n.captureUserTraffic()
 		countsByByte, countsBySize, smallCount := map[[2]int]int{}, map[int]int{}, 0
 		for _, datagram := range captured {
-			for index, value := range datagram.content[:wire.PacketHeaderSize+wire.TagSize] {
+			for index, value := range datagram.content[:min(len(datagram.content), wire.PacketHeaderSize+wire.TagSize)] {
 				countsByByte[[2]int{index, int(value)}]++
 			}
 			if size := len(datagram.content); size < 256 {
