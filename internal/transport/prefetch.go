@@ -1,14 +1,24 @@
 package transport
 
 import (
+	"cmp"
+	"unsafe"
+
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/prefetch"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
 // A gateway's sessions are rarely in the CPU cache, and a miss that waits for another costs about
 // ten times as much as one of many independent misses. This file loads state ahead of its use, one
 // level of pointers at a time (journal/gateway-cpu.md).
+
+// Scheduling and the timers read these prefixes of a Path.
+const (
+	schedulingFieldsSize = unsafe.Offsetof(Path{}.ID)
+	timerFieldsSize      = unsafe.Offsetof(Path{}.delay)
+)
 
 // Arrival is a packet that Session has not handled yet.
 type Arrival struct {
@@ -54,6 +64,52 @@ func PrefetchForPackets(now machine.Time, arrivals []Arrival) {
 			}
 		}
 	}
+	for _, arrival := range arrivals {
+		arrival.Session.prefetchConfirmations(arrival.confirmable)
+	}
+}
+
+// prefetchConfirmations follows the prefetch of the oldest packet of each of paths.
+func (t *pathTable) prefetchConfirmations(paths pathSet) {
+	const typicalBurstSize = 4
+	var flow *flows.Flow
+	for path := range t.iteratePaths(paths) {
+		oldest := path.getOldest()
+		if oldest == nil {
+			continue
+		}
+		if oldest.flow != flow {
+			flow = oldest.flow
+			prefetch.LoadValue(flow)
+		}
+		if oldest.next != nil {
+			prefetch.LoadPrefix(oldest.next, (typicalBurstSize-1)*unsafe.Sizeof(*oldest))
+		}
+		prefetch.LoadLine(oldest.slab)
+		prefetch.LoadLine(path.pacer)
+	}
+}
+
+// PrefetchForAdvance loads what a call of Advance at now reads first of each session.
+func PrefetchForAdvance(now machine.Time, sessions []*Session) {
+	for _, s := range sessions {
+		prefetch.LoadValue(s)
+	}
+	for _, s := range sessions {
+		prefetch.LoadValue(s.rate)
+		prefetch.LoadElements(s.paths)
+		prefetch.LoadElements(s.sendCiphers)
+	}
+	for _, s := range sessions {
+		if now >= min(s.transmitAt, s.acks.dueAt, s.controlAt) {
+			prefetch.LoadValue(cmp.Or(s.scheduler.shortQueue.GetHead(), s.scheduler.bulkQueue.GetHead()))
+			s.prefetchPaths()
+		} else if now >= s.monitor.timerAt {
+			for path := range s.iteratePaths(s.busyPaths) {
+				prefetch.LoadPrefix(path, timerFieldsSize)
+			}
+		}
+	}
 }
 
 func (c cipherCache) prefetchNewest() {
@@ -65,8 +121,7 @@ func (c cipherCache) prefetchNewest() {
 // prefetchPaths loads the scheduling fields of every path.
 func (s *Session) prefetchPaths() {
 	for _, path := range s.paths {
-		prefetch.LoadLine(path)
-		prefetch.LoadLine(&path.inFlightBytes)
+		prefetch.LoadPrefix(path, schedulingFieldsSize)
 	}
 }
 
@@ -89,9 +144,7 @@ func (t *pathTable) prefetchLeases() {
 // prefetchTimers loads what checkPaths reads.
 func (t *pathTable) prefetchTimers() {
 	for path := range t.iteratePaths(t.busyPaths) {
-		prefetch.LoadLine(path)
-		prefetch.LoadLine(&path.inFlightBytes)
-		prefetch.LoadLine(&path.outstanding)
+		prefetch.LoadPrefix(path, timerFieldsSize)
 	}
 	for path := range t.iteratePaths(t.busyPaths) {
 		if oldest := path.getOldest(); oldest != nil {
