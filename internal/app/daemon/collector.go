@@ -11,12 +11,12 @@ import (
 )
 
 // An idle gateway's memory per user matters, and a busy gateway's CPU time. Flows and paths allocate in proportion to
-// the traffic, so the heap may exceed its live size by the traffic of headroomDuration (journal/gateway-cpu.md).
+// the traffic, so the heap may exceed its live size by the traffic of headroomDuration (journal/datagram-budget.md).
 const (
-	headroomDuration           = 400 * time.Millisecond
+	headroomDuration           = 150 * time.Millisecond
 	minGCPercent, maxGCPercent = 8, 48
 	// gcPercentStep makes changes rare, because each one stops all event loops.
-	gcPercentStep  = 8
+	gcPercentStep  = 4
 	tuningInterval = 3 * time.Second
 )
 
