@@ -4,6 +4,7 @@ package netio
 
 import (
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -33,9 +34,18 @@ func (s *tcpSocket) disablePeerTimeout(fd int) {
 // watchPeer follows a write or a FIN, because the kernel sends no keepalive probes until they are acknowledged.
 func (s *tcpSocket) watchPeer() {
 	if !s.isPeerWatched {
-		s.isPeerWatched, s.peerTimer.Owner = true, s.checkPeerTimeout
+		if s.isPeerWatched = true; s.peerTimer.Owner == nil {
+			s.peerTimer.Owner = s.checkPeerTimeout // This allocates.
+		}
 		s.loop.timers.Schedule(&s.peerTimer, s.loop.now.Add(keepaliveInterval))
 	}
+}
+
+// readTCPInfo is unix.GetsockoptTCPInfo without its allocation. The result is valid until the next call.
+func (p *poller) readTCPInfo(fd, level, option int) (*unix.TCPInfo, error) {
+	size := uint32(unix.SizeofTCPInfo)
+	_, _, errno := unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), uintptr(level), uintptr(option), uintptr(unsafe.Pointer(&p.tcpInfo)), uintptr(unsafe.Pointer(&size)), 0)
+	return &p.tcpInfo, convertErrno("getsockopt", errno)
 }
 
 // checkPeerTimeout applies peerTimeout. TCP_USER_TIMEOUT would also end the connection of a live peer that does not read.

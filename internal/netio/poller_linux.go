@@ -47,6 +47,7 @@ type poller struct {
 	ports               portRange
 	// getTCPInfo is replaced by tests, which cannot advance the kernel's clock.
 	getTCPInfo func(fd, level, option int) (*unix.TCPInfo, error)
+	tcpInfo    unix.TCPInfo
 	// connectQueues is used while ports is zero. The head of each queue is in its connect call.
 	connectQueues map[netip.AddrPort][]*connectAttempt
 }
@@ -56,7 +57,7 @@ func (p *poller) open(loop *Loop) error {
 	p.receiveBatch = newReceiveBatch(loop.config)
 	p.backloggedListeners = map[*tcpListener]bool{}
 	windowBytes := cmp.Or(loop.config.ReadWindowBytes, defaultReadWindowBytes)
-	p.windowBudget, p.getTCPInfo = windowBudget{windowBytes, windowBytes}, unix.GetsockoptTCPInfo
+	p.windowBudget, p.getTCPInfo = windowBudget{windowBytes, windowBytes}, p.readTCPInfo
 	p.ports, p.connectQueues = getPortRange(), map[netip.AddrPort][]*connectAttempt{}
 	if err := p.waiter.open(loop); err != nil {
 		p.waiter.close()

@@ -11,7 +11,7 @@ import (
 )
 
 // crowdedFastRelay is a fast relay that has room only in its reserve.
-type crowdedFastRelay struct{ relaystate.Attachment }
+type crowdedFastRelay struct{ *relaystate.Attachment }
 
 func newCrowdedFastRelay(now machine.Time) *crowdedFastRelay {
 	return &crowdedFastRelay{relaystate.NewCell().AddRelay(now, 8*wire.Mbit).Attach(&relaystate.User{ID: 1})}

@@ -1,6 +1,7 @@
 package relaystate
 
 import (
+	"cmp"
 	"maps"
 	"sync/atomic"
 	"time"
@@ -52,18 +53,20 @@ func (u *attachedUser) isActive(now machine.Time) bool {
 }
 
 // Attach adds a path of user through the relay.
-func (r *Relay) Attach(user *User) Attachment {
+func (r *Relay) Attach(user *User) *Attachment {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	attached := r.attachedUsers[user]
-	if attached == nil {
-		attached = &attachedUser{User: user}
-		r.attachedUsers[user] = attached
-	}
-	if attached.pathCount++; attached.pathCount == 1 {
+	// A user's first path is usually the only one, so both share an allocation and its cache lines.
+	added := &struct {
+		Attachment
+		firstUser attachedUser
+	}{firstUser: attachedUser{User: user}}
+	added.Attachment = Attachment{Relay: r, user: cmp.Or(r.attachedUsers[user], &added.firstUser)}
+	r.attachedUsers[user] = added.user
+	if added.user.pathCount++; added.user.pathCount == 1 {
 		r.attachmentCount.Add(1)
 	}
-	return Attachment{Relay: r, user: attached}
+	return &added.Attachment
 }
 
 // Detach undoes Attach.

@@ -10,7 +10,7 @@ import (
 func TestPathsOfOneCredentialCountAsOneUser(t *testing.T) {
 	for _, closesPaths := range []bool{false, true} {
 		c := newTestCell(4*wire.Mbit, 2)
-		relay, honest := c.relays[0], &c.attachments[0]
+		relay, honest := c.relays[0], c.attachments[0]
 		c.attachments[1].Detach()
 		c.runFor(3*time.Second, func() {
 			for range 128 {

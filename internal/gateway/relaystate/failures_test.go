@@ -17,7 +17,7 @@ type testCell struct {
 	now         machine.Time
 	relays      []*relaystate.Relay
 	users       []*relaystate.User
-	attachments []relaystate.Attachment
+	attachments []*relaystate.Attachment
 }
 
 func newTestCell(configuredRate wire.Rate, userCount int) *testCell {

@@ -59,7 +59,7 @@ func TestFastRelayStatesFollowItsActiveUsers(t *testing.T) {
 				c.attachments[index].MarkActive(c.now)
 			}
 		})
-		inactive := &c.attachments[activeCount]
+		inactive := c.attachments[activeCount]
 		if actual := (state{inactive.NeedsShortQueue(), inactive.IsAdmitted(c.now), inactive.HasReserve(), inactive.CanOfferAsFast()}); actual != expected {
 			t.Errorf("%d active users: %+v, expected %+v", activeCount, actual, expected)
 		}
