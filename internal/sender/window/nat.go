@@ -15,6 +15,8 @@ import (
 const (
 	maxObservationCount = 8
 	maxNearPortDistance = 1024
+	// moveQuorum public relays establish a new address, or all of them if the window has fewer.
+	moveQuorum = 2
 	// maxSymmetricFailures is the number of symmetric relays that a sender tries before it concludes
 	// that it is filtered. It tries one more after symmetricRetryInterval.
 	maxSymmetricFailures   = 3
@@ -42,11 +44,14 @@ type familyNAT struct {
 	lifetime        nat.LifetimeTest
 }
 
+// limitObservations keeps the newest count observations of the peers other than excluded.
+func (n *familyNAT) limitObservations(excluded netip.AddrPort, count int) {
+	n.observations = slices.DeleteFunc(n.observations, func(entry observation) bool { return entry.peer == excluded })
+	n.observations = slices.Delete(n.observations, 0, max(len(n.observations)-count, 0))
+}
+
 func (n *familyNAT) observe(peer, address netip.AddrPort) {
-	n.observations = slices.DeleteFunc(n.observations, func(entry observation) bool { return entry.peer == peer })
-	if len(n.observations) == maxObservationCount {
-		n.observations = slices.Delete(n.observations, 0, 1)
-	}
+	n.limitObservations(peer, maxObservationCount-1)
 	n.observations = append(n.observations, observation{peer, address})
 	previousIP := n.address.Addr()
 	n.agreeingCount = 0
