@@ -44,7 +44,7 @@ func (p *testPair) deliverUnlessLost(source, destination *testEnd, isLost func(p
 func TestOnlyIdlePathsAreOutsideTheBusySet(t *testing.T) {
 	const pathCount, stepDuration = 12, 20 * time.Millisecond
 	var totalCount, visitedCount int
-	for seed := range uint64(12) {
+	for seed := range uint64(48) {
 		random, pair := rand.New(rand.NewPCG(seed, 7)), newTestPair(t)
 		pair.gateway.socket.isSource = false
 		sender, gateway := pair.sender.session, pair.gateway.session

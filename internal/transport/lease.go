@@ -69,6 +69,8 @@ type unresolvedLoss struct {
 	size int32
 	// needsProbe is set from the loss of a large packet to the confirmation of another.
 	needsProbe bool
+	// isRechecked is set once a large probe has been sent to rule out reordering.
+	isRechecked bool
 }
 
 // add records lost packets of up to size bytes that were sent from oldestAt to newestAt.

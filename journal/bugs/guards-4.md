@@ -1,4 +1,4 @@
-# guards-4: a relay that drops part of the time keeps traffic after 15 s (open)
+# guards-4: a relay that drops part of the time keeps traffic after 15 s
 
 **Found by** the guards tester. With users who echo 3,000 bytes twice per second, relays that lost 33 to 58% of the packets got up to 8 times their allowance. No flow broke.
 
@@ -33,4 +33,6 @@ A seventh attempt sent no probes and evicted nothing, so that an error would be 
 ([the patch](../prototypes/doubted-paths.diff)). With the control loop, 39 and 143 of 200 seeds fail without it. They fell to 28 and 91 if two close losses trigger it, and to 37 and 70 if one does.
 We had guessed that avoidance after one loss would leave only a few seeds. It was not kept: it closes nothing, and one loss would also take a user's fast relay away. We did not trace the remaining seeds.
 
-**Test.** `TestKnownBugs` has both cases.
+**Fix.** [The eighth attempt](../partial-droppers.md) ranks such a path last at both ends, and withholds its large probes.
+
+**Test.** `TestPartialDroppersStayWithinTheAllowance`.

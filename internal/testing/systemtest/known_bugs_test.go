@@ -35,8 +35,6 @@ func TestKnownBugs(t *testing.T) {
 		test func(*testing.T, uint64)
 	}{
 		"saturated-link": {seededBug{"known-11", "expected at most 0.03"}, checkSaturatedLinkLoss},
-		"burst-drops":    {seededBug{"guards-4", "late eviction"}, checkRelaysThatDropHalfOfTheTime},
-		"random-drops":   {seededBug{"guards-4", "late eviction"}, checkRelaysThatDropAtRandom},
 		"window-death":   {seededBug{"known-17", resetPattern}, buildIdleFlowTest(12, 2*time.Second, checkDeathOfAllKnownRelays)},
 		"hidden-return":  {seededBug{"known-7", "waiting for a reset"}, buildIdleFlowTest(20, 20*time.Millisecond, checkPushAfterLongLossBurst)},
 		"late-push":      {seededBug{"known-8", "violation: stall"}, buildIdleFlowTest(12, shortRTT, checkPushAfterDeathOfAllPeers)},

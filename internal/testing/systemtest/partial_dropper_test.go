@@ -70,13 +70,41 @@ func (n *network) checkPartialDroppers(isDropped func(source role, size int) boo
 	}
 }
 
-func checkRelaysThatDropHalfOfTheTime(t *testing.T, seed uint64) {
+func TestPartialDroppersStayWithinTheAllowance(t *testing.T) {
+	t.Parallel()
 	const period = machine.Time(3 * time.Second)
-	n := newNetwork(t, networkConfig{seed: seed})
-	n.checkPartialDroppers(func(role, int) bool { return n.world.Now()%period < period/2 })
+	for name, isDropped := range map[string]func(*network) bool{
+		"bursts":     func(n *network) bool { return n.world.Now()%period < period/2 },
+		"30-percent": func(n *network) bool { return n.drawChance(0.3) },
+		"50-percent": func(n *network) bool { return n.drawChance(0.5) },
+	} {
+		t.Run(name+"/echoes", func(t *testing.T) {
+			runSeeds(t, 8, func(t *testing.T, seed uint64) {
+				n := newNetwork(t, networkConfig{seed: seed})
+				n.checkPartialDroppers(func(role, int) bool { return isDropped(n) })
+			})
+		})
+		t.Run(name+"/responses", func(t *testing.T) {
+			runSeeds(t, 4, func(t *testing.T, seed uint64) {
+				n := newNetwork(t, networkConfig{seed: seed})
+				n.checkResponsesBesidePartialDroppers(func(role, int) bool { return isDropped(n) })
+			})
+		})
+	}
 }
 
-func checkRelaysThatDropAtRandom(t *testing.T, seed uint64) {
-	n := newNetwork(t, networkConfig{seed: seed})
-	n.checkPartialDroppers(func(role, int) bool { return n.drawChance(0.3) })
+// checkResponsesBesidePartialDroppers sends responses that need several of the relays, whose delays differ.
+func (n *network) checkResponsesBesidePartialDroppers(isDropped func(source role, size int) bool) {
+	for range 9 {
+		n.addRelay(link.Config{Delay: drawBetween(n, 5*time.Millisecond, 30*time.Millisecond)}, 3*wire.Mbit, hostile.Config{})
+	}
+	n.world.RunFor(3 * time.Second)
+	f := n.addUser(link.Config{Delay: 10 * time.Millisecond}).openIdleFlow()
+	n.world.RunFor(time.Second / 2)
+	n.dropAtRelays(n.relays[:3], isDropped)
+	for range 50 {
+		f.client.expectDelivery(3000, maxStall)
+		f.origin.expectDelivery(50_000, maxStall)
+		n.world.RunFor(time.Second)
+	}
 }

@@ -31,8 +31,9 @@ type Window struct {
 	// LossFraction is a moving average over about 64 packets.
 	LossFraction float32
 	// lossRoundCount counts the reductions for loss since LossFraction was last low.
-	lossRoundCount int16
+	lossRoundCount int8
 	slowStart      bool
+	Doubt          Doubt
 }
 
 // NewWindow returns the window of a new path.

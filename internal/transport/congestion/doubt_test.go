@@ -1,0 +1,31 @@
+package congestion
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+func TestDoubtEndsAtLowLossAndRarelyAtAThird(t *testing.T) {
+	const trialCount, packetCount = 10_000, 300
+	random := rand.New(rand.NewPCG(1, 2))
+	countEndedDoubts := func(lossFraction float64) (endedCount int) {
+		for range trialCount {
+			var doubt Doubt
+			doubt.RecordLoss()
+			for index := 0; index < packetCount && doubt.Level > 0; index++ {
+				if random.Float64() < lossFraction {
+					doubt.RecordLoss()
+				} else {
+					doubt.RecordDelivery()
+				}
+			}
+			if doubt.GetDelay() == 0 {
+				endedCount++
+			}
+		}
+		return endedCount
+	}
+	if honestCount, droppingCount := countEndedDoubts(0.02), countEndedDoubts(0.3); honestCount < trialCount || droppingCount > trialCount/200 {
+		t.Errorf("%d doubts ended at 2%% of loss and %d at 30%%, expected all %d and at most 0.5%%", honestCount, droppingCount, trialCount)
+	}
+}

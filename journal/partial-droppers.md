@@ -1,0 +1,46 @@
+# Relays that drop a third to a half of the packets
+
+[The record of the bug](bugs/guards-4.md) has seven failed attempts. This is the eighth.
+
+## Problem
+
+The lease bounds only total loss, and the verdict on partial loss needs more packets than a light user sends. The earlier attempts either supplied those packets with probes,
+which broke flows on slow links, or avoided the path at one end only.
+
+## Decision
+
+Each end counts the losses of a path in both directions, and ranks it behind the others until 20 or more packets have arrived (`transport/doubt.go`, `congestion/doubt.go`). It fails no path and adds no traffic to one with a lease.
+
+| Step, each on top of the previous | Seeds over the allowance: bursts of 1.5 s | 30% at random |
+|---|---|---|
+| Before | 87 of 100 | 62 of 100 |
+| The rank, from own losses and from gaps in the peer's packet numbers | 97 of 100 | 6 of 100 |
+| Only one large recheck, after which the lease expires | 51 of 200 | 34 of 200 |
+| No large revalidation until small probes end the doubt, which also passes to the relay's next path | 0 of 600 | 0 of 600 |
+
+The traces explained what the seventh attempt had left open. An avoided path got no data, but a full-size recheck every 5 s from each end, and each loss renewed the need for one.
+With the recheck limited, each revalidation pair renewed the lease for 12 s, which alone is 210 bytes/s.
+
+Small probes at the usual interval of 19.5 s would keep an honest path out for minutes, so they follow each other after 4 s. That at first failed `TestRevalidationPairsStayWithinTheAllowance` in half of the seeds:
+they had used the allowance on which the next large pair counted. That pair now waits 25 s after the last of them.
+
+Nine relays with delays of 5 to 30 ms, three of them dropping. Seeds of 20 over the allowance, before and after:
+
+| The user's responses | Bursts | 30% | 50% |
+|---|---|---|---|
+| 3 kB, twice a second | 9, 0 | 8, 0 | 4, 0 |
+| 50 kB, once a second | 20, 0 | 17, 0 | 14, 0 |
+| 500 kB, every 5 s | 20, 10 | 20, 0 | 19, 1 |
+
+## What remains
+
+A transfer that needs all relays passes 20 packets through an intermittent relay between two of its outages, and stops at the first loss of each. That relay then drops far less than a fifth of what it gets, like one behind a fading radio link, and keeps its traffic.
+No test of single packets can be certain either: a relay that drops 30% passes 20 in a row with a chance of 1 in 1,250.
+
+## Rejected by reasoning
+
+| Option | Why not |
+|---|---|
+| A fixed large penalty after one loss | At the loss of `peak.toml`, most of a light user's paths would be out of use |
+| Evict after a failed recheck | It happens to about 3% of an honest idle path's losses at 1% of loss, and a small cell admits the relay again |
+| Start the lease at the first loss, and renew it only after enough confirmations | Shared loss would end all leases, and so break flows |
