@@ -12,7 +12,8 @@ import (
 
 const (
 	// A search starts after minEntrySearchDelay, or directRoundTripCount, without a session or a directory's answer.
-	minEntrySearchDelay = time.Second
+	// startSearchDelay applies instead until the first datagram of a directory or relay, which a block would keep away.
+	minEntrySearchDelay, startSearchDelay = time.Second, 500 * time.Millisecond
 	// A round sends up to probesPerRound probes, which is 40 kbit/s, and attaches up to attachesPerRound relays.
 	minRoundInterval = 200 * time.Millisecond
 	probesPerRound   = 16
@@ -74,7 +75,11 @@ func (s *Sender) advanceEntryRelays(now machine.Time, forwarder *gatewayConnecti
 	}
 	e.unservedSince = cmp.Or(e.unservedSince, now)
 	if e.search == nil {
-		startAt := max(e.unservedSince, s.router.getSilenceStart()).Add(max(minEntrySearchDelay, directRoundTripCount*s.signalRTT.Get(now)))
+		delay := max(minEntrySearchDelay, directRoundTripCount*s.signalRTT.Get(now))
+		if s.lastSignalAt == 0 && !s.router.hasDirectAnswer && len(e.cells) > 0 {
+			delay = startSearchDelay
+		}
+		startAt := max(e.unservedSince, s.router.getSilenceStart()).Add(delay)
 		if now < startAt {
 			return startAt
 		}
