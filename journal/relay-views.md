@@ -20,6 +20,10 @@ A limit on lookups cannot help, because honest senders need bursts and offers na
 
 Nine cells are what an invitation sees with three regions. No view of 64 relays then stays under 50%.
 
+Only fewer views per invitation can lower that. If a user's two standbys in each region gave the common view, three regions would cost what one costs now.
+That was not built. A dead gateway's users would then all attach to the same 40 public relays of each standby, which is about 1,250 users each in a region of four cells, and failover comes first.
+From five regions on, one view of 64 relays in each already shows 100 invitations 56% of 40 cells at equal chances.
+
 `TestHundredInvitationsLearnUnderHalfOfTheRelays` runs the product's views with churn and with capacities that vary by 30%. It gives 48.7%, and 45.8% without the common view of other cells' users.
 That test assumes that an invitation learns its whole view, so it bounds lookups and offers together. It does not model relays that move between cells.
 

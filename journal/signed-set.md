@@ -36,6 +36,16 @@ A repeated rotation with only the used `next-root.key` cannot be accepted as a n
 - A restored backup's `rotate-policy-key` gave a second key the same epoch, so the replaced key could still publish. The script of operator-4 found it, and the random histories did not.
 - bbolt cannot open a file whose first write is torn, so `users.db` gets its name only after that write.
 
+## Why a sender's first download stays whole
+
+A manifest with 40 gateways and 3 directories has 4.7 kB with gzip, and grows by 100 bytes per gateway. That is less than one lookup's response, once per installation.
+A sender that took only its three gateways' entries would need a Merkle proof for each, about 0.9 kB in every lookup, and new proofs at each revision to notice a removal.
+Concurrent manifests merge field by field and those of earlier releases have no tree, so the whole download would have to stay beside it. A blocked sender also tries any listed gateway at a relay that has changed its cell.
+It would pay from several hundred gateways on, and was not built.
+
+A search for the missing 1,000 lines found no repeated logic in the three packages, and three functions of 11 lines that only tests and instruments call.
+What names earlier releases reads their stored files, except for 13 lines with which a directory lists gateways of `de06272` during a rolling upgrade.
+
 ## Results
 
 | Step | CPU time of `revoke` after 50,000 single revocations |
