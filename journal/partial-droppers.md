@@ -32,6 +32,18 @@ Nine relays with delays of 5 to 30 ms, three of them dropping. Seeds of 20 over 
 | 50 kB, once a second | 20, 0 | 17, 0 | 14, 0 |
 | 500 kB, every 5 s | 20, 10 | 20, 0 | 19, 1 |
 
+## Cost
+
+`peak.toml` in virtual time at scale 0.1, seeds 101 to 103:
+
+| Added delay after one, two and three losses | Probe p50 (s) | Probe p99 (s) | Stream p50 (s) |
+|---|---|---|---|
+| None | 0.361, 0.350, 0.399 | 0.803, 0.803, 0.961 | 0.737, 0.487, 0.530 |
+| 25, 200 and 675 ms, as in the tables above | 0.361, 0.357, 0.403 | 0.861, 0.827, 0.961 | 0.717, 0.501, 0.534 |
+| **12, 90 and 700 ms**, and the first run of losses counts once | 0.361, 0.350, 0.407 | 0.827, 0.779, 0.970 | 0.715, 0.487, 0.535 |
+
+With the smaller delays, still none of 300 seeds of the light user and none of 120 with responses of 3 and 50 kB exceeded the allowance. The last row ran without the doubt's passage to a relay's next path.
+
 ## What remains
 
 A transfer that needs all relays passes 20 packets through an intermittent relay between two of its outages, and stops at the first loss of each. That relay then drops far less than a fifth of what it gets, like one behind a fading radio link, and keeps its traffic.

@@ -9,9 +9,10 @@ const (
 	furtherLossDebt = 6
 	maxDoubtDebt    = 2 * firstLossDebt
 	maxDoubtLevel   = 3
-	// doubtDelay times the cube of maxDoubtLevel is a lag that a long transfer accepts.
-	doubtDelay = 25 * time.Millisecond
 )
+
+// doubtDelays grows with the odds against an honest relay. One loss only decides between similar paths, and a long transfer accepts even the last delay.
+var doubtDelays = [maxDoubtLevel + 1]time.Duration{0, 12 * time.Millisecond, 90 * time.Millisecond, 700 * time.Millisecond}
 
 // Doubt lasts from a path's loss until it has delivered more packets than a relay that drops a third of them would.
 type Doubt struct {
@@ -20,10 +21,13 @@ type Doubt struct {
 }
 
 // GetDelay returns what the doubt adds to the path's expected delay.
-func (d Doubt) GetDelay() time.Duration { return doubtDelay * time.Duration(d.Level*d.Level*d.Level) }
+func (d Doubt) GetDelay() time.Duration { return doubtDelays[d.Level] }
 
-// RecordLoss counts one run of lost packets.
+// RecordLoss counts one run of lost packets. The first run counts once, also if both directions report it.
 func (d *Doubt) RecordLoss() {
+	if *d == (Doubt{1, firstLossDebt}) {
+		return
+	}
 	*d = Doubt{min(d.Level+1, maxDoubtLevel), min(max(d.debt+furtherLossDebt, firstLossDebt), maxDoubtDebt)}
 }
 
