@@ -129,6 +129,17 @@ func (s *Session) Restore(now machine.Time, record SessionRecord, paths []*PathR
 	}
 }
 
+// poolRestoredPath reports whether the relay of an unpooled path, which the previous process did not pass on, has registered again.
+func (s *Session) poolRestoredPath(path *Path) bool {
+	if s.Holder != nil {
+		if shared := s.Acceptor.AcceptPath(path.Relay); shared != nil {
+			path.unpooled = nil
+			path.setSharedRelay(shared)
+		}
+	}
+	return path.isPooled()
+}
+
 // ListNoticePaths returns the restored paths that are most likely to reach the sender soon.
 func (s *Session) ListNoticePaths() []*Path {
 	paths := slices.DeleteFunc(slices.Clone(s.paths), func(path *Path) bool { return !path.rtt.Measured })
