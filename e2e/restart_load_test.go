@@ -127,7 +127,10 @@ func (h *host) dialThroughProxy(address string) (net.Conn, error) {
 }
 
 // runFlow returns when both directions of a new flow have ended at the user's end.
-func (l *duplexLoad) runFlow(user *host, modes [2]streamMode) {
+func (l *duplexLoad) runFlow(user *host, modes [2]streamMode) { l.openFlow(user, modes)() }
+
+// openFlow returns once a new flow has reached the origin, or has failed. run completes it.
+func (l *duplexLoad) openFlow(user *host, modes [2]streamMode) (run func()) {
 	flow := &duplexFlow{}
 	l.mutex.Lock()
 	index := uint32(len(l.flows))
@@ -140,17 +143,19 @@ func (l *duplexLoad) runFlow(user *host, modes [2]streamMode) {
 	conn, err := user.dialThroughProxy(l.d.origin.getAddress(duplexPort).String())
 	if err != nil {
 		l.recordFailure(fmt.Errorf("open flow %d: %w", index, err))
-		return
+		return func() {}
 	}
-	defer conn.Close()
-	l.recordFailure(binary.Write(conn, binary.BigEndian, index))
-	l.runStreams(fmt.Sprint("the application of flow ", index), conn.(*net.TCPConn), &flow.upload, &flow.download)
+	return func() {
+		defer conn.Close()
+		l.recordFailure(binary.Write(conn, binary.BigEndian, index))
+		l.runStreams(fmt.Sprint("the application of flow ", index), conn.(*net.TCPConn), &flow.upload, &flow.download)
+	}
 }
 
-// addUser starts flowCount long flows, and a sequence of short ones, so that every restart also meets opens and endings.
+// addUser opens flowCount long flows, and starts a sequence of short ones, so that every restart also meets opens and endings.
 func (l *duplexLoad) addUser(user *host, flowCount int) {
 	for index := range flowCount {
-		l.running.Go(func() { l.runFlow(user, duplexKinds[index%len(duplexKinds)]) })
+		l.running.Go(l.openFlow(user, duplexKinds[index%len(duplexKinds)]))
 	}
 	l.running.Go(func() {
 		for l.sleep(40 * time.Millisecond) {
