@@ -73,10 +73,15 @@ func NewSampler(table CellTable) *Sampler {
 
 // Sample returns distinct candidates of user's view that the sender's NAT can reach, in weighted random order.
 func (s *Sampler) Sample(user wire.UserID, request LookupRequest, random *rand.Rand) []Candidate {
+	return s.AppendSample(nil, user, request, random)
+}
+
+// AppendSample appends the result of Sample, which has at most MaxCandidateCount elements, to candidates.
+func (s *Sampler) AppendSample(candidates []Candidate, user wire.UserID, request LookupRequest, random *rand.Rand) []Candidate {
 	indexes := s.indexes.sampleIndexes(make([]int32, 0, MaxCandidateCount), user, request, random)
-	candidates := make([]Candidate, len(indexes))
-	for position, index := range indexes {
-		candidates[position] = s.entries[index].Candidate
+	candidates = slices.Grow(candidates, len(indexes))
+	for _, index := range indexes {
+		candidates = append(candidates, s.entries[index].Candidate)
 	}
 	return candidates
 }

@@ -40,8 +40,8 @@ func (s *session) sendReplacements(now machine.Time) {
 		return
 	}
 	request := discovery.LookupRequest{Reachability: classes[wire.IPv4], IPv6Reachability: classes[wire.IPv6], CanTraverse: state.needsTraversable}
-	var reachable, traversable []discovery.Candidate
-	for _, candidate := range sampler.Sample(s.getViewer(), request, s.Random) {
+	reachable, traversable := make([]discovery.Candidate, 0, 2*candidatesPerMessage), make([]discovery.Candidate, 0, candidatesPerMessage)
+	for _, candidate := range sampler.AppendSample(make([]discovery.Candidate, 0, discovery.MaxCandidateCount), s.getViewer(), request, s.Random) {
 		switch _, hasPath := s.GetOutcome(candidate.ID); {
 		case hasPath:
 		case classes.CanReach(wire.ClassPair{candidate.FindEndpoint(wire.IPv4).Reachability, candidate.FindEndpoint(wire.IPv6).Reachability}):

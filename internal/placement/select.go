@@ -62,17 +62,19 @@ func (k sortKey) precedes(other sortKey) bool {
 // of nearer regions, then those with enough relays, and the rest is the weighted rendezvous order.
 // Each user has its own weight below which a cell counts as full, so users leave a slow region gradually.
 func SelectUserCells(cells []Cell, user wire.UserID, preference Preference, count int) []Cell {
-	return selectCells(cells, uint64(user), preference, count, maxSpillWeight*hashToUniform(uint64(user), 0))
+	return selectCells(make([]Cell, 0, count+1), cells, uint64(user), preference, count, getSpillWeight(user))
 }
+
+func getSpillWeight(user wire.UserID) float64 { return maxSpillWeight * hashToUniform(uint64(user), 0) }
 
 // SelectUserCell returns the first result of SelectUserCells, or the zero Cell.
 func SelectUserCell(cells []Cell, user wire.UserID, preference Preference) Cell {
-	return append(SelectUserCells(cells, user, preference, 1), Cell{})[0]
+	return append(selectCells(make([]Cell, 0, 2), cells, uint64(user), preference, 1, getSpillWeight(user)), Cell{})[0]
 }
 
 // SelectCell is SelectUserCell for any key, and for weights on any scale.
 func SelectCell(cells []Cell, key uint64, preference Preference) Cell {
-	return append(selectCells(cells, key, preference, 1, 0), Cell{})[0]
+	return append(selectCells(make([]Cell, 0, 2), cells, key, preference, 1, 0), Cell{})[0]
 }
 
 // hashToUniform returns a value between 0 and 1, both excluded.
@@ -80,10 +82,11 @@ func hashToUniform(key uint64, gateway wire.GatewayID) float64 {
 	return (float64(rand.NewPCG(key, uint64(gateway)).Uint64()>>12) + 0.5) / (1 << 52)
 }
 
-func selectCells(cells []Cell, key uint64, preference Preference, count int, minWeight float64) []Cell {
+// selectCells fills selected, which is empty and has room for count+1 cells.
+func selectCells(selected, cells []Cell, key uint64, preference Preference, count int, minWeight float64) []Cell {
 	// zeroWeight keeps the scores finite, so that cells without weight still divide the keys.
 	const zeroWeight = 1e-30
-	selected, keys := make([]Cell, 0, count+1), make([]sortKey, 0, 4)
+	keys := make([]sortKey, 0, 4)
 	for index := range cells {
 		cell := &cells[index]
 		rank := preference.GetRank(cell.Region)

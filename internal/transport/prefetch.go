@@ -75,7 +75,7 @@ func (t *pathTable) prefetchConfirmations(paths pathSet) {
 	var flow *flows.Flow
 	for path := range t.iteratePaths(paths) {
 		oldest := path.getOldest()
-		if oldest == nil {
+		if prefetch.LoadValue(path.record); oldest == nil {
 			continue
 		}
 		if oldest.flow != flow {

@@ -15,6 +15,8 @@ import (
 const (
 	hugePageSize = 2 << 20
 	basePageSize = 4 << 10
+	// pageMapEntrySize is the number of bytes per base page in /proc/self/pagemap.
+	pageMapEntrySize = 8
 	// maxAbsentPageCount bounds the memory that one collapse adds to a sixteenth of its range.
 	maxAbsentPageCount = hugePageSize / basePageSize / 16
 	collapseInterval   = 3 * time.Second
@@ -53,6 +55,7 @@ func collapseResidentRanges(ctx context.Context, collapseTimes map[uintptr]time.
 		return
 	}
 	defer pageMap.Close()
+	entries := make([]byte, hugePageSize/basePageSize*pageMapEntrySize)
 	var mappings []*procfs.ProcMap
 	if self, err := procfs.Self(); err == nil {
 		mappings, _ = self.ProcMaps()
@@ -63,7 +66,7 @@ func collapseResidentRanges(ctx context.Context, collapseTimes map[uintptr]time.
 		}
 		for index := (mapping.StartAddr-1)/hugePageSize + 1; index < mapping.EndAddr/hugePageSize && ctx.Err() == nil; index++ {
 			address := index * hugePageSize
-			absentCount := countAbsentPages(pageMap, address)
+			absentCount := countAbsentPages(pageMap, address, entries)
 			if absentCount > maxAbsentPageCount || absentCount == 0 && time.Since(collapseTimes[address]) < recollapseInterval {
 				continue
 			}
@@ -74,12 +77,12 @@ func collapseResidentRanges(ctx context.Context, collapseTimes map[uintptr]time.
 	}
 }
 
-// countAbsentPages returns the number of base pages that are not resident in the hugePageSize bytes at address.
-func countAbsentPages(pageMap *os.File, address uintptr) (absentCount int) {
-	const entrySize, presentFlag = 8, 1 << 63
-	var entries [hugePageSize / basePageSize * entrySize]byte
-	_, _ = pageMap.ReadAt(entries[:], int64(address/basePageSize*entrySize)) // After a failure, all pages count as absent.
-	for entry := range slices.Chunk(entries[:], entrySize) {
+// countAbsentPages returns the number of base pages that are not resident in the hugePageSize bytes at address. It overwrites entries.
+func countAbsentPages(pageMap *os.File, address uintptr, entries []byte) (absentCount int) {
+	const presentFlag = 1 << 63
+	clear(entries)
+	_, _ = pageMap.ReadAt(entries, int64(address/basePageSize*pageMapEntrySize)) // After a failure, all pages count as absent.
+	for entry := range slices.Chunk(entries, pageMapEntrySize) {
 		if binary.NativeEndian.Uint64(entry)&presentFlag == 0 {
 			absentCount++
 		}

@@ -83,6 +83,16 @@ type ticketGroup []*relay
 // ticketTable is indexed by the need, and by the relays' classes in IPv4 and IPv6.
 type ticketTable [needCount][wire.ReachabilityNone + 1][wire.ReachabilityNone + 1]ticketGroup
 
+func (t *ticketTable) truncate() {
+	for need := range t {
+		for ipv4 := range t[need] {
+			for ipv6, group := range t[need][ipv4] {
+				t[need][ipv4][ipv6] = group[:0]
+			}
+		}
+	}
+}
+
 // Pool offers each relay at a rate that is proportional to its unused capacity. Many of those relays are newer
 // than the senders' cached candidates. The zero value is empty, and its methods are safe for concurrent use.
 type Pool struct {
@@ -93,6 +103,15 @@ type Pool struct {
 	// sessionCredits limits the sessions that get offers, so that a synchronized burst causes no surge of attaches.
 	sessionCredits [needCount]credit
 	updatedAt      machine.Time
+	// listings and spareTickets belong to the goroutine of Update, and save it allocations.
+	listings     []Listing
+	spareTickets ticketTable
+}
+
+// ReserveListings returns count zero elements for the next Update.
+func (p *Pool) ReserveListings(count int) []Listing {
+	p.listings = append(p.listings[:0], make([]Listing, count)...)
+	return p.listings
 }
 
 // Update replaces the relays of a cell that has userCount users. The gateway calls it about twice per second, from
@@ -100,7 +119,8 @@ type Pool struct {
 func (p *Pool) Update(now machine.Time, listings []Listing, userCount int) {
 	elapsed := min(now.Sub(p.updatedAt), time.Second)
 	p.updatedAt = now
-	var tickets ticketTable
+	tickets := p.spareTickets
+	tickets.truncate()
 	for index := range listings {
 		candidate := &listings[index].Candidate
 		entry, credits := p.updateRelay(now, &listings[index], elapsed)
@@ -120,7 +140,7 @@ func (p *Pool) Update(now machine.Time, listings []Listing, userCount int) {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.tickets = tickets
+	p.tickets, p.spareTickets = tickets, p.tickets
 	for need := range needCount {
 		p.sessionCredits[need].refill(2+userSharesPerSecond[need]*float64(userCount), elapsed, elapsed)
 	}
