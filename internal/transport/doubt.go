@@ -42,6 +42,13 @@ func (s *Session) recordPeerOutcome(now machine.Time, path *Path, number wire.Pa
 	received.maySkipNext = tag%skipInterval == 0
 }
 
+// RecordEviction starts the relay's next path in doubt, unless the relay was only absent and had lost nothing before.
+func (b *RelayBudget) RecordEviction(wasAbsent bool) {
+	if !wasAbsent || b.doubt.Level > 0 {
+		b.doubt.RecordEviction()
+	}
+}
+
 // withholdsLargeProbes reports whether path keeps losing packets, and the session can do without it. Large probes would
 // exceed allowanceRate, so its lease expires after one recheck, and is renewed once small probes have ended the doubt.
 func (t *pathTable) withholdsLargeProbes(path *Path) bool {

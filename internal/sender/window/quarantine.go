@@ -87,6 +87,9 @@ func (t *RelayTable) addEviction(now machine.Time, gateway wire.GatewayID, relay
 	if record.evictedAt != 0 {
 		record.doublingCount = min(record.doublingCount+1, maxQuarantineDoublings)
 	}
+	if reason != wire.PathDetached {
+		record.budget.RecordEviction(wasAbsent)
+	}
 	record.evictedAt, record.gateway, record.reason, record.wasAbsent = now, gateway, reason, wasAbsent
 }
 

@@ -31,6 +31,9 @@ func (d *Doubt) RecordLoss() {
 	*d = Doubt{min(d.Level+1, maxDoubtLevel), min(max(d.debt+furtherLossDebt, firstLossDebt), maxDoubtDebt)}
 }
 
+// RecordEviction counts a verdict against the relay as the most losses.
+func (d *Doubt) RecordEviction() { *d = Doubt{maxDoubtLevel, max(d.debt, firstLossDebt)} }
+
 // ExcuseLoss takes back one level.
 func (d *Doubt) ExcuseLoss() {
 	if d.Level <= 1 {
