@@ -1,6 +1,7 @@
 package virtual
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"net/netip"
@@ -35,6 +36,8 @@ var gridDemand = map[string]float64{"packets": 32, "bytes": 29_000}
 // gridCase is one FIFO queue for both directions.
 type gridCase struct {
 	// location is "gateway" for the gateway's link, or "users" for a link that one user in stride shares.
+	// With "hosts", one relay in stride shares it too, and a datagram between two such hosts does not cross it.
+	// With "relays", it lies between the gateway and its relays, of which one in stride bypasses it.
 	location, unit        string
 	stride, percent, seed int
 	queueLimit            time.Duration
@@ -45,35 +48,53 @@ func parseGridCase(name string) (c gridCase, err error) {
 	if _, err = fmt.Sscan(strings.ReplaceAll(name, "/", " "), &c.location, &c.stride, &c.unit, &c.percent, &queueLimit, &c.seed); err != nil {
 		return c, err
 	}
-	if c.location != "gateway" && c.location != "users" || gridDemand[c.unit] == 0 || c.stride < 1 || c.percent < 1 {
-		return c, fmt.Errorf("case is %+v, expected the location gateway or users, the unit packets or bytes, and a positive stride and percent", c)
+	if !slices.Contains([]string{"gateway", "users", "hosts", "relays"}, c.location) || gridDemand[c.unit] == 0 || c.stride < 1 || c.percent < 1 {
+		return c, fmt.Errorf("case is %+v, expected the location gateway, users, hosts or relays, the unit packets or bytes, and a positive stride and percent", c)
 	}
 	c.queueLimit, err = time.ParseDuration(queueLimit)
 	return c, err
 }
 
-func (c gridCase) isBehindLink(s *scenario.Scenario, address netip.AddrPort) bool {
+// crossesLink reports whether a datagram between first and second waits in the queue.
+func (c gridCase) crossesLink(s *scenario.Scenario, first, second netip.AddrPort) bool {
 	const firstUserOctet = 200
-	if c.location == "gateway" {
-		return isGatewayAddress(address)
+	isSelected := func(address netip.AddrPort) bool {
+		host := link.GetIPv4Address(address.Addr())
+		return host.As4()[0] != operatorOctet && (host.As4()[1] >= firstUserOctet || c.location != "users") &&
+			population.LoopbackAddresses{Scenario: s}.GetHostIndex(host)%c.stride == 0
 	}
-	host := link.GetIPv4Address(address.Addr())
-	return host.As4()[0] != operatorOctet && host.As4()[1] >= firstUserOctet && population.LoopbackAddresses{Scenario: s}.GetHostIndex(host)%c.stride == 0
+	switch hasGateway := isGatewayAddress(first) || isGatewayAddress(second); c.location {
+	case "gateway":
+		return hasGateway
+	case "relays":
+		return hasGateway && !isSelected(first) && !isSelected(second)
+	default:
+		return isSelected(first) != isSelected(second)
+	}
+}
+
+// countUsers returns the number of users whose demand sets the link's rate.
+func (c gridCase) countUsers(s *scenario.Scenario) int {
+	if c.location == "relays" {
+		return s.Population.UserCount
+	}
+	return s.Population.UserCount / c.stride
 }
 
 // gridSample holds the cumulative counts at the start of one second.
 type gridSample struct {
 	queue    datagramQueue
+	delay    time.Duration
 	progress checker.Progress
 }
 
 // limitLink returns the link's rate in units per second, and the samples, which grow during the run.
 func (c gridCase) limitLink(f *fleet) (rate float64, samples *[]gridSample) {
-	rate, samples = gridDemand[c.unit]*float64(f.Scenario.Population.UserCount/c.stride*c.percent)/100, &[]gridSample{}
+	rate, samples = gridDemand[c.unit]*float64(c.countUsers(f.Scenario)*c.percent)/100, &[]gridSample{}
 	queue, isLimited := datagramQueue{limit: c.queueLimit}, false
 	for _, world := range f.group.Worlds {
 		world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
-			if !isLimited || !c.isBehindLink(f.Scenario, source) && !c.isBehindLink(f.Scenario, destination) {
+			if !isLimited || !c.crossesLink(f.Scenario, source, destination) {
 				return true
 			}
 			if queue.cost = time.Duration(float64(time.Second) / rate); c.unit == "bytes" {
@@ -85,7 +106,7 @@ func (c gridCase) limitLink(f *fleet) (rate float64, samples *[]gridSample) {
 		}
 	}
 	f.Progress = func(seconds float64, total checker.Progress) {
-		*samples, isLimited = append(*samples, gridSample{queue, total}), seconds >= gridStartS && seconds < gridEndS
+		*samples, isLimited = append(*samples, gridSample{queue, max(queue.idleAt.Sub(f.group.Worlds[0].Now()), 0), total}), seconds >= gridStartS && seconds < gridEndS
 	}
 	return rate, samples
 }
@@ -138,6 +159,8 @@ func BenchmarkBottleneck(b *testing.B) {
 			b.ReportMetric(100*float64(last.progress.GoodputBytes-first.progress.GoodputBytes)/capacityBytes, "goodput_%")
 		}
 		b.ReportMetric(100*float64(last.queue.droppedCount-first.queue.droppedCount)/float64(last.queue.offeredCount-first.queue.offeredCount), "loss_%")
+		b.ReportMetric(slices.MaxFunc(*samples, func(x, y gridSample) int { return cmp.Compare(x.delay, y.delay) }).delay.Seconds(), "peak_queue_s")
+		b.ReportMetric(last.delay.Seconds(), "last_queue_s")
 		b.ReportMetric(float64(countRecoverySeconds(*samples, s.Population.UserCount)), "recovery_s")
 		b.ReportMetric(float64((*samples)[gridStartS].progress.OpenFlowCount), "flows")
 		b.ReportMetric(output.Diagnostics["sender.transport.broken_flows"], "resets")
