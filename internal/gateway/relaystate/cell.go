@@ -38,6 +38,7 @@ type Cell struct {
 	surgeUntil atomic.Int64
 	// isCapacityScarce is the argument of SetCapacityScarce.
 	isCapacityScarce atomic.Bool
+	sharedDelay      atomic.Int64
 	gatewayBottleneck
 }
 
@@ -97,6 +98,7 @@ func (c *Cell) Update(now machine.Time) Totals {
 	}
 	c.updatedAt = now
 	c.updateBottleneck(now, c.relays)
+	c.sharedDelay.Store(int64(computeSharedDelay(c.relays)))
 	c.capacityPerAttachment.Store(int64(totals.Capacity) / int64(max(attachmentCount, 1)))
 	c.meanCapacity = totals.Capacity / wire.Rate(max(totals.RelayCount, 1))
 	c.meanRTT = rttSum / time.Duration(max(totals.RelayCount, 1))

@@ -1,6 +1,8 @@
 package relaystate
 
 import (
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -16,6 +18,8 @@ var excusedDelayLimit = machine.RateLimit{PerSecond: 1.0 / 60, Burst: 3}
 // heartbeatDelay is a period of late heartbeats. It ends pauseGracePeriod after the last one.
 type heartbeatDelay struct {
 	lastLateAt machine.Time
+	// queueDelay is that of the last heartbeat and its echo.
+	queueDelay atomic.Int64
 	// excusedAt is the time of the first failure report that the current delay has excused, or zero.
 	excusedAt machine.Time
 	budget    machine.TokenBucket
@@ -25,9 +29,11 @@ func (d *heartbeatDelay) isActive(now machine.Time) bool {
 	return now.Sub(d.lastLateAt) < pauseGracePeriod
 }
 
-// recordDelay receives the delay of both directions of the relay's link above their minimum.
+// recordDelay receives the delay of both directions of the relay's link above their minimum, as its parts in queues and in longer routes.
 // Beyond silenceTimeout it can make probes time out.
-func (r *Relay) recordDelay(now machine.Time, delay time.Duration) {
+func (r *Relay) recordDelay(now machine.Time, queueDelay, routeDelay time.Duration) {
+	r.delay.queueDelay.Store(int64(queueDelay))
+	delay := queueDelay + routeDelay
 	if r.isDelayed.Store(delay > silenceTimeout); delay > silenceTimeout {
 		r.delay.lastLateAt = now
 		r.resumedAt.Store(int64(now))
@@ -46,3 +52,22 @@ func (r *Relay) excuseFailure(now machine.Time) bool {
 	}
 	return d.excusedAt != 0 && now.Sub(d.excusedAt) < maxExcusedDelayDuration
 }
+
+// computeSharedDelay returns the median queueing delay of relays if that makes probes time out, and otherwise zero.
+// Sessions stop using such relays, so their own samples show only the others.
+func computeSharedDelay(relays []*Relay) time.Duration {
+	var delays []time.Duration
+	for _, relay := range relays {
+		if delay := time.Duration(relay.delay.queueDelay.Load()); delay > silenceTimeout {
+			delays = append(delays, delay)
+		}
+	}
+	if len(relays) < minRelayCount/2 || 2*len(delays) <= len(relays) {
+		return 0
+	}
+	slices.Sort(delays)
+	return delays[len(delays)-1-len(relays)/2]
+}
+
+// GetSharedDelay returns the length of a long queue between the gateway and most of its relays, or zero.
+func (c *Cell) GetSharedDelay() time.Duration { return time.Duration(c.sharedDelay.Load()) }

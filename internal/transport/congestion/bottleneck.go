@@ -46,6 +46,8 @@ type Bottleneck struct {
 	ballot
 	// Congestion is the result of the last round.
 	Congestion
+	// RelayDelay is the length of a queue in front of most relays, or zero. The votes omit the paths that it has made useless.
+	RelayDelay time.Duration
 	// queue is a virtual queue with that rate. A session's next turn follows when the queue has served its last one.
 	queue Pacer
 
@@ -135,6 +137,7 @@ func (b *Bottleneck) Update(now machine.Time, sessionCount int, lateness time.Du
 	if b.Congestion = (Congestion{}); hasQuorum {
 		b.Congestion = b.countVotes(sessionCount)
 	}
+	b.Delay = max(b.Delay, b.RelayDelay)
 	seconds := elapsed.Seconds()
 	deliveredRate := float64(b.deliveredCount) / seconds
 	b.deliveredRate += (deliveredRate - b.deliveredRate) * min(seconds, 1)
