@@ -77,7 +77,7 @@ REVERTED_FIXES = {
         {"cache.isSample = isSample && slices": "cache.isSample = isSample || slices"},
         {"testing/systemtest": "TestQuarantinedRelaysReturnWhenABatchHasNoOthers"},
     ),
-    "attach_charge": ("transport", {"attachingProbeSize-smallPacketSize": "0"}, {"transport": "TestAnsweredAttachIsChargedAtItsSizeOnTheLink"}),
+    "attach_charge": ("transport", {"attachingProbeSize-smallPacketSize": "0"}, {"transport": "TestAttachIsChargedAtItsSizeOnTheLink"}),
     "severe_congestion": ("gateway/relaystate", {"(b.isSevere.Load() || !b": "(false || !b"}, {"gateway/relaystate": "TestOnlyARelaysOwnDelayLowersItsRate"}),
 }
 
