@@ -20,7 +20,11 @@ const (
 )
 
 // credit counts packets. The zero value is maxCredit.
-type credit struct{ fullAt machine.Time }
+type credit struct {
+	fullAt machine.Time
+	// isHeld is set during a creditHold, in which the credit counts as low.
+	isHeld bool
+}
 
 func (c *credit) get(now machine.Time) float64 {
 	return maxCredit - float64(max(c.fullAt.Sub(now), 0))/float64(creditInterval)
@@ -36,7 +40,7 @@ func (c *credit) add(now machine.Time, amount float64) {
 	c.fullAt = min(max(c.fullAt, now).Add(-time.Duration(amount*float64(creditInterval))), now.Add(maxCredit*creditInterval))
 }
 
-func (c *credit) isLow(now machine.Time) bool { return now < c.getTime(lowCredit) }
+func (c *credit) isLow(now machine.Time) bool { return c.isHeld || now < c.getTime(lowCredit) }
 
 // getSpareTime returns from when a packet leaves reservedCredit untouched.
 func (c *credit) getSpareTime() machine.Time { return c.getTime(reservedCredit + 1) }
@@ -66,9 +70,13 @@ func (s *Session) earnArrivalCredit(now machine.Time) {
 // earnCredit returns the cost of a confirmed packet, so the packets that are in a queue cannot multiply.
 // A poll earns nothing if its own reply was lost, or if the round trip is too long for any flow.
 func (s *Session) earnCredit(now machine.Time, packet *sentPacket) {
+	s.confirmHeldPacket(now, packet)
 	age := now.Sub(packet.sendTime) - packet.queueDelay - minCommonQueue - s.getTurnDelay()
+	if age > maxAdmissionRTT {
+		return
+	}
 	if packet.flow == nil || packet.isPoll {
-		if age > min(s.rate.commonRTT.latest, maxAdmissionRTT) {
+		if age > s.rate.commonRTT.latest {
 			return
 		}
 		if s.loop.hasDueProbe && !s.HasBottleneck() && age <= s.GetBaseRTT() && s.loop.credit.get(now) >= reservedCredit-1 {

@@ -32,6 +32,8 @@ type role interface {
 	getRevalidationTime(now machine.Time, path *Path) machine.Time
 	// handleEcho receives the answer to a revalidation probe.
 	handleEcho(now machine.Time, path *Path, size int32, largeAge wire.Age)
+	// getHoldEnd returns until when a silence that begins now may count as a queue.
+	getHoldEnd(now machine.Time) machine.Time
 	// schedulePoll returns the time of the poll that follows one that was sent now.
 	schedulePoll(now machine.Time) machine.Time
 }

@@ -36,18 +36,30 @@ func (c *Credit) Take(now machine.Time, usesReserve bool) bool {
 // Earn adds the cost of signalCount signals.
 func (c *Credit) Earn(now machine.Time, signalCount int) { (*credit)(c).add(now, float64(signalCount)) }
 
-// IsLinkCongested reports whether the gateway's last acknowledgment has shown a queue or a shared bottleneck.
+// IsLinkCongested reports whether the gateway's last acknowledgment has shown a queue or a shared bottleneck, or still may.
 // Silence is then no sign that the sender's link is down, and more signals would prolong it.
-func (s *SenderSession) IsLinkCongested() bool { return s.liveness.isCongested }
+func (s *SenderSession) IsLinkCongested() bool { return s.liveness.isCongested || s.liveness.isHolding }
+
+// IsCreditLow reports whether many of the session's packets are lost or late.
+func (s *SenderSession) IsCreditLow(now machine.Time) bool { return s.loop.credit.isLow(now) }
+
+// getQuietEnd returns until when congestion explains, or explained, a silence.
+func (s *SenderSession) getQuietEnd() machine.Time {
+	if l := &s.liveness; l.lastSignalAt < s.rate.hold.startAt {
+		return max(l.congestedUntil, s.rate.hold.endAt)
+	}
+	return s.liveness.congestedUntil
+}
 
 // RecordSignalDelay reports a directory's answer to a request that the sender sent at sentAt.
 // A timely one shows that the last acknowledgment has waited at a relay or the gateway, and not in the sender's own link.
 func (s *SenderSession) RecordSignalDelay(now, sentAt machine.Time) {
 	switch queueDelay := now.Sub(max(sentAt, s.Host.GetLastPause().End)) - s.GetBaseRTT(); {
 	case queueDelay > 2*maxDelayVariation:
+		s.liveness.isCongested, s.liveness.congestedUntil = true, machine.Never
 		s.recordLongQueue(now)
 	case queueDelay < minOutageQueue/2:
-		s.liveness.isCongested = false
+		s.liveness.isCongested, s.liveness.congestedUntil = false, min(s.liveness.congestedUntil, max(now, s.getHoldEnd(now)))
 	}
 }
 
@@ -61,10 +73,17 @@ func (s *SenderSession) GetLinkTestInterval(now machine.Time) time.Duration {
 	return outageTimeout / 2
 }
 
-// recordAckDelay follows each acknowledgment. One that has waited for the end of a pause says nothing about the link.
+// recordAckDelay follows each acknowledgment.
 func (s *SenderSession) recordAckDelay(now machine.Time) {
-	l, queueDelay := &s.liveness, now.Sub(max(s.peer.ackSentAt, s.Host.GetLastPause().End))-s.GetBaseRTT()
-	l.isCongested = s.HasBottleneck() || queueDelay > maxDelayVariation || s.monitor.outageSince != 0 && queueDelay > minOutageQueue
+	l, queueDelay := &s.liveness, s.getAckAge(now)-s.GetBaseRTT()
+	switch l.isCongested = true; {
+	case s.monitor.outageSince != 0 && queueDelay > minOutageQueue:
+		l.congestedUntil = machine.Never
+	case s.HasBottleneck() || queueDelay > maxDelayVariation || s.loop.credit.isHeld && queueDelay > minCommonQueue:
+		l.congestedUntil = max(now.Add(linkSilenceTimeout), s.getHoldEnd(now))
+	default:
+		l.isCongested, l.congestedUntil = false, 0
+	}
 	if l.isCongested && l.state == sessionLinkDown {
 		s.RecordLinkRoundTrip(now, l.linkDownAt)
 	}
@@ -77,7 +96,7 @@ func (s *SenderSession) recordAckDelay(now machine.Time) {
 // a link that has buffered its packets during an outage brings a new watermark.
 func (s *SenderSession) recordLongQueue(now machine.Time) {
 	l := &s.liveness
-	if l.isCongested = true; l.state == sessionLinkDown {
+	if l.state == sessionLinkDown {
 		l.applyInput(now, inputStale, 0)
 	}
 	l.shiftedStart = min(l.shiftedStart, max(now.Add(linkReturnDelay+2*s.GetBaseRTT()-flows.WatermarkTimeout), l.resumedAt.Add(recoveryDelay-flows.WatermarkTimeout)))

@@ -3,6 +3,7 @@ package window
 import (
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/transport"
+	"lirra.example/lirra/internal/transport/flows"
 )
 
 // A credit pays for every signal of a window. On a congested link it is that of the session, so polls and signals together
@@ -14,15 +15,20 @@ import (
 // The search thus grows only while over half of its requests are answered.
 const searchGain = 2
 
+// maxUncongestedRTT is the round trip at which flows cannot survive one loss.
+const maxUncongestedRTT = flows.StallTimeout / 2
+
 func (w *Window) getCredit() *transport.Credit {
-	if w.IsLinkCongested() {
+	if w.session != nil && w.IsLinkCongested() {
 		return w.session.GetCredit()
 	}
 	return &w.credit
 }
 
-// IsLinkCongested reports whether the session's last acknowledgment explains a lack of answers by a queue or a bottleneck.
-func (w *Window) IsLinkCongested() bool { return w.session != nil && w.session.IsLinkCongested() }
+// IsLinkCongested reports whether a queue or a bottleneck explains a lack of answers. A long queue also ends sessions, so the signals' own delay counts too.
+func (w *Window) IsLinkCongested() bool {
+	return w.session != nil && w.session.IsLinkCongested() || w.SignalRTT.GetLast() > maxUncongestedRTT
+}
 
 // TakeCredit pays for one item, and reports whether it may be sent. It leaves a session the reserve for its polls.
 func (w *Window) TakeCredit(now machine.Time) bool {

@@ -17,10 +17,10 @@ const (
 	lossLevelGain = 5
 	// While all relays are busy, a session with few paths may meet busyRelayLevel on each. A limit would only cost it its share of them.
 	busyRelayLevel = 0.6
-	// Unless one in queuedDivisor of the sessions is queued, loss does not count, and delay only beyond maxPrivateDelay.
+	// Unless one in queuedDivisor of the sessions is queued, loss counts only beyond maxPrivateLoss, and delay beyond maxPrivateDelay.
 	// With fewer than minQueuedCount users nothing does, because turns only delay the progress reports on a private link.
-	queuedDivisor, minQueuedCount = 10, 3
-	maxPrivateDelay               = 2500 * time.Millisecond
+	queuedDivisor, minQueuedCount   = 10, 3
+	maxPrivateDelay, maxPrivateLoss = 2500 * time.Millisecond, 0.25
 	// MaxBaseRTT lets a session recognize a queue that is older than itself.
 	MaxBaseRTT = 700 * time.Millisecond
 	// maxRouteRTT is the longest round trip that counts as a route.
@@ -104,7 +104,8 @@ func (q *SessionQueue) getLimit(queuedCount, sharedCount int) wire.RateLimit {
 	level, interval := q.getLevel(1), q.delay
 	if interval += time.Duration((level - q.meanDelay) * float64(time.Second)); queuedCount < sharedCount || q.hasLongRoute() {
 		privateDelay := maxPrivateDelay - max(q.baseRTT-MaxBaseRTT, 0)
-		level, interval = q.meanDelay-privateDelay.Seconds(), q.delay-privateDelay
+		lossLevel := max(lossLevelGain*(q.meanLoss*q.meanOverflow-maxPrivateLoss), 0)
+		level, interval = max(q.meanDelay-privateDelay.Seconds(), 0)+lossLevel, max(q.delay-privateDelay, 0)+time.Duration(lossLevel*float64(time.Second))
 	}
 	if level < minLimitedLevel || queuedCount < minQueuedCount {
 		return wire.RateLimit{}

@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"time"
+
+	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
+	"lirra.example/lirra/internal/transport/flows"
+	"lirra.example/lirra/internal/wire"
+)
+
+// A sudden delay on all paths may be a shared queue, which every resend and probe would lengthen. The session then holds
+// back its credit, so that it sends one packet for each that is confirmed, and one per second. See docs/control-loop.md.
+const (
+	// holdTimeout is the time without any sign of a queue after which a hold ends.
+	holdTimeout = 5 * time.Second
+	// holdSpareCredit repairs a short burst of loss without a wait.
+	holdSpareCredit = 2
+	// A sender's hold ends early enough for its link tests, and for searchRoundTripCount round trips after them.
+	maxHoldWatermarkAge  = flows.WatermarkTimeout - linkSilenceTimeout - linkReturnDelay
+	searchRoundTripCount = 4
+)
+
+// creditHold is the part of the credit that waits for evidence against a queue.
+type creditHold struct {
+	// From endAt on, amount returns in steps that double every probeInterval. releaseAt is the next step, or machine.Never without a hold.
+	startAt, endAt, releaseAt machine.Time
+	amount, step              float64
+	// rtt is the last round trip before the hold.
+	rtt time.Duration
+	// lateSendTime and latePath describe the last late packet that no confirmed one had overtaken.
+	lateSendTime machine.Time
+	latePath     wire.PathID
+}
+
+// getHoldEnd implements role.
+func (s *SenderSession) getHoldEnd(machine.Time) machine.Time {
+	return s.liveness.getTimerStart().Add(maxHoldWatermarkAge - searchRoundTripCount*s.GetBaseRTT())
+}
+
+// getHoldEnd implements role. The sender's polls find the end of an outage.
+func (*gatewaySession) getHoldEnd(now machine.Time) machine.Time { return now.Add(holdTimeout) }
+
+// recordLatePacket starts a hold if a packet of another path is late too, and no confirmed packet is newer than either.
+func (s *Session) recordLatePacket(now machine.Time, path *Path, sendTime machine.Time) {
+	hold, confirmedSendTime := &s.rate.hold, s.monitor.confirmedSendTime
+	if sendTime < confirmedSendTime {
+		return
+	}
+	if hold.latePath != path.ID && hold.lateSendTime >= confirmedSendTime && s.monitor.outageSince == 0 {
+		s.startHold(now)
+	}
+	hold.latePath, hold.lateSendTime = path.ID, sendTime
+}
+
+// recordAckAge starts a hold if the last acknowledgment took much longer than previousRTT, the round trip before it, and extends one while the queue lasts.
+// A delay that the hold's own packets show to be tolerable is a longer route or other traffic.
+func (s *Session) recordAckAge(now machine.Time, previousRTT time.Duration) {
+	hold, age := &s.rate.hold, s.getAckAge(now)
+	if age > min(previousRTT+minCommonQueue, maxDelayVariation) {
+		s.startHold(now)
+	}
+	isTolerable := s.monitor.confirmedSendTime >= hold.startAt && s.rate.commonRTT.latest <= maxDelayVariation && !s.HasBottleneck()
+	if s.loop.credit.isHeld && age > s.GetBaseRTT()+minCommonQueue && !isTolerable {
+		hold.endAt, hold.releaseAt = now.Add(holdTimeout), now.Add(holdTimeout)
+	}
+}
+
+// getAckAge returns the time that the last acknowledgment spent in the network.
+func (s *Session) getAckAge(now machine.Time) time.Duration {
+	return now.Sub(max(s.peer.ackSentAt, s.Host.GetLastPause().End))
+}
+
+// startHold omits a session on a long route, whose flows have no time to spare.
+func (s *Session) startHold(now machine.Time) {
+	hold, credit, endAt := &s.rate.hold, &s.loop.credit, s.role.getHoldEnd(now)
+	if baseRTT := s.GetBaseRTT(); credit.isHeld || endAt <= now || s.AwaitsRestart(now) || baseRTT == 0 || baseRTT > congestion.MaxBaseRTT {
+		return
+	}
+	hold.startAt, hold.endAt, hold.releaseAt, hold.rtt = now, endAt, endAt, s.rate.commonRTT.latest
+	hold.amount, hold.step, credit.isHeld = max(credit.get(now)-reservedCredit-holdSpareCredit, 0), 1, true
+	credit.add(now, -hold.amount)
+}
+
+// confirmHeldPacket ends a hold if packet has left during it and met no new queue.
+func (s *Session) confirmHeldPacket(now machine.Time, packet *sentPacket) {
+	if hold := &s.rate.hold; s.loop.credit.isHeld && packet.sendTime >= hold.startAt && now.Sub(packet.sendTime)-packet.queueDelay <= hold.rtt+minOutageQueue {
+		hold.endAt = now
+		s.releaseCredit(now, maxCredit)
+	}
+}
+
+// releaseCredit returns up to amount of the held credit.
+func (s *Session) releaseCredit(now machine.Time, amount float64) {
+	hold, credit := &s.rate.hold, &s.loop.credit
+	credit.add(now, min(amount, hold.amount))
+	if hold.amount, hold.step, hold.releaseAt = hold.amount-amount, 2*amount, now.Add(probeInterval); hold.amount <= 0 {
+		hold.releaseAt, credit.isHeld = machine.Never, false
+	}
+	s.resumeTransmission(now)
+}
