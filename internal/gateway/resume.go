@@ -148,7 +148,9 @@ func (s *session) maintainRecord(now machine.Time) {
 		return
 	}
 	// An inherited flow waits as long as that of a silent session, because its sender's link may be down.
-	held.ExpireFlows(now, flowTimeout)
+	if gateway.countInheritedFlows() > 0 {
+		held.ExpireFlows(now, flowTimeout)
+	}
 	switch silence := now.Sub(s.GetLastReceiveTime()); {
 	case s.notice == nil:
 		if silence < 2*relaystate.UpdateInterval {

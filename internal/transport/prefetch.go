@@ -58,6 +58,7 @@ func PrefetchForPackets(now machine.Time, arrivals []Arrival) {
 			arrival.path.shared.PrefetchForCharge(now)
 		}
 		for path := range arrival.Session.iteratePaths(arrival.confirmable) {
+			prefetch.LoadLine(path.record)
 			if oldest := path.getOldest(); oldest != nil {
 				prefetch.LoadValue(oldest)
 				prefetch.LoadInterfaceLine(&path.shared)
