@@ -74,6 +74,8 @@ type DirectoryClient struct {
 	Process    *simulation.Process
 	Host       machine.Host
 	User       wire.UserID
+	// FirstReplica is the index of the replica that the client tries first.
+	FirstReplica int
 	// Latency is the delay of each request and of each response.
 	Latency time.Duration
 	// OnBytes, unless nil, receives an estimate of each request's traffic.
@@ -81,12 +83,12 @@ type DirectoryClient struct {
 }
 
 // callReplica runs handle in the world of the first running replica from index
-// onward. If there is none, it passes the last replica.
+// onward, in cyclic order. If there is none, it passes the last one that it tried.
 func (c *DirectoryClient) callReplica(source *simulation.World, index int, handle func(machine.Time, *Directory)) {
 	replica := c.Deployment.Directories[index]
 	source.Call(replica.supervisor, c.Latency, func(now machine.Time) {
-		if replica.Process.IsKilled() && index+1 < len(c.Deployment.Directories) {
-			c.callReplica(replica.supervisor.GetWorld(), index+1, handle)
+		if next := (index + 1) % len(c.Deployment.Directories); replica.Process.IsKilled() && next != c.FirstReplica {
+			c.callReplica(replica.supervisor.GetWorld(), next, handle)
 		} else {
 			handle(now, replica)
 		}
@@ -115,7 +117,7 @@ func (c *DirectoryClient) Lookup(request discovery.LookupRequest, done func(mach
 func (c *DirectoryClient) Introduce(id wire.GatewayID, introductions []discovery.Introduction) {
 	introductions = slices.Clone(introductions)
 	c.countBytes(introductionBytes * len(introductions))
-	c.callReplica(c.Process.GetWorld(), 0, func(_ machine.Time, replica *Directory) {
+	c.callReplica(c.Process.GetWorld(), c.FirstReplica, func(_ machine.Time, replica *Directory) {
 		if index := slices.IndexFunc(c.Deployment.Gateways, func(g *Gateway) bool { return g.ID == id }); index >= 0 && !replica.Process.IsKilled() {
 			replica.IntroductionCount++
 			target := c.Deployment.Gateways[index]

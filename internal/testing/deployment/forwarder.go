@@ -42,7 +42,7 @@ const requestRoundTripCount = 3
 
 // sendLookup calls done on c.Process with the directory's encoded answer.
 func (c *DirectoryClient) sendLookup(request discovery.LookupRequest, done func(content []byte, err error)) {
-	c.callReplica(c.Process.GetWorld(), 0, func(_ machine.Time, replica *Directory) {
+	c.callReplica(c.Process.GetWorld(), c.FirstReplica, func(_ machine.Time, replica *Directory) {
 		content, err := replica.answerLookup(c, request)
 		replica.supervisor.GetWorld().Call(c.Process, c.Latency, func(machine.Time) { done(content, err) })
 	})
