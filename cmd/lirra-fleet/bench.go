@@ -62,7 +62,8 @@ func addLoadFlags(flags *pflag.FlagSet, load *bench.LoadConfig) {
 	flags.StringVar(&load.ProfileDirectory, "profile-dir", "", "`DIRECTORY` for CPU profiles of those cases; profiling inflates the results")
 	flags.IntVar(&load.DirectoryRelayCount, "directory-relays", 400_000, "relays in directory-*, in cells of 1,000")
 	flags.IntVar(&load.DirectoryCoreCount, "directory-cores", 8, "cores of the directory; the load runs on the others")
-	flags.Float64Var(&load.LookupScale, "lookup-scale", 1, "factor for the lookup rates, users and connections in directory-*")
+	flags.IntVar(&load.DirectoryUserCount, "directory-users", 50_000, "users whose certificates the directory has cached in directory-*")
+	flags.Float64Var(&load.LookupScale, "lookup-scale", 1, "factor for the lookup rates and connections in directory-*")
 }
 
 func (o benchOptions) runCommand(ctx context.Context, patterns []string) (exitStatus int, err error) {

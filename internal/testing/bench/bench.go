@@ -51,6 +51,7 @@ func (c Config) Validate() (err error) {
 		"runs": float64(c.RunCount), "parallel": float64(c.ParallelCount), "users": float64(c.UserCount), "relays": float64(c.RelayCount),
 		"rate": float64(c.OfferedRate), "loops": float64(c.LoopCount), "duration": c.Duration.Seconds(),
 		"directory-relays": float64(c.DirectoryRelayCount), "directory-cores": float64(c.DirectoryCoreCount), "lookup-scale": c.LookupScale,
+		"directory-users": float64(c.DirectoryUserCount),
 	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
 		if !(values[name] > 0) {

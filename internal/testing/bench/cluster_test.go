@@ -19,7 +19,7 @@ import (
 func newTestConfig(t *testing.T, executable string) Config {
 	return Config{Executable: executable, OutputDirectory: t.TempDir(), RunCount: 1, ParallelCount: 3, LoadConfig: LoadConfig{
 		UserCount: 40, RelayCount: 12, LoopCount: 1, OfferedRate: 50 * wire.Mbit, Duration: 600 * time.Millisecond,
-		DirectoryRelayCount: 2000, DirectoryCoreCount: 1, LookupScale: 0.002,
+		DirectoryRelayCount: 2000, DirectoryCoreCount: 1, DirectoryUserCount: 100, LookupScale: 0.002,
 	}}
 }
 
@@ -42,7 +42,7 @@ func TestRealProcesses(t *testing.T) {
 	// The other cases wait for long timeouts, which the simulation covers in virtual time.
 	patterns := strings.Fields("kill-all-download blackhole-upload idle-push kill-gateway reset-* half-close-* kill-directory")
 	// cost-scaling would saturate every core while other packages' tests run.
-	patterns = append(patterns, strings.Fields("cost-gateway cost-idle cost-relay cost-flow cost-sender directory-reused directory-new-uncached")...)
+	patterns = append(patterns, strings.Fields("cost-gateway cost-idle cost-relay cost-flow cost-sender directory-reused directory-first-start")...)
 	if nettest.SupportsIPv6() {
 		patterns = append(patterns, "tcp-fallback-download")
 	}

@@ -19,7 +19,9 @@ type LoadConfig struct {
 	LoopCount int
 	// DirectoryRelayCount relays are listed by a directory on DirectoryCoreCount cores.
 	DirectoryRelayCount, DirectoryCoreCount int
-	// LookupScale multiplies the lookup rates and the numbers of users and connections.
+	// DirectoryUserCount users have made a lookup before the measurement.
+	DirectoryUserCount int
+	// LookupScale multiplies the lookup rates and the number of connections.
 	LookupScale      float64
 	WarmUp, Duration time.Duration
 	// ProfileDirectory, unless empty, receives a CPU profile of each measured process.

@@ -16,8 +16,11 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// These are multiplied by LoadConfig.LookupScale. Waiting for one of the clients counts as latency.
-const cachedUserCount, lookupClientCount = 50_000, 1000
+// lookupClientCount is multiplied by LoadConfig.LookupScale. Waiting for one of the clients counts as latency.
+const lookupClientCount = 1000
+
+// fillRatePerCore is a rate of uncached lookups on reused connections that a core sustains.
+const fillRatePerCore = 3000
 
 // lookupLoad is one kind of open-loop load on a directory.
 type lookupLoad struct {
@@ -25,13 +28,15 @@ type lookupLoad struct {
 	rate float64
 	// usesNewUsers makes every lookup the first of its user, so that no certificate is cached.
 	usesNewConnections, usesNewUsers bool
-	isOverload                       bool
+	// isFirstStart adds the download of the manifest on its own connection, and asks for a start delay.
+	isFirstStart, isOverload bool
 }
 
 var lookupLoads = []lookupLoad{
 	{name: "reused", rate: 50_000},
 	{name: "new", rate: 15_000, usesNewConnections: true},
 	{name: "new-uncached", rate: 15_000, usesNewConnections: true, usesNewUsers: true},
+	{name: "first-start", rate: 7_500, usesNewConnections: true, usesNewUsers: true, isFirstStart: true},
 	{name: "reused-overload", rate: 100_000, isOverload: true},
 	{name: "new-overload", rate: 30_000, usesNewConnections: true, isOverload: true},
 }
@@ -61,14 +66,14 @@ func (l lookupLoad) measureDirectory(ctx context.Context, t *trial) error {
 	}
 	defer restoreCores()
 	defer runtime.KeepAlive(reserveHeap(int(min(t.LookupScale, 1) * (1 << 30))))
-	g, users := lookupGenerator{t, network, node}, issueAuthorizations(network, 1+int(cachedUserCount*t.LookupScale))
+	g, users := lookupGenerator{t, network, node}, issueAuthorizations(network, t.DirectoryUserCount)
 	stopPublishers, err := startPublishers(ctx, network)
 	defer stopPublishers()
 	if err != nil {
 		return err
 	}
 	// One lookup by each user fills the certificate cache.
-	g.sendLookups(ctx, lookupLoad{rate: float64(len(users)) / 2}, users, len(users), func(lookup, time.Duration, error) {})
+	g.sendLookups(ctx, lookupLoad{rate: fillRatePerCore * float64(t.DirectoryCoreCount)}, users, len(users), func(lookup, time.Duration, error) {})
 	l.rate *= t.LookupScale
 	return g.measureLoad(ctx, l, users)
 }
@@ -106,9 +111,11 @@ func (g lookupGenerator) measureLoad(ctx context.Context, load lookupLoad, users
 	waitError := g.waitForMeasurement(ctx, g.node, "directory-"+load.name)
 	sending.Wait()
 	endCPUTime, endError := readCPUTime(g.node)
-	if err := errors.Join(startError, waitError, endError); err != nil {
+	rssBytes, rssError := readRSSBytes(g.node)
+	if err := errors.Join(startError, waitError, endError, rssError); err != nil {
 		return err
 	}
+	g.recordValue("RSS", rssBytes/(1<<20), "MiB", Target{})
 	return outcomes.recordValues(g.trial, load.isOverload, time.Since(startTime), endCPUTime-startCPUTime)
 }
 
@@ -116,17 +123,14 @@ func (g lookupGenerator) measureLoad(ctx context.Context, load lookupLoad, users
 func (g lookupGenerator) sendLookups(ctx context.Context, load lookupLoad, users []string, lookupCount int, handleOutcome func(lookup, time.Duration, error)) {
 	// The queue holds the whole schedule, so a slow directory never delays an arrival.
 	queue, manifest := make(chan lookup, lookupCount), g.network.Manifest
-	tlsConfig := discovery.NewPinnedTLSConfig(manifest.Directories[0].SigningKey)
 	var clients sync.WaitGroup
 	for index := range 1 + int(lookupClientCount*g.LookupScale) {
 		clients.Go(func() {
-			client := newLookupClient(index, manifest.Directories[0].Addresses[0], tlsConfig, load.usesNewConnections)
+			client := newLookupClient(index, manifest.Directories[0].Addresses[0], load.usesNewConnections)
 			defer client.closeConnection()
 			for next := range queue {
 				startDelay := time.Since(next.scheduledAt)
-				if handleOutcome(next, startDelay, client.sendLookup(next)); load.usesNewConnections {
-					client.closeConnection()
-				}
+				handleOutcome(next, startDelay, client.sendLookup(next))
 			}
 		})
 	}
@@ -134,7 +138,8 @@ func (g lookupGenerator) sendLookups(ctx context.Context, load lookupLoad, users
 		arrival = arrival.Add(time.Duration(rand.ExpFloat64() / load.rate * float64(time.Second)))
 		time.Sleep(time.Until(arrival))
 		queue <- lookup{arrival, users[index%len(users)], discovery.LookupRequest{
-			Reachability: wire.Reachability(rand.IntN(4)),
+			Reachability:      wire.Reachability(rand.IntN(4)),
+			AssignmentRequest: discovery.AssignmentRequest{ProtocolVersion: wire.ProtocolVersion, IsArriving: load.isFirstStart},
 		}}
 	}
 	close(queue)

@@ -5,7 +5,8 @@ package bench
 import (
 	"bufio"
 	"bytes"
-	"crypto/tls"
+	"context"
+	"crypto/x509"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lirra.example/lirra/internal/discovery"
+	"lirra.example/lirra/internal/netio/browsertls"
 )
 
 // lookupTimeout counts from a lookup's scheduled time.
@@ -31,8 +33,7 @@ var errLookupRefused = errors.New("refused with a retry delay")
 type lookupClient struct {
 	dialer     net.Dialer
 	address    string
-	tlsConfig  *tls.Config
-	connection *tls.Conn
+	connection net.Conn
 	reader     bufio.Reader
 	buffer     bytes.Buffer
 	// usesNewConnections closes the connection after each lookup, as discovery.Client does.
@@ -40,8 +41,8 @@ type lookupClient struct {
 }
 
 // newLookupClient gives each client its own loopback source address, so that TIME_WAIT cannot exhaust the ports.
-func newLookupClient(index int, address netip.AddrPort, tlsConfig *tls.Config, usesNewConnections bool) *lookupClient {
-	return &lookupClient{address: address.String(), tlsConfig: tlsConfig, usesNewConnections: usesNewConnections, dialer: net.Dialer{
+func newLookupClient(index int, address netip.AddrPort, usesNewConnections bool) *lookupClient {
+	return &lookupClient{address: address.String(), usesNewConnections: usesNewConnections, dialer: net.Dialer{
 		LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 254, byte(index>>8), byte(index))}, KeepAlive: -1,
 		Control: func(_, _ string, socket syscall.RawConn) error {
 			var optionError error
@@ -60,11 +61,26 @@ func (c *lookupClient) closeConnection() {
 	}
 }
 
-// exchangeMessages sends the request and leaves the response's body in c.buffer.
-func (c *lookupClient) exchangeMessages(next lookup, deadline time.Time) (response *http.Response, err error) {
+// openConnection sends a sender's ClientHello, which selects the directory's key exchange and certificate.
+func (c *lookupClient) openConnection(deadline time.Time) (net.Conn, error) {
+	c.dialer.Deadline = deadline
+	socket, err := c.dialer.Dial("tcp", c.address)
+	if err != nil {
+		return nil, err
+	}
+	_ = socket.SetDeadline(deadline) // It fails on a closed socket, as the handshake does.
+	// The benchmark has started the directory itself, and a verification would only load the generator.
+	stream, err := new(browsertls.Dialer).RunHandshake(context.Background(), socket, func(*x509.Certificate) error { return nil })
+	if err != nil {
+		return nil, errors.Join(err, socket.Close())
+	}
+	return stream, nil
+}
+
+// exchangeMessages sends a request and leaves the response's body in c.buffer.
+func (c *lookupClient) exchangeMessages(path, authorization string, body []byte, deadline time.Time) (response *http.Response, err error) {
 	if c.connection == nil {
-		c.dialer.Deadline = deadline
-		if c.connection, err = tls.DialWithDialer(&c.dialer, "tcp", c.address, c.tlsConfig); err != nil {
+		if c.connection, err = c.openConnection(deadline); err != nil {
 			return nil, err
 		}
 		c.reader.Reset(c.connection)
@@ -72,12 +88,12 @@ func (c *lookupClient) exchangeMessages(next lookup, deadline time.Time) (respon
 	if err := c.connection.SetDeadline(deadline); err != nil {
 		return nil, err
 	}
-	body, connectionHeader := next.request.Append(nil), ""
+	connectionHeader := ""
 	if c.usesNewConnections {
 		connectionHeader = "Connection: close\r\n"
 	}
 	if _, err := fmt.Fprintf(c.connection, "POST %s HTTP/1.1\r\nHost: directory\r\nContent-Length: %d\r\nAuthorization: %s\r\n%s\r\n%s",
-		discovery.LookupPath, len(body), next.authorization, connectionHeader, body); err != nil {
+		path, len(body), authorization, connectionHeader, body); err != nil {
 		return nil, err
 	}
 	if response, err = http.ReadResponse(&c.reader, nil); err != nil {
@@ -88,13 +104,15 @@ func (c *lookupClient) exchangeMessages(next lookup, deadline time.Time) (respon
 	return response, err
 }
 
-// sendLookup returns nil for a full and well-formed sample, and errLookupRefused for a refusal with a retry delay.
-func (c *lookupClient) sendLookup(next lookup) error {
-	deadline := next.scheduledAt.Add(lookupTimeout)
+// sendRequest returns errLookupRefused for a refusal with a retry delay.
+func (c *lookupClient) sendRequest(path, authorization string, body []byte, deadline time.Time) error {
 	if time.Now().After(deadline) {
 		return errors.New("timeout while all clients were busy")
 	}
-	response, err := c.exchangeMessages(next, deadline)
+	if c.usesNewConnections {
+		defer c.closeConnection()
+	}
+	response, err := c.exchangeMessages(path, authorization, body, deadline)
 	if discovery.IsHandshakeRefusal(err) {
 		return errLookupRefused
 	}
@@ -107,6 +125,20 @@ func (c *lookupClient) sendLookup(next lookup) error {
 			return errLookupRefused
 		}
 		return fmt.Errorf("unexpected status %s", response.Status)
+	}
+	return nil
+}
+
+// sendLookup returns nil for a full and well-formed sample. The lookup of an arriving user follows a download of the manifest.
+func (c *lookupClient) sendLookup(next lookup) error {
+	deadline := next.scheduledAt.Add(lookupTimeout)
+	if next.request.IsArriving {
+		if err := c.sendRequest(discovery.ManifestPath, "", nil, deadline); err != nil {
+			return err
+		}
+	}
+	if err := c.sendRequest(discovery.LookupPath, next.authorization, next.request.Append(nil), deadline); err != nil {
+		return err
 	}
 	parsed, err := discovery.ParseLookupResponse(c.buffer.Bytes())
 	candidates := parsed.Candidates

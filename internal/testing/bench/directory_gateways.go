@@ -93,7 +93,7 @@ func startPublishers(ctx context.Context, network *localnet.Network) (stop func(
 			return stop, err
 		}
 		random := rand.New(rand.NewPCG(rand.Uint64(), uint64(index)))
-		table := discovery.CellTable{Summary: discovery.CellSummary{RelayCount: cellSize}, Entries: make([]discovery.TableEntry, cellSize)}
+		table := discovery.CellTable{Summary: discovery.CellSummary{RelayCount: cellSize, ProtocolVersion: wire.ProtocolVersion}, Entries: make([]discovery.TableEntry, cellSize)}
 		reportPush := sync.OnceFunc(func() { pushed <- struct{}{} })
 		publisher := discovery.Publisher{
 			Gateway: network.Manifest.Gateways[index].ID, Key: key, Store: identity.NewStaticManifestStore(network.Manifest), Logger: slog.Default(),
