@@ -1,11 +1,13 @@
 package discovery
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"math/rand/v2"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/identity"
@@ -35,12 +37,21 @@ type Client struct {
 	store         *identity.ManifestStore
 	authorization string
 	dial          DialFunc
+	confirmedAt   atomic.Pointer[time.Time]
 }
 
 // NewClient returns a sender's client, whose requests end with ctx. The store
 // must hold a manifest. A nil dial uses package net.
 func NewClient(ctx context.Context, host machine.Host, store *identity.ManifestStore, credential identity.Credential, dial DialFunc) *Client {
 	return &Client{ctx: ctx, host: host, store: store, authorization: BuildUserAuthorization(credential), dial: dial}
+}
+
+// RecordConfirmation notes that a directory has just shown the stored manifest to be current.
+func (c *Client) RecordConfirmation() { c.confirmedAt.Store(new(time.Now())) }
+
+// GetConfirmationTime returns the time of the last RecordConfirmation, or the zero value.
+func (c *Client) GetConfirmationTime() time.Time {
+	return *cmp.Or(c.confirmedAt.Load(), &time.Time{})
 }
 
 // post sends a request to replicas in random order until one accepts it.
@@ -60,6 +71,8 @@ func (c *Client) post(path string, body []byte) ([]byte, error) {
 			c.store.Announce(c.store.Get().GetRevision() + 1)
 		} else if revision := replica.revision.Load(); revision > c.store.Get().GetRevision() && getRetryDelay(err) == 0 {
 			time.AfterFunc(rand.N(GetDownloadSpread(c.store.Get())), func() { c.store.Announce(revision) })
+		} else if err == nil && revision == c.store.Get().GetRevision() {
+			c.RecordConfirmation()
 		}
 		return content, err
 	}, func(err error) bool {

@@ -87,6 +87,8 @@ type ManifestFetcher struct {
 	// Dial and Handshake are optional.
 	Dial      DialFunc
 	Handshake HandshakeFunc
+	// GetConfirmationTime, unless nil, returns when another request last showed that Store is current. That saves Poll a connection.
+	GetConfirmationTime func() time.Time
 }
 
 // Fetch updates Store from the first directory that answers and is not known to be outdated. It asks
@@ -141,10 +143,15 @@ func (f ManifestFetcher) fetchFrom(ctx context.Context, directory identity.Direc
 
 // Poll calls Fetch at once, after each announcement or failure, and about every ten minutes, until ctx ends.
 // While isUrgent, which may be nil, reports true, it does so more often. It returns once the store is written.
+// A confirmation counts as a Fetch, and the first one gets about a second to arrive.
 func (f ManifestFetcher) Poll(ctx context.Context, isUrgent func() bool, logger *slog.Logger) {
 	var fetchTime time.Time
 	var lastError error
-	for delay, isAnnounced := minFetchDelay, false; ctx.Err() == nil; delay = min(2*delay, maxFetchDelay) {
+	isAnnounced := f.GetConfirmationTime != nil && f.Store.Get() != nil && f.waitForFetch(ctx, minFetchDelay, nil, nil)
+	for delay := minFetchDelay; ctx.Err() == nil; delay = min(2*delay, maxFetchDelay) {
+		if f.GetConfirmationTime != nil && f.GetConfirmationTime().After(fetchTime) {
+			fetchTime = f.GetConfirmationTime()
+		}
 		if isAnnounced || lastError != nil || time.Since(fetchTime) > manifestPollInterval || isUrgent != nil && isUrgent() {
 			err := f.Fetch(ctx)
 			if err != nil && lastError == nil && ctx.Err() == nil {

@@ -126,7 +126,8 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 	}()
 	client.running.Go(func() { contacts.runContacts(lifetime) })
 	var manifestError error
-	if store.Get() == nil {
+	isFirstStart := store.Get() == nil
+	if isFirstStart {
 		manifestError = contacts.fetchFirstManifest(ctx, fetcher)
 	}
 	if manifestError != nil && !config.RetriesManifest {
@@ -142,7 +143,10 @@ func Start(ctx context.Context, config Config) (_ *Client, err error) {
 		return nil, err
 	}
 	directory := discovery.NewClient(lifetime, endpoint, store, invitation.Credential, fetcher.Dial)
-	directory.Handshake = fetcher.Handshake
+	directory.Handshake, fetcher.GetConfirmationTime = fetcher.Handshake, directory.GetConfirmationTime
+	if isFirstStart && manifestError == nil {
+		directory.RecordConfirmation()
+	}
 	senderConfig := sender.Config{
 		Credential: invitation.Credential, Manifest: cmp.Or(store.Get(), &identity.Manifest{}), Routes: config.Routes, Region: config.Region, FastOpen: config.FastOpen,
 		Logger: logger, Directory: directory,
