@@ -119,9 +119,12 @@ func (a *AccessLink) Init(initialRate wire.Rate) {
 }
 
 // Restore undoes the reactions to a queue that was not that of the user's link.
-func (a *AccessLink) Restore() {
+func (a *AccessLink) Restore() { a.Reset(max(a.clearBandwidth, a.bandwidth)) }
+
+// Reset is Init for a link whose round-trip time is known.
+func (a *AccessLink) Reset(bandwidth wire.Rate) {
 	baseRTT := a.baseRTT
-	a.Init(max(a.clearBandwidth, a.bandwidth))
+	a.Init(bandwidth)
 	a.baseRTT = baseRTT
 }
 
