@@ -18,8 +18,8 @@ const (
 	scarceShortQueueDelay = 120 * time.Millisecond
 	// scarceFairQueueBytes replaces fairQueueBytes for every other turn, however short the backlog.
 	scarceFairQueueBytes = 3500
-	// A flow's data is a response for responseDuration after its last request. Its weight then falls with the square of that time, down to minTransferWeight.
-	responseDuration  = 6 * time.Second
+	// A flow's first maxResponseSize bytes after each request are a response. Its weight then falls with the square of those bytes, down to minTransferWeight.
+	maxResponseSize   = 512 << 10
 	minTransferWeight = 0.1
 	// A waiting session accepts one part in agingDivisor of its wait as further queue delay, or in scarceAgingDivisor.
 	agingDivisor, scarceAgingDivisor = 10, 25
@@ -47,7 +47,7 @@ func (s *Session) GetBacklogClass(now machine.Time) BacklogClass {
 		return BacklogElsewhere
 	case !s.scheduler.shortQueue.IsEmpty():
 		return BacklogShort
-	case s.scheduler.findResponse(now) != nil:
+	case s.scheduler.findResponse() != nil:
 		return BacklogResponse
 	default:
 		return BacklogTransfer
@@ -55,10 +55,10 @@ func (s *Session) GetBacklogClass(now machine.Time) BacklogClass {
 }
 
 // findResponse returns the first response among the next maxSearchedFlows of the bulk queue, or nil.
-func (c *scheduler) findResponse(now machine.Time) *flows.Flow {
+func (c *scheduler) findResponse() *flows.Flow {
 	flow := c.bulkQueue.GetHead()
 	for range min(c.bulkQueue.Len(), maxSearchedFlows) {
-		if now.Sub(flow.GetRequestTime()) <= responseDuration {
+		if flow.CountBytesSinceRequest() <= maxResponseSize {
 			return flow
 		}
 		flow = c.bulkQueue.GetNext(flow)
@@ -68,7 +68,7 @@ func (c *scheduler) findResponse(now machine.Time) *flows.Flow {
 
 // skipTransfers lets a response pass the session's own transfers, until one of them has waited for minRateInterval.
 func (c *scheduler) skipTransfers(now machine.Time) {
-	response := c.findResponse(now)
+	response := c.findResponse()
 	for head := c.bulkQueue.GetHead(); response != nil && head != response && now.Sub(head.GetEnqueueTime()) < minRateInterval; head = c.bulkQueue.GetHead() {
 		c.bulkQueue.Push(c.bulkQueue.Pop())
 	}
@@ -88,9 +88,8 @@ func (s *Session) rankTurn(now machine.Time, flow *flows.Flow, request demand, i
 	case isShort && !isOverBudget:
 		return max(request.maxQueueDelay, scarceShortQueueDelay) + wait/scarceAgingDivisor
 	default:
-		requestAt := cmp.Or(s.scheduler.findResponse(now), flow).GetRequestTime()
-		recency := min(responseDuration.Seconds()/now.Sub(requestAt).Seconds(), 1)
-		queueBytes := int(float64(scarceFairQueueBytes) * max(recency*recency, minTransferWeight))
+		ratio := maxResponseSize / float64(max(cmp.Or(s.scheduler.findResponse(), flow).CountBytesSinceRequest(), maxResponseSize))
+		queueBytes := int(float64(scarceFairQueueBytes) * max(ratio*ratio, minTransferWeight))
 		return bulkQueueDelay + min(max(s.rate.delivery.MeanRate, congestion.MinRate).GetDuration(queueBytes), maxFairQueueDelay) + wait/scarceAgingDivisor
 	}
 }

@@ -1,9 +1,9 @@
 package flows
 
-import "lirra.example/lirra/internal/machine"
-
-// GetRequestTime returns when the peer's data last arrived, or zero.
-func (f *Flow) GetRequestTime() machine.Time { return f.receive.lastDataAt }
+// CountBytesSinceRequest returns the bytes that the flow has sent since the peer's data last arrived.
+func (f *Flow) CountBytesSinceRequest() int64 {
+	return int64(f.send.nextOffset - f.receive.responseStart)
+}
 
 // CountUnfinished returns the number of flows with undelivered bytes in either direction.
 func (t *Table) CountUnfinished() (count int) {
