@@ -2,7 +2,6 @@ package directory
 
 import (
 	"crypto/ed25519"
-	"math/rand/v2"
 	"net/http"
 	"runtime"
 	"sync"
@@ -95,6 +94,6 @@ func (s *Server) buildContactResponse(manifest *identity.Manifest, request conta
 	if s.contacts.markAnswered(request.ID); request.Revision < manifest.GetRevision() {
 		response.Manifest = s.manifests.getCompressedManifest()
 	}
-	response.Lookup, err = s.cells.AppendLookupResponse(nil, manifest, user, lookup, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	response.Lookup, err = s.appendLookupResponse(nil, user, lookup)
 	return response, err
 }

@@ -85,6 +85,11 @@ func (s *Server) lookUpCandidates(request *apiRequest, buffer []byte) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	return s.appendLookupResponse(buffer, user, lookup)
+}
+
+func (s *Server) appendLookupResponse(buffer []byte, user wire.UserID, lookup discovery.LookupRequest) ([]byte, error) {
+	lookup.IsArriving = lookup.IsArriving && s.users.takeArrival(user)
 	return s.cells.AppendLookupResponse(buffer, s.config.Store.Get(), user, lookup, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 }
 

@@ -18,11 +18,14 @@ const (
 // userRequestLimit is several times what a sender's own budgets allow.
 var userRequestLimit = machine.RateLimit{PerSecond: 1, Burst: 30}
 
+// userArrivalLimit keeps a few credentials from filling a cell's queue of new users. The gateway paces their further starts.
+var userArrivalLimit = machine.RateLimit{PerSecond: 1.0 / 60, Burst: 3}
+
 var processStart = time.Now()
 
 type verifiedUser struct {
-	certificate identity.Certificate
-	requests    machine.TokenBucket
+	certificate        identity.Certificate
+	requests, arrivals machine.TokenBucket
 }
 
 // userTable caches verified certificates, and limits each user's request rate.
@@ -64,4 +67,17 @@ func (t *userTable) admit(authorization string, manifest *identity.Manifest) (id
 	isWithinLimit = user.requests.Take(machine.Time(time.Since(processStart)), userRequestLimit, 1)
 	shard.users[certificate.User] = user
 	return certificate.User, true, isWithinLimit
+}
+
+// takeArrival reports whether an admitted user is within userArrivalLimit.
+func (t *userTable) takeArrival(id wire.UserID) bool {
+	shard := &t[id%userShardCount]
+	shard.mutex.Lock()
+	defer shard.mutex.Unlock()
+	user, isKnown := shard.users[id]
+	if !isKnown || !user.arrivals.Take(machine.Time(time.Since(processStart)), userArrivalLimit, 1) {
+		return false
+	}
+	shard.users[id] = user
+	return true
 }

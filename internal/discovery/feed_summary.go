@@ -33,7 +33,9 @@ type CellSummary struct {
 	SupplyCount int
 	// ProtocolVersion is that of the gateway's sessions.
 	ProtocolVersion int
-	Health          CellHealth `json:",omitzero"`
+	// ArrivalDelay is the longest start delay that the cell's new users have left. A replica sets it in the summary that it returns to the cell's own gateway.
+	ArrivalDelay time.Duration `json:"-"`
+	Health       CellHealth    `json:",omitzero"`
 }
 
 // GetState returns the placement state of a cell that has recently pushed s.

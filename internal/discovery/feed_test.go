@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -103,7 +104,7 @@ func TestLargeFleetReceivesImportantChangesFirst(t *testing.T) {
 }
 
 func TestSummaryRecordCarriesEveryField(t *testing.T) {
-	maxValues := map[string]any{"Pressure": math.MaxUint16 * pressureUnit, "Delay": math.MaxUint16 * delayUnit}
+	maxValues := map[string]any{"Pressure": math.MaxUint16 * pressureUnit, "Delay": math.MaxUint16 * delayUnit, "ArrivalDelay": placement.MaxArrivalDelay}
 	for field := range reflect.TypeFor[CellSummary]().Fields() {
 		if field.Name == "Health" {
 			continue // See TestFeedIgnoresHealth.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/wire"
@@ -13,6 +14,12 @@ import (
 
 // MaxAvoidedCount bounds AssignmentRequest.Avoided.
 const MaxAvoidedCount = 8
+
+// The flags of an AssignmentRequest.
+const landmarksFlag, arrivalFlag = 1, 2
+
+// delaySize is the length of an encoded delay, which is shorter than any section.
+const delaySize = 2
 
 // AssignmentRequest is the part of a lookup from which a directory selects the user's cells.
 type AssignmentRequest struct {
@@ -23,10 +30,12 @@ type AssignmentRequest struct {
 	Avoided []wire.GatewayID
 	// NeedsLandmarks asks for LookupResponse.Landmarks.
 	NeedsLandmarks bool
+	// IsArriving asks for LookupResponse.StartDelay. A sender sets it until it has a cell to connect to for the first time.
+	IsArriving bool
 }
 
 func (r AssignmentRequest) append(buffer []byte) []byte {
-	buffer = append(r.Preference.Append(buffer), r.ProtocolVersion, selectFlag(r.NeedsLandmarks, 1), byte(len(r.Avoided)))
+	buffer = append(r.Preference.Append(buffer), r.ProtocolVersion, selectFlag(r.NeedsLandmarks, landmarksFlag)|selectFlag(r.IsArriving, arrivalFlag), byte(len(r.Avoided)))
 	for _, gateway := range r.Avoided {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(gateway))
 	}
@@ -35,9 +44,9 @@ func (r AssignmentRequest) append(buffer []byte) []byte {
 
 func readAssignmentRequest(reader *wire.Reader) AssignmentRequest {
 	request := AssignmentRequest{Preference: placement.ReadPreference(reader), ProtocolVersion: uint8(reader.ReadUint(1))}
-	landmarkFlag, avoidedCount := reader.ReadUint(1), reader.ReadUint(1)
-	request.NeedsLandmarks = landmarkFlag == 1
-	if landmarkFlag > 1 || avoidedCount > MaxAvoidedCount {
+	flags, avoidedCount := reader.ReadUint(1), reader.ReadUint(1)
+	request.NeedsLandmarks, request.IsArriving = flags&landmarksFlag != 0, flags&arrivalFlag != 0
+	if flags > landmarksFlag|arrivalFlag || avoidedCount > MaxAvoidedCount {
 		reader.Fail()
 	}
 	for range min(avoidedCount, MaxAvoidedCount) {
@@ -64,11 +73,24 @@ func AppendBatch(buffer []byte, gateway wire.GatewayID, appendCandidates func(bu
 	return buffer
 }
 
-// ParseLookupResponse decodes the sections of AppendBatch.
+// AppendDelay encodes a delay of up to placement.MaxArrivalDelay in milliseconds, or nothing for zero.
+func AppendDelay(buffer []byte, delay time.Duration) []byte {
+	if delay <= 0 {
+		return buffer
+	}
+	return binary.BigEndian.AppendUint16(buffer, uint16((min(delay, placement.MaxArrivalDelay)+time.Millisecond-1)/time.Millisecond))
+}
+
+func readDelay(reader *wire.Reader) time.Duration {
+	return min(time.Duration(reader.ReadUint(delaySize))*time.Millisecond, placement.MaxArrivalDelay)
+}
+
+// ParseLookupResponse decodes the sections of AppendBatch, and the start delay that may follow them.
 func ParseLookupResponse(data []byte) (LookupResponse, error) {
 	const landmarkIndex = 3
 	var batches []Batch
-	for reader := wire.NewReader(data); len(batches) < 2 || reader.Len() > 0 && len(batches) < landmarkIndex+placement.MaxRegionCount; {
+	reader := wire.NewReader(data)
+	for len(batches) < 2 || reader.Len() > 0 && reader.Len() != delaySize && len(batches) < landmarkIndex+placement.MaxRegionCount {
 		gateway := wire.GatewayID(reader.ReadUint(4))
 		candidates, err := ParseCandidates(reader.ReadBytes(int(reader.ReadUint(2))))
 		if err = cmp.Or(reader.Err(), err); err != nil {
@@ -79,9 +101,13 @@ func ParseLookupResponse(data []byte) (LookupResponse, error) {
 	if len(batches) < landmarkIndex {
 		batches = append(batches, Batch{})
 	}
-	return LookupResponse{
+	response := LookupResponse{
 		Gateway: batches[0].Gateway, Candidates: batches[0].Candidates, Standby: batches[1], SecondStandby: batches[2], Landmarks: batches[landmarkIndex:],
-	}, nil
+	}
+	if reader.Len() == delaySize {
+		response.StartDelay = readDelay(&reader)
+	}
+	return response, nil
 }
 
 // AppendPublicSample appends up to count candidates, drawn by weight, that a sender can attach without an introduction.

@@ -22,6 +22,8 @@ const (
 	rankedBurstShare = 0.75
 	// nominalFlowBytes stands for the unknown size of a new flow.
 	nominalFlowBytes = 64 << 10
+	// smallFlowBytes is the traffic that each recent flow of an idle user may add.
+	smallFlowBytes = 4 << 10
 	// While the load is below minSessionRate per backlogged session, one with maxUnfinishedCount unfinished flows gets no more.
 	minSessionRate     = 400 * wire.Kbit
 	maxUnfinishedCount = 4
@@ -141,7 +143,7 @@ func (a *flowAdmission) takeOpen(now machine.Time, open openAttempt) bool {
 
 // takeIsolatedOpen admits a message or a single request of any user, unless short messages alone overload the cell.
 func (a *flowAdmission) takeIsolatedOpen(now machine.Time, open openAttempt) bool {
-	account, limit, isIdle := open.account, isolatedOpenLimit, open.userBytes < nominalFlowBytes
+	account, limit, isIdle := open.account, isolatedOpenLimit, open.userBytes < nominalFlowBytes+smallFlowBytes*open.account.getOpenCount(now)
 	if isIdle {
 		limit = idleOpenLimit
 	}

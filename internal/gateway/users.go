@@ -10,6 +10,7 @@ import (
 	"lirra.example/lirra/internal/gateway/offer"
 	"lirra.example/lirra/internal/gateway/relaystate"
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/placement"
 	"lirra.example/lirra/internal/transport/congestion"
 	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
@@ -52,7 +53,7 @@ type userTable struct {
 	expireAt machine.Time
 	// connectedCount counts the users who have a session.
 	connectedCount atomic.Int64
-	admission      sessionAdmission
+	arrivals       placement.ArrivalPacer
 }
 
 // admitUser returns zero if the user may have a session, or else its retry time. An admission outlasts the user's
@@ -63,7 +64,7 @@ func (t *userTable) admitUser(now machine.Time, id wire.UserID, rate wire.Rate) 
 	if entry := t.users[id]; entry != nil && now.Sub(machine.Time(entry.activeAt.Load())) < flowTimeout {
 		return 0
 	}
-	if retryAfter = t.admission.admitArrival(now); retryAfter == 0 {
+	if retryAfter = t.arrivals.AdmitArrival(now); retryAfter == 0 {
 		entry := t.findOrCreateUser(id, rate)
 		entry.leftAt = now
 		entry.activeAt.Store(int64(now))

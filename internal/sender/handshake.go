@@ -61,7 +61,7 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 		return false
 	}
 	c.initiator.Erase()
-	c.handshakeResponse = string(response)
+	c.handshakeResponse, c.isArriving = string(response), false
 	sender := c.sender
 	if outcome.Reason != wire.ReasonNone && outcome.Reason != c.refusal {
 		sender.config.Logger.Error("gateway refused the session", "gateway", c.gateway.Name, "reason", outcome.Reason.String(),
@@ -91,6 +91,13 @@ func (c *gatewayConnection) finishHandshake(now machine.Time, response []byte) b
 func (c *gatewayConnection) requestOpenCredits(now machine.Time) {
 	if c.sender.config.FastOpen != FastOpenOff {
 		c.session.GetFlows().RequestOpenCredits(now)
+	}
+}
+
+// scheduleArrival obeys a directory's start delay.
+func (c *gatewayConnection) scheduleArrival(now machine.Time, startDelay time.Duration) {
+	if c.isArriving = false; startDelay > 0 {
+		c.postponeHandshake(now, now.Add(startDelay))
 	}
 }
 

@@ -13,7 +13,7 @@ func (s *Sender) CheckStart(now, startTime machine.Time) (isPending bool, refusa
 		return false, wire.ReasonNone
 	}
 	hasSearched := e.active != nil || e.searchStart != 0 || !e.hasGateways()
-	if refusal = e.getRefusal(); hasSearched && refusal != wire.ReasonNone {
+	if refusal = e.getRefusal(now); hasSearched && refusal != wire.ReasonNone {
 		return false, refusal
 	}
 	return now.Sub(max(startTime, e.assignment.getLimitEnd(now))) < max(minPendingTimeout, s.getConnectTimeout(now)), wire.ReasonGatewayUnreachable

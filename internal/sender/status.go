@@ -111,6 +111,8 @@ func (s *Sender) GetStatus(now machine.Time) Status {
 		status.LastError = "idle: relays are attached again at the next flow"
 	case home.refusal != wire.ReasonNone:
 		status.LastError, status.Advice = "the gateway refused the session: "+home.refusal.String(), getAdvice(home.refusal)
+	case home.retryAt != 0:
+		status.LastError, status.Advice = "the network is crowded: the sender waits for its turn to connect", getAdvice(wire.ReasonOverloaded)
 	case home.window.GetLookupError() != nil:
 		status.LastError = lookupErrorPrefix + home.window.GetLookupError().Error()
 	default:

@@ -10,8 +10,6 @@ import (
 const (
 	// maxCertainBacklog bounds the part of a common queue that a relay's underestimated rate can hide.
 	maxCertainBacklog = 50 * time.Millisecond
-	// scarceQueueMargin is the queue that uploads and signals then add at most relays, beyond the pacer's backlog.
-	scarceQueueMargin = 150 * time.Millisecond
 	// maxRestoreGain bounds the queue that one message builds on a link that really is slow.
 	maxRestoreGain = 8
 )
@@ -19,7 +17,7 @@ const (
 // getCertainBacklog returns the delay that is not the user's link's, for a packet that met relayBacklog at its relay's pacer.
 func (s *Session) getCertainBacklog(relayBacklog time.Duration) time.Duration {
 	if s.Resources.IsCapacityScarce {
-		return relayBacklog + scarceQueueMargin
+		return relayBacklog
 	}
 	return min(relayBacklog, maxCertainBacklog)
 }

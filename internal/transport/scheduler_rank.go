@@ -18,9 +18,9 @@ const (
 	scarceShortQueueDelay = 120 * time.Millisecond
 	// scarceFairQueueBytes replaces fairQueueBytes for every other turn, however short the backlog.
 	scarceFairQueueBytes = 3500
-	// A flow's first maxResponseSize bytes after each request are a response. Its weight then falls with the square of those bytes, down to minTransferWeight.
-	maxResponseSize   = 512 << 10
-	minTransferWeight = 0.1
+	// A flow's first maxResponsePackets after each request are a response. Its weight then falls with the square of their count, down to minTransferWeight.
+	maxResponsePackets = 450
+	minTransferWeight  = 0.1
 	// A waiting session accepts one part in agingDivisor of its wait as further queue delay, or in scarceAgingDivisor.
 	agingDivisor, scarceAgingDivisor = 10, 25
 	maxSearchedFlows                 = 16
@@ -58,7 +58,7 @@ func (s *Session) GetBacklogClass(now machine.Time) BacklogClass {
 func (c *scheduler) findResponse() *flows.Flow {
 	flow := c.bulkQueue.GetHead()
 	for range min(c.bulkQueue.Len(), maxSearchedFlows) {
-		if flow.CountBytesSinceRequest() <= maxResponseSize {
+		if flow.GetAnswerPacketCount() <= maxResponsePackets {
 			return flow
 		}
 		flow = c.bulkQueue.GetNext(flow)
@@ -88,7 +88,7 @@ func (s *Session) rankTurn(now machine.Time, flow *flows.Flow, request demand, i
 	case isShort && !isOverBudget:
 		return max(request.maxQueueDelay, scarceShortQueueDelay) + wait/scarceAgingDivisor
 	default:
-		ratio := maxResponseSize / float64(max(cmp.Or(s.scheduler.findResponse(), flow).CountBytesSinceRequest(), maxResponseSize))
+		ratio := maxResponsePackets / float64(max(cmp.Or(s.scheduler.findResponse(), flow).GetAnswerPacketCount(), maxResponsePackets))
 		queueBytes := int(float64(scarceFairQueueBytes) * max(ratio*ratio, minTransferWeight))
 		return bulkQueueDelay + min(max(s.rate.delivery.MeanRate, congestion.MinRate).GetDuration(queueBytes), maxFairQueueDelay) + wait/scarceAgingDivisor
 	}

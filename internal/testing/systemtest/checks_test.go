@@ -79,6 +79,7 @@ var overloadTests = []string{
 	"TestRefusedUsersWaitWithoutLookups",
 	"TestSaturatedCellAdmitsLightUser",
 	"TestSaturatedCellRevokesOpenCredits",
+	"TestSenderObeysTheStartDelay",
 	"TestUsersWithManyFlowsLeaveRoomForOthers",
 }
 

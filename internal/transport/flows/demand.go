@@ -1,8 +1,13 @@
 package flows
 
-// CountBytesSinceRequest returns the bytes that the flow has sent since the peer's data last arrived.
-func (f *Flow) CountBytesSinceRequest() int64 {
-	return int64(f.send.nextOffset - f.receive.responseStart)
+import "math"
+
+// GetAnswerPacketCount returns the calls of RecordDataPacket since the peer's data last arrived, up to math.MaxUint16.
+func (f *Flow) GetAnswerPacketCount() int { return int(f.receive.answerPacketCount) }
+
+// RecordDataPacket counts a packet that the scheduler has sent.
+func (f *Flow) RecordDataPacket() {
+	f.receive.answerPacketCount = min(f.receive.answerPacketCount, math.MaxUint16-1) + 1
 }
 
 // CountUnfinished returns the number of flows with undelivered bytes in either direction.

@@ -48,8 +48,6 @@ type receiveSide struct {
 	// progressAt is the last write to the socket.
 	progressAt machine.Time
 	lastDataAt machine.Time
-	// responseStart is the first byte that the flow had not sent at lastDataAt.
-	responseStart wire.Offset
 	attachedAt machine.Time
 	// waitingSince is when the reader began to wait for announced data, or zero.
 	waitingSince machine.Time
@@ -61,6 +59,8 @@ type receiveSide struct {
 	// heldBytes is the part of MemoryAccount.receiveBytes that buffer has been charged.
 	heldBytes             int32
 	pollDelayMilliseconds uint16
+	// answerPacketCount is a saturating count of the data packets that the flow has sent since lastDataAt.
+	answerPacketCount uint16
 	// pauseFlags holds the FlowPaused and FlowSuspended that the flow's state carries.
 	pauseFlags wire.FlowFlags
 
@@ -138,7 +138,7 @@ func (t *Table) HandleRepair(now machine.Time, repair wire.Repair) {
 }
 
 func (f *Flow) handleInsertion(now machine.Time) {
-	f.receive.lastDataAt, f.receive.responseStart, f.table.dataExpectedAt = now, f.send.nextOffset, 0
+	f.receive.lastDataAt, f.receive.answerPacketCount, f.table.dataExpectedAt = now, 0, 0
 	if f.receive.expectsData() {
 		f.table.dataExpectedAt = now
 	}
