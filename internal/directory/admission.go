@@ -3,12 +3,15 @@ package directory
 import (
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"runtime"
 	runtimemetrics "runtime/metrics"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/machine"
 )
 
@@ -79,6 +82,14 @@ func (a *handshakeAdmission) getQueueDelay(now time.Time, inputAge time.Duration
 func (a *handshakeAdmission) admitConnection(socket net.Conn) bool {
 	refusalFraction := a.getRefusalFraction(time.Now())
 	return a.queueLength.Load() <= maxShortQueueLength || rand.Float64() >= refusalFraction && a.getQueueDelay(time.Now(), getInputAge(socket)) < maxQueueDelay
+}
+
+// isFromGateway exempts the manifest's gateway addresses from refusals. A replica that restarts in a surge serves nobody until they have pushed their tables.
+func (s *Server) isFromGateway(socket net.Conn) bool {
+	source := socket.RemoteAddr().(*net.TCPAddr).AddrPort().Addr().Unmap()
+	return slices.ContainsFunc(s.config.Store.Get().Gateways, func(gateway identity.GatewayEntry) bool {
+		return slices.ContainsFunc(gateway.Addresses, func(address netip.AddrPort) bool { return address.Addr() == source })
+	})
 }
 
 // refusalAlert is the TLS record of a fatal internal_error alert, which stands for discovery.ErrHandshakeRefused.

@@ -74,3 +74,24 @@ func TestSaturatedReplicaRefusesHandshakesAndServesOpenConnections(t *testing.T)
 		t.Errorf("refusal is %v, expected one with a retry delay", refusal)
 	}
 }
+
+func TestSaturatedReplicaAdmitsGateways(t *testing.T) {
+	network := identitytest.NewNetwork(1)
+	network.Manifest.Gateways[0].Addresses = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:7400")}
+	server := identitytest.RequireValue(Listen(Config{Key: network.Directories[0], Store: network.NewStore(1), Address: netip.MustParseAddrPort("127.0.0.1:0")}))
+	// No sample replaces this state, in which nine of ten connections are refused.
+	server.admission.saturation, server.admission.sampledAt = burstTolerance+refusalRampDuration, time.Now().Add(time.Hour)
+	server.admission.queueLength.Store(maxShortQueueLength)
+	var group sync.WaitGroup
+	t.Cleanup(group.Wait)
+	group.Go(func() { _ = server.Run(t.Context()) })
+	entry := network.Manifest.Directories[0]
+	entry.Addresses = []netip.AddrPort{server.GetAddress()}
+	for range 10 {
+		replica := discovery.NewReplica(entry, "", nil)
+		_, err := replica.Call(t.Context(), http.MethodPost, discovery.ManifestPath, nil)
+		if replica.Close(); err != nil {
+			t.Fatalf("a connection from a gateway's address failed: %v", err)
+		}
+	}
+}

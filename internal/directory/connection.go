@@ -85,7 +85,7 @@ func (s *Server) serveConnection(ctx context.Context, socket *trackedSocket) {
 // runHandshake removes c from the admission's queue, and reports whether it was admitted and completed its handshake.
 func (s *Server) runHandshake(c *connection) bool {
 	defer s.admission.queueLength.Add(-1)
-	if c.setTimeout(discovery.StallTimeout); !s.admission.admitConnection(c.socket.Conn) {
+	if c.setTimeout(discovery.StallTimeout); !s.admission.admitConnection(c.socket.Conn) && !s.isFromGateway(c.socket) {
 		s.metrics.refusals.Add(1)
 		sendRefusal(c.socket.Conn)
 		return false
