@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"runtime"
@@ -18,10 +17,8 @@ import (
 const (
 	saturationSampleInterval = 10 * time.Millisecond
 	maxRunnablePerCore       = 8
-	// Refusals start after burstTolerance of saturation, and grow to maxRefusalFraction within refusalRampDuration.
-	burstTolerance      = 500 * time.Millisecond
-	refusalRampDuration = time.Second
-	maxRefusalFraction  = 0.9
+	// Refusals start after burstTolerance of saturation.
+	burstTolerance = 500 * time.Millisecond
 	// maxQueueDelay is the time after which a client also tries another replica. Without it,
 	// a long queue spends all CPU time on the handshakes of clients that have left. It does not include the link's delay.
 	maxQueueDelay = time.Second
@@ -53,7 +50,8 @@ func isRunQueueLong() bool {
 	return samples[0].Value.Uint64() > uint64(maxRunnablePerCore*runtime.GOMAXPROCS(0))
 }
 
-func (a *handshakeAdmission) getRefusalFraction(now time.Time) float64 {
+// isOverloaded samples the run queue, and reports whether it has been long for more than a burst.
+func (a *handshakeAdmission) isOverloaded(now time.Time) bool {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if elapsed := now.Sub(a.sampledAt); elapsed >= saturationSampleInterval {
@@ -63,12 +61,12 @@ func (a *handshakeAdmission) getRefusalFraction(now time.Time) float64 {
 		a.sampledAt = now
 		// A long interval without a handshake was idle, whatever the run queue holds at its end.
 		if elapsed < burstTolerance/2 && a.isSaturated() {
-			a.saturation = min(a.saturation+elapsed, burstTolerance+refusalRampDuration)
+			a.saturation = min(a.saturation+elapsed, 2*burstTolerance)
 		} else {
 			a.saturation = max(a.saturation-elapsed, 0)
 		}
 	}
-	return maxRefusalFraction * float64(max(a.saturation-burstTolerance, 0)) / float64(refusalRampDuration)
+	return a.saturation > burstTolerance
 }
 
 // getQueueDelay returns the part of inputAge outside the last pause, which says nothing about the replica's load.
@@ -79,9 +77,10 @@ func (a *handshakeAdmission) getQueueDelay(now time.Time, inputAge time.Duration
 }
 
 // admitConnection decides before the key exchange, after which a refusal costs almost as much as an answer.
+// It refuses only while the run queue is long, so no core is idle during refusals.
 func (a *handshakeAdmission) admitConnection(socket net.Conn) bool {
-	refusalFraction := a.getRefusalFraction(time.Now())
-	return a.queueLength.Load() <= maxShortQueueLength || rand.Float64() >= refusalFraction && a.getQueueDelay(time.Now(), getInputAge(socket)) < maxQueueDelay
+	hasRoom := !a.isOverloaded(time.Now()) || !a.isSaturated()
+	return a.queueLength.Load() <= maxShortQueueLength || hasRoom && a.getQueueDelay(time.Now(), getInputAge(socket)) < maxQueueDelay
 }
 
 // isFromGateway exempts the manifest's gateway addresses from refusals. A replica that restarts in a surge serves nobody until they have pushed their tables.

@@ -2,7 +2,6 @@ package directory
 
 import (
 	"errors"
-	"math"
 	"net"
 	"net/http"
 	"net/netip"
@@ -19,19 +18,18 @@ func TestOnlySustainedSaturationCausesRefusals(t *testing.T) {
 	admission := handshakeAdmission{isSaturated: func() bool { return isSaturated }}
 	for index, phase := range []struct {
 		idleDuration, duration time.Duration
-		isSaturated            bool
-		expected               float64
+		isSaturated, expected  bool
 	}{
-		{0, time.Minute, false, 0}, {0, burstTolerance / 2, true, 0}, {0, time.Minute, true, maxRefusalFraction},
-		{0, refusalRampDuration, false, 0}, {0, time.Minute, true, maxRefusalFraction}, {time.Minute, burstTolerance / 2, true, 0},
+		{0, time.Minute, false, false}, {0, burstTolerance / 2, true, false}, {0, time.Minute, true, true},
+		{0, burstTolerance, false, false}, {0, time.Minute, true, true}, {time.Minute, burstTolerance / 2, true, false},
 	} {
 		now, isSaturated = now.Add(phase.idleDuration), phase.isSaturated
 		for range phase.duration / saturationSampleInterval {
 			now = now.Add(saturationSampleInterval)
-			admission.getRefusalFraction(now)
+			admission.isOverloaded(now)
 		}
-		if fraction := admission.getRefusalFraction(now); math.Abs(fraction-phase.expected) > 1e-9 {
-			t.Errorf("phase %d: refusal fraction is %v, expected %v", index, fraction, phase.expected)
+		if admission.isOverloaded(now) != phase.expected {
+			t.Errorf("phase %d: isOverloaded is %t, expected %t", index, !phase.expected, phase.expected)
 		}
 	}
 }
@@ -79,8 +77,9 @@ func TestSaturatedReplicaAdmitsGateways(t *testing.T) {
 	network := identitytest.NewNetwork(1)
 	network.Manifest.Gateways[0].Addresses = []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:7400")}
 	server := identitytest.RequireValue(Listen(Config{Key: network.Directories[0], Store: network.NewStore(1), Address: netip.MustParseAddrPort("127.0.0.1:0")}))
-	// No sample replaces this state, in which nine of ten connections are refused.
-	server.admission.saturation, server.admission.sampledAt = burstTolerance+refusalRampDuration, time.Now().Add(time.Hour)
+	// No sample replaces this state, in which other connections are refused.
+	server.admission.saturation, server.admission.sampledAt = 2*burstTolerance, time.Now().Add(time.Hour)
+	server.admission.isSaturated = func() bool { return true }
 	server.admission.queueLength.Store(maxShortQueueLength)
 	var group sync.WaitGroup
 	t.Cleanup(group.Wait)

@@ -18,7 +18,7 @@ func TestPauseDoesNotCountAsWaitInALongQueue(t *testing.T) {
 	defer socket.Close()
 	admission := handshakeAdmission{isSaturated: func() bool { return false }}
 	admission.queueLength.Store(2 * maxShortQueueLength)
-	admission.getRefusalFraction(time.Now())
+	admission.isOverloaded(time.Now())
 	identitytest.RequireValue(client.Write([]byte{1}))
 	time.Sleep(maxQueueDelay * 3 / 2)
 	if resumeTime := time.Now(); !admission.admitConnection(socket) && time.Since(resumeTime) < maxQueueDelay/2 {

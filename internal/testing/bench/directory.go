@@ -9,6 +9,7 @@ import (
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"lirra.example/lirra/internal/app/localnet"
@@ -73,7 +74,13 @@ func (l lookupLoad) measureDirectory(ctx context.Context, t *trial) error {
 		return err
 	}
 	// One lookup by each user fills the certificate cache.
-	g.sendLookups(ctx, lookupLoad{rate: fillRatePerCore * float64(t.DirectoryCoreCount)}, users, len(users), func(lookup, time.Duration, error) {})
+	var cachedCount atomic.Int64
+	g.sendLookups(ctx, lookupLoad{rate: fillRatePerCore * float64(t.DirectoryCoreCount)}, users, len(users), func(_ lookup, _ time.Duration, err error) {
+		if err == nil {
+			cachedCount.Add(1)
+		}
+	})
+	t.recordValue("cached users", float64(cachedCount.Load()), "", Target{})
 	l.rate *= t.LookupScale
 	return g.measureLoad(ctx, l, users)
 }
