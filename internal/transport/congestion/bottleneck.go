@@ -71,6 +71,8 @@ type Bottleneck struct {
 	quietSeconds float64
 	// usedAt is the last round in which the rate limited a session or met congestion.
 	usedAt machine.Time
+	// settledAt ends the rounds that measure only a restart of the gateway.
+	settledAt machine.Time
 }
 
 // IsLimiting reports whether a rate is in force.
@@ -129,6 +131,10 @@ func (b *Bottleneck) Update(now machine.Time, sessionCount int, lateness time.Du
 		b.lateness = max(b.lateness, min(lateness, maxJitter).Seconds())
 	}
 	b.queued.update(now, sessionCount)
+	if now < b.settledAt {
+		b.resetRound(now)
+		return
+	}
 	elapsed, hasQuorum := now.Sub(b.roundStart), b.hasQuorum(sessionCount)
 	if !hasQuorum && elapsed < maxRoundDuration {
 		return
@@ -164,6 +170,10 @@ func (b *Bottleneck) Update(now machine.Time, sessionCount int, lateness time.Du
 		b.updateBaseLevel(seconds)
 		b.setRate(sessionCount, delay)
 	}
+	b.resetRound(now)
+}
+
+func (b *Bottleneck) resetRound(now machine.Time) {
 	b.startRound()
 	b.roundStart, b.offeredCount, b.deliveredCount = now, 0, 0
 }
