@@ -11,8 +11,9 @@ import (
 // A link may carry too few of a gateway's sessions to move the result of a round. Each of them then gets a limit from its own
 // queue. That queue may also be the user's own, and hold TCP's packets, so the limit depends on how many users have one.
 const (
-	// A user counts as queued above minCountedLevel. Above minLimitedLevel, a turn has turnPacketScale packets divided by the square of the level.
-	minCountedLevel, minLimitedLevel, turnPacketScale = 0.3, 0.2, 3
+	// A user counts as queued above minCountedLevel, which exceeds the level of a few lossy and distant relays.
+	// Above minLimitedLevel, a turn has turnPacketScale packets divided by the square of the level.
+	minCountedLevel, minLimitedLevel, turnPacketScale = 0.6, 0.2, 3
 	// lossLevelGain converts the share of lost packets to a level.
 	lossLevelGain = 5
 	// While all relays are busy, a session with few paths may meet busyRelayLevel on each. A limit would only cost it its share of them.
