@@ -24,7 +24,7 @@ With the recheck limited, each revalidation pair renewed the lease for 12 s, whi
 Small probes at the usual interval of 19.5 s would keep an honest path out for minutes, so they follow each other after 4 s. That at first failed `TestRevalidationPairsStayWithinTheAllowance` in half of the seeds:
 they had used the allowance on which the next large pair counted. That pair now waits 25 s after the last of them.
 
-Once windows refilled sooner, an evicted relay returned within the test's minute, and 3 of 120 seeds failed. An eviction now gives the relay's next path the highest doubt, unless the relay was only absent. None of 1,080 seeds failed then.
+Once windows refilled sooner, an evicted relay returned within the test's minute, and 3 of 120 seeds failed. An eviction now gives the relay's next path the highest doubt, unless the relay was only absent. None of 1,080 seeds failed then, and 2 of 2,006 new ones, which were not traced.
 
 Nine relays with delays of 5 to 30 ms, three of them dropping. Seeds of 20 over the allowance, before and after:
 
