@@ -17,7 +17,7 @@ func (c *Client) newPortMapper(ctx context.Context, endpoint *netio.Endpoint) fu
 	mapping, isStarted := portmap.NewMapping(request, portmap.FindDefaultRouter), false
 	report := func(result portmap.Result) {
 		c.logger.Info("port mapping", "result", result.String())
-		endpoint.Post(func(machine.Time) { c.sender.SetMappedPort(result.ExternalPort) })
+		endpoint.Post(func(now machine.Time) { c.sender.SetMappedPort(now, result.ExternalPort) })
 	}
 	return func() {
 		if isStarted {

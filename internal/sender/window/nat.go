@@ -37,9 +37,10 @@ type familyNAT struct {
 	isUnfiltered          bool
 	symmetricFailureCount int
 	symmetricFailureAt    machine.Time
-	// mappedPort is the external port of the router's mapping, or zero. isMappingProven is set
+	// mappedPort is the external port of the router's mapping since mappedAt, or zero. isMappingProven is set
 	// while relays reach the sender there, which a further NAT may prevent.
 	mappedPort      uint16
+	mappedAt        machine.Time
 	isMappingProven bool
 	lifetime        nat.LifetimeTest
 }

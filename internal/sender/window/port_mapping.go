@@ -12,9 +12,9 @@ import (
 // the sender names the mapped port only to relays that it could not reach otherwise. See docs/nat.md.
 
 // SetMappedPort applies the external port of the router's IPv4 mapping, or zero if there is none.
-func (n *NAT) SetMappedPort(port uint16) {
+func (n *NAT) SetMappedPort(now machine.Time, port uint16) {
 	if ipv4 := &n.families[wire.IPv4]; port != ipv4.mappedPort {
-		ipv4.mappedPort, ipv4.isMappingProven, ipv4.symmetricFailureCount = port, false, 0
+		ipv4.mappedPort, ipv4.mappedAt, ipv4.isMappingProven, ipv4.symmetricFailureCount = port, now, false, 0
 	}
 }
 

@@ -23,7 +23,7 @@ func (n *network) addMappingUser(class wire.Reachability, isEffective bool) (use
 				if mapped, isGranted := user.host.MapPort(); isGranted {
 					port = mapped.Port()
 				}
-				user.sender.SetMappedPort(port)
+				user.sender.SetMappedPort(user.process.Now(), port)
 			})
 		}
 	}
