@@ -70,7 +70,6 @@ func (s *Session) earnArrivalCredit(now machine.Time) {
 // earnCredit returns the cost of a confirmed packet, so the packets that are in a queue cannot multiply.
 // A poll earns nothing if its own reply was lost, or if the round trip is too long for any flow.
 func (s *Session) earnCredit(now machine.Time, packet *sentPacket) {
-	s.confirmHeldPacket(now, packet)
 	age := now.Sub(packet.sendTime) - packet.queueDelay - minCommonQueue - s.getTurnDelay()
 	if age > maxAdmissionRTT {
 		return

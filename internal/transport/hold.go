@@ -53,15 +53,22 @@ func (s *Session) recordLatePacket(now machine.Time, path *Path, sendTime machin
 	hold.latePath, hold.lateSendTime = path.ID, sendTime
 }
 
-// recordAckAge starts a hold if the last acknowledgment took much longer than previousRTT, the round trip before it, and extends one while the queue lasts.
-// A delay that the hold's own packets show to be tolerable is a longer route or other traffic.
+// recordAckAge starts a hold if the last acknowledgment took much longer than previousRTT, the round trip before it. Later ones end or extend the hold.
 func (s *Session) recordAckAge(now machine.Time, previousRTT time.Duration) {
-	hold, age := &s.rate.hold, s.getAckAge(now)
+	hold, age, rtt := &s.rate.hold, s.getAckAge(now), s.rate.commonRTT.latest
 	if age > min(previousRTT+minCommonQueue, maxDelayVariation) {
 		s.startHold(now)
 	}
-	isTolerable := s.monitor.confirmedSendTime >= hold.startAt && s.rate.commonRTT.latest <= maxDelayVariation && !s.HasBottleneck()
-	if s.loop.credit.isHeld && age > s.GetBaseRTT()+minCommonQueue && !isTolerable {
+	isLate, isMeasured := age > s.GetBaseRTT()+minCommonQueue, s.monitor.confirmedSendTime >= hold.startAt
+	// A session may have nothing left to send, and its next message must not wait.
+	wasSpurious := !isLate && s.peer.ackSentAt >= hold.startAt && s.monitor.confirmedSendTime >= hold.lateSendTime && rtt <= hold.rtt+minCommonQueue
+	switch {
+	case !s.loop.credit.isHeld:
+	case wasSpurious || isMeasured && rtt <= hold.rtt+minOutageQueue && age <= hold.rtt+minOutageQueue:
+		hold.endAt = now
+		s.releaseCredit(now, maxCredit)
+	case isLate && (!isMeasured || rtt > maxDelayVariation || s.HasBottleneck()):
+		// Any other delay is a longer route or other traffic.
 		hold.endAt, hold.releaseAt = now.Add(holdTimeout), now.Add(holdTimeout)
 	}
 }
@@ -80,14 +87,6 @@ func (s *Session) startHold(now machine.Time) {
 	hold.startAt, hold.endAt, hold.releaseAt, hold.rtt = now, endAt, endAt, s.rate.commonRTT.latest
 	hold.amount, hold.step, credit.isHeld = max(credit.get(now)-reservedCredit-holdSpareCredit, 0), 1, true
 	credit.add(now, -hold.amount)
-}
-
-// confirmHeldPacket ends a hold if packet has left during it and met no new queue.
-func (s *Session) confirmHeldPacket(now machine.Time, packet *sentPacket) {
-	if hold := &s.rate.hold; s.loop.credit.isHeld && packet.sendTime >= hold.startAt && now.Sub(packet.sendTime)-packet.queueDelay <= hold.rtt+minOutageQueue {
-		hold.endAt = now
-		s.releaseCredit(now, maxCredit)
-	}
 }
 
 // releaseCredit returns up to amount of the held credit.

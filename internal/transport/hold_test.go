@@ -32,10 +32,12 @@ func TestOnlyATimelyPacketOfTheHoldEndsIt(t *testing.T) {
 	for _, c := range []struct {
 		sendOffset, rtt time.Duration
 		isHeld          bool
-	}{{-time.Millisecond, 100 * time.Millisecond, true}, {0, 2 * time.Second, true}, {2 * time.Second, 100 * time.Millisecond, false}} {
+	}{{-time.Millisecond, 800 * time.Millisecond, true}, {0, 2 * time.Second, true}, {2 * time.Second, 100 * time.Millisecond, false}} {
 		sendTime := start.Add(c.sendOffset)
 		now := sendTime.Add(c.rtt)
-		session.confirmHeldPacket(now, &sentPacket{transmission: transmission{sendTime: sendTime}})
+		session.monitor.confirmedSendTime, session.peer.ackSentAt = sendTime, now.Add(-c.rtt/2)
+		session.rate.commonRTT.latest = c.rtt
+		session.recordAckAge(now, c.rtt)
 		if credit := &session.loop.credit; credit.isLow(now) != c.isHeld {
 			t.Errorf("%+v: the credit is %.1f, and isLow = %t", c, credit.get(now), !c.isHeld)
 		}

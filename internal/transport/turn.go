@@ -161,7 +161,7 @@ func (s *Session) getVote() *congestion.Vote {
 // voteOutcome follows the acknowledgment that resolves packet. The loss of an outage, or of the probes of a path that has failed, starts no rate.
 func (s *Session) voteOutcome(path *Path, packet *sentPacket, isConfirmed bool) {
 	vote, monitor := s.getVote(), &s.monitor
-	if vote.AddOutcome(isConfirmed); isConfirmed || (packet.isLate || path.state == pathActive) && monitor.outageSince == 0 && packet.sendTime > monitor.outageEndedAt {
+	if vote.AddOutcome(isConfirmed, packet.flow != nil && !packet.isPoll); isConfirmed || (packet.isLate || path.state == pathActive) && monitor.outageSince == 0 && packet.sendTime > monitor.outageEndedAt {
 		vote.AddResolvedPacket(isConfirmed, packet.isLate)
 	}
 }

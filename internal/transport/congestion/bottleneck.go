@@ -60,7 +60,8 @@ type Bottleneck struct {
 
 	// capacity is the estimate of the bottleneck's rate, or zero without one. laggedCapacity is the one that the votes describe.
 	capacity, laggedCapacity float64
-	deliveredRate            float64
+	// saturatedRate is deliveredRate at the last growing congestion, until the capacity has returned to it.
+	deliveredRate, saturatedRate float64
 	// level excludes baseLevel, which a lower rate has not removed. meanLevel includes it.
 	level, baseLevel, meanLevel float64
 	// usualLoss is the mean loss without a rate, mostly that of relays that have left.
@@ -202,6 +203,9 @@ func (b *Bottleneck) updateLevel(seconds, level float64) {
 func (b *Bottleneck) updateCapacity(now machine.Time, seconds float64) {
 	// Acknowledgments wait for turns, so shorter ones allow a faster reaction.
 	gain := levelGain * seconds / (1 - shortTurnGain*(1-b.queue.GetBacklog(now).Seconds()))
+	if b.level > onsetLevel && b.level > b.meanLevel {
+		b.saturatedRate = b.deliveredRate
+	}
 	switch {
 	case b.level > onsetLevel && b.level+b.baseLevel < 0.85*b.meanLevel:
 		// The queue is draining.
@@ -211,6 +215,10 @@ func (b *Bottleneck) updateCapacity(now machine.Time, seconds float64) {
 	case b.level > targetLevel:
 		b.capacity = min(b.capacity, 1.02*b.laggedCapacity, 1.5*b.deliveredRate) * math.Exp(gain*(targetLevel-b.level))
 	case b.usedAt == now:
+		if b.saturatedRate > 0 && b.capacity > 0.9*b.saturatedRate {
+			// Growth starts again where the bottleneck was last full, because the votes would show that too late.
+			b.saturatedRate, b.quietSeconds = 0, 0
+		}
 		growth := seconds * min(growthGain*b.quietSeconds*b.quietSeconds, maxGrowth)
 		b.capacity *= math.Exp(gain*(targetLevel-b.level) + growth*(1-growthDamping*b.level/targetLevel))
 	}

@@ -68,7 +68,7 @@ func (m *linkModel) runTick() {
 		for range 4 {
 			isConfirmed := m.random.Float64() >= loss
 			vote.AddResolvedPacket(isConfirmed, false)
-			vote.AddOutcome(isConfirmed)
+			vote.AddOutcome(isConfirmed, true)
 		}
 	}
 	m.now = m.now.Add(modelTick)

@@ -21,7 +21,7 @@ const (
 	// Unless one in queuedDivisor of the sessions is queued, loss counts only beyond maxPrivateLoss, and delay beyond maxPrivateDelay.
 	// With fewer than minQueuedCount users nothing does, because turns only delay the progress reports on a private link.
 	queuedDivisor, minQueuedCount   = 10, 3
-	maxPrivateDelay, maxPrivateLoss = 2500 * time.Millisecond, 0.25
+	maxPrivateDelay, maxPrivateLoss = 2500 * time.Millisecond, 0.15
 	// MaxBaseRTT lets a session recognize a queue that is older than itself.
 	MaxBaseRTT = 700 * time.Millisecond
 	// maxRouteRTT is the longest round trip that counts as a route.
@@ -45,6 +45,8 @@ type SessionQueue struct {
 	sampledAt machine.Time
 	// meanDelay is the average of delay in seconds. meanOverflow is that of the weight of loss, which grows with the queueing delay.
 	meanDelay, meanLoss, meanOverflow float64
+	// meanControlLoss omits the packets with data, whose bursts can overflow a private queue.
+	meanControlLoss float64
 	// relayLevel is the part of the level that the relays' own queues may explain.
 	relayLevel float64
 }
@@ -86,9 +88,13 @@ func (q *SessionQueue) AddRTT(now machine.Time, latest, previous time.Duration, 
 }
 
 // AddOutcome adds a packet that an acknowledgment has confirmed, or shown to be lost.
-func (q *SessionQueue) AddOutcome(isConfirmed bool) {
-	if q.meanLoss -= q.meanLoss / lossAveragingCount; !isConfirmed {
-		q.meanLoss += 1.0 / lossAveragingCount
+func (q *SessionQueue) AddOutcome(isConfirmed, isData bool) {
+	loss := 1.0
+	if isConfirmed {
+		loss = 0
+	}
+	if q.meanLoss += (loss - q.meanLoss) / lossAveragingCount; !isData {
+		q.meanControlLoss += (loss - q.meanControlLoss) / (lossAveragingCount / 2)
 	}
 }
 
@@ -105,7 +111,7 @@ func (q *SessionQueue) getLimit(queuedCount, sharedCount int) wire.RateLimit {
 	level, interval := q.getLevel(1), q.delay
 	if interval += time.Duration((level - q.meanDelay) * float64(time.Second)); queuedCount < sharedCount || q.hasLongRoute() {
 		privateDelay := maxPrivateDelay - max(q.baseRTT-MaxBaseRTT, 0)
-		lossLevel := max(lossLevelGain*(q.meanLoss*q.meanOverflow-maxPrivateLoss), 0)
+		lossLevel := max(lossLevelGain*(min(q.meanLoss, q.meanControlLoss)*q.meanOverflow-maxPrivateLoss), 0)
 		level, interval = max(q.meanDelay-privateDelay.Seconds(), 0)+lossLevel, max(q.delay-privateDelay, 0)+time.Duration(lossLevel*float64(time.Second))
 	}
 	if level < minLimitedLevel || queuedCount < minQueuedCount {
