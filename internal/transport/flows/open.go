@@ -35,26 +35,23 @@ func (f *Flow) SetEarlyData(data []byte) {
 	}
 }
 
-// recordEarlyWrite starts the stall bound of a sender's flow that the origin has not accepted. Neither a session nor a confirmation restarts it.
+// recordEarlyWrite starts the stall bound of a sender's bytes that precede the origin's acceptance. Only their arrival at the origin ends it.
 func (f *Flow) recordEarlyWrite(now machine.Time) {
 	if resumption := f.resumption; resumption != nil && resumption.target != nil && resumption.firstWriteAt == 0 {
 		resumption.firstWriteAt = now
 	}
 }
 
-// getEarlyWriteDeadline returns when the bytes of recordEarlyWrite have used up the stall bound.
-func (f *Flow) getEarlyWriteDeadline() machine.Time {
-	if resumption := f.resumption; resumption != nil && resumption.target != nil && resumption.firstWriteAt != 0 {
-		return resumption.firstWriteAt.Add(WatermarkTimeout)
+// GetEarlyWriteDeadline returns when the bytes of recordEarlyWrite have used up the stall bound.
+func (f *Flow) GetEarlyWriteDeadline() machine.Time {
+	if f.resumption == nil || f.resumption.firstWriteAt == 0 {
+		return machine.Never
 	}
-	return machine.Never
-}
-
-// ExcludeWaitForSession precedes AddFlow on a link that is too slow to start a session and a flow within the stall bound.
-func (f *Flow) ExcludeWaitForSession(now machine.Time) {
-	if f.getEarlyWriteDeadline() != machine.Never {
-		f.resumption.firstWriteAt = now
+	isFinUnconfirmed := f.endedAt != 0 && f.pendingReset == wire.ReasonNone
+	if f.isAccepted && (f.send.buffer.GetStart() > 0 || !f.send.hasPendingBytes() && !isFinUnconfirmed) {
+		return machine.Never
 	}
+	return f.resumption.firstWriteAt.Add(WatermarkTimeout)
 }
 
 // AddFlow transmits the open of a flow that belongs to no session yet.
@@ -102,6 +99,9 @@ func (f *Flow) markAccepted() {
 	if !f.isAccepted && !f.table.traits.acceptsFlows {
 		if f.isAccepted = true; f.resumption != nil {
 			f.resumption.target = nil
+			if f.send.buffer.GetEnd() == 0 && !f.send.isFinished {
+				f.resumption.firstWriteAt = 0 // The event had no bytes.
+			}
 		}
 		f.confirmState(1)
 		f.requestProcessing()

@@ -50,7 +50,7 @@ func (f *Flow) getStallDeadline() machine.Time {
 	if !f.isLive() {
 		return machine.Never
 	}
-	deadline := min(f.getTransferDeadline(), f.getEarlyWriteDeadline())
+	deadline := min(f.getTransferDeadline(), f.GetEarlyWriteDeadline())
 	if f.send.isResuming {
 		// No watermark covers the flow.
 		return min(deadline, f.resumption.waitStart.Add(WatermarkTimeout))
