@@ -89,7 +89,7 @@ Over TCP the target of 5 s is still missed in about half of the first starts, an
 The download then takes about 2 s, probably because each new connection admits one full frame at first, as a slow link needs.
 
 A restart first waited a second for a directory, and then 0.4 s for its entry relays. Without any answer since its start, the search now begins after 0.5 s.
-With the front and only TCP port 443, a restart opens its first flow after 3.3 s instead of 3.8 s. Its download ends after 4.3 to 4.8 s in five of six runs and 5.1 s in one, instead of 4.6 to 5.1 s. First starts take 4.2 to 4.6 s.
+With the front and only TCP port 443, a restart opens its first flow after 3.3 s instead of 3.8 s. Its download ends after 4.3 to 4.8 s in ten of twelve runs and after 5.1 and 5.2 s in two, instead of 4.6 to 5.1 s. First starts take 4.2 to 4.6 s.
 The machine had two to four runnable threads per core. Racing the carriers with the first probes would gain as much, but would cost a contact at each restart whose relays still run.
 
 ### Relays as carriers
