@@ -58,11 +58,15 @@ func (a *assignment) preferStandby(gateway wire.GatewayID) {
 	}
 }
 
-// expectsOpen reports whether the exit has opened a flow recently, and a prompt answer has shown that the active gateway causes the outage.
-// The standby is then connected without the delay of an idle sender.
-func (e *exit) expectsOpen(now machine.Time) bool {
-	s := e.sender
-	return e.openedAt != 0 && now.Sub(e.openedAt) < activeDuration && now.Sub(s.lastSignalAt) < e.getSilence(now) && s.signalRTT.Get(now) < maxPromptRTT
+// isIdleFailoverDue reports whether an outage for which no open waits justifies a connect to the standby. An answer must have shown
+// that the user's own link does not cause it, because a second window would lengthen that link's queue. A likely open ends the delay.
+func (e *exit) isIdleFailoverDue(now machine.Time) bool {
+	rtt, isAnswered := e.sender.signalRTT.GetSince(now.Add(-e.getSilence(now)))
+	if !isAnswered || rtt > max(maxFailoverRTT, 2*e.active.session.GetMinRTT()) {
+		return false
+	}
+	expectsOpen := e.openedAt != 0 && now.Sub(e.openedAt) < activeDuration && rtt < maxPromptRTT
+	return expectsOpen || e.active.hasFailed(now, e.active.getIdleFailoverDelay(now))
 }
 
 // connectStandby makes the first usable standby the next gateway, and lets the search's lookups avoid the active one.

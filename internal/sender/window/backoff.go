@@ -64,6 +64,11 @@ func (r *SignalRTT) Get(now machine.Time) time.Duration {
 	return r.GetLast()
 }
 
+// GetSince returns the last sample, and whether its request was sent at start or later.
+func (r *SignalRTT) GetSince(start machine.Time) (rtt time.Duration, isAnswered bool) {
+	return r.GetLast(), r.sentAt >= start.Add(-time.Microsecond) // A token rounds its time down.
+}
+
 // GetLast returns the last sample whatever its age, or zero.
 func (r *SignalRTT) GetLast() time.Duration {
 	return min(r.answeredAt.Sub(r.sentAt), maxSignalRTT)

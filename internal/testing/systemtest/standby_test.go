@@ -75,6 +75,24 @@ func TestShortPauseOfTheGatewayKeepsTheSourceAddress(t *testing.T) {
 	})
 }
 
+// Total silence may be a queue at the user's side, which the standby's attaches would lengthen.
+func TestIdleSenderConnectsItsStandbyOnlyAfterAnAnswer(t *testing.T) {
+	runStandbyTest(t, 1, func(n *network) {
+		user := n.users[0]
+		home := user.openIdleFlow().gateway
+		hasStandby := func() bool { return len(user.getStatus().Destinations) > 1 }
+		user.dropInbound(12 * time.Second)
+		for range 48 {
+			n.require(!hasStandby(), "the sender connected its standby without any answer")
+			n.world.RunFor(250 * time.Millisecond)
+		}
+		n.world.RunFor(10 * time.Second)
+		user.allowFailures(time.Hour)
+		home.Process.Kill()
+		n.waitUntil(4*time.Second, "the connect of the standby", hasStandby)
+	})
+}
+
 // The gateway dies just after it has redirected the user, whose last open there is still unanswered when the move ends.
 func TestOpenFollowsAMoveFromAGatewayThatHasDied(t *testing.T) {
 	runStandbyTest(t, 1, func(n *network) {
