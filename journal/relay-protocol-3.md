@@ -48,7 +48,7 @@ A short form for probes is the next thing to try.
 
 ## A limit on a relay's NAT entries is not merged
 
-[The patch](prototypes/relay-nat-entries.patch) sends 384 and then 512 probes per traversal, and only while the probes of the last 30 s and the attachments stay below 1,024.
+A [later version](replacements-and-nat-entries.md#1024-nat-entries) is. The first patch, which `386328f` has under `prototypes/`, sends 384 and then 512 probes per traversal, and only while the probes of the last 30 s and the attachments stay below 1,024.
 A relay then holds 950 entries instead of about 2,100 (real sockets). But `carrier-nat` at scale 0.25 fails its limit of 0.1% on one seed of four:
 
 | Failed requests (%), seed | 801 | 801, later | 802 | 803 | 804 |
@@ -108,7 +108,7 @@ With the first probe a path can become active before its cookie has returned. At
 
 ## Open: `short-lived-relays`
 
-Its probe p99 is 2.4 times the ideal at `b1f2294` (scale 0.25, seed 1), and was 1.46 before this work. No request fails. The slowest probes spend 0.3 s in the open and 1.6 s in the gateway's pacing. The cause is not known.
+Its probe p99 is 2.4 times the ideal at `b1f2294` (scale 0.25, seed 1), and was 1.46 before this work. No request fails. The slowest probes spend 0.3 s in the open and 1.6 s in the gateway's pacing. [The cause](replacements-and-nat-entries.md#short-lived-relays) was found later.
 
 ## The core grew
 

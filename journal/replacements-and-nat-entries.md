@@ -27,7 +27,7 @@ The [earlier trial of fresh candidates](tail-latency.md#a-second-search) was rej
 | Offers, of the wire bytes (limit 0.5%) | 0.03% | 0.19% |
 | Attach bytes per user and second | 828 | 466 |
 
-FULLSLR On `peak` (seeds 11 and 12) no time changed beyond the noise, and offers rose from 0.02 to 0.07% of the bytes.
+The whole scenario passes at scale 0.25 on the seeds 1, 61 and 62, with 1.23, 1.17 and 1.26 times the ideal. On `peak` (seeds 11 and 12) no time changed beyond the noise, and offers rose from 0.02 to 0.07% of the bytes.
 
 ## 1,024 NAT entries
 
@@ -48,7 +48,9 @@ A pair costs about 160, so at most 24 pairs per second can form. The scenario ne
 R = 64 might pass, but would cost the sender 1,000 ports per pair. R = 128 already costs about 450 instead of 200, and four busy senders behind one router held 2,742 entries.
 
 `carrier-nat` at scale 0.25 passes on the seeds 801 and 803, with 0.038% and 0.023% failures. The [first patch](relay-protocol-3.md#a-limit-on-a-relays-nat-entries-is-not-merged) had 0.2 to 0.3% on seed 801, because a relay without entries failed silently.
-FEWPUBLIC
+`few-public-relays` at that scale passes on seed 721. Seed 722 fails 403 requests, and 440 before.
+Fewer probes first raised the resets after an outage with a new address from 15 to 24%, and left 0.5% of the senders without a session for 40 s: two of three random ports had looked like a sequence.
+A stricter test for that, and twice the ports while no relay delivers, gave 6% and none in 1,500 seeds.
 On real sockets with nftables, a relay's peak fell from about 2,100 to 550 entries.
 
 ## Port mapping at senders
@@ -56,7 +58,6 @@ On real sockets with nftables, a relay's peak fell from about 2,100 to 550 entri
 The sender uses the relay's code, and only after its NAT has kept relays out of reach. Nothing verifies the mapping except an attach through it, so the mapped port is named only where nothing else works.
 Our first version counted the attaches that had begun before the mapping against it, and 2 of 86 seeds then ignored a working mapping for five minutes.
 
-MAPPING
 
 ## `second-fleet` had regressed too
 
@@ -85,7 +86,6 @@ On `peak` (scale 0.25, seed 1) the slowest 1% take 978 ms against their bound of
 | The relay; the user's link; recovery | 64; 47; 20 |
 
 The largest part is the round trip of the open. These probes dial an IP address, and must get the exact error of a failed connect, so no early reply may remove it. Around the p99 nearly every probe has a distant origin, and is within 5% of its ideal time.
-FASTOPEN
 
 ## Downloads: tried without gain
 

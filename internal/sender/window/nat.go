@@ -107,7 +107,8 @@ func (n *familyNAT) hasNearPorts() bool {
 			nearCount++
 		}
 	}
-	return nearCount >= 2 && 2*nearCount > len(n.observations)
+	// Two of three random ports are near in one case of sixteen.
+	return nearCount >= min(max(len(n.observations), 2), 3) && 2*nearCount > len(n.observations)
 }
 
 // NAT is what a sender knows of the NATs and firewalls in front of it. The zero value knows nothing.
