@@ -33,7 +33,9 @@ func (t *Table) AppendState(packet []byte, roomBytes int, isCapacityScarce bool)
 	packet = flow.appendControlFrame(packet)
 	// A saturated cell refuses most opens, and copies of those or of their refusals would displace accepted data.
 	isRefusalUnderLoad := isCapacityScarce && (flow.reason != wire.ReasonNone || flow.target != nil)
-	isUrgent = (flow.confirmedVersion == 0 || flow.isAnnouncementOverdue) && !isRefusalUnderLoad
+	// All of a cell's resumptions are answered at once, so copies would only delay them.
+	isFirstState := flow.confirmedVersion == 0 && (flow.resumption == nil || !t.traits.acceptsFlows)
+	isUrgent = (isFirstState || flow.isAnnouncementOverdue) && !isRefusalUnderLoad
 	flow.isAnnouncementOverdue = false
 	return packet, SentState{flow, flow.stateVersion}, isUrgent
 }
