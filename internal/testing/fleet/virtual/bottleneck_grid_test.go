@@ -121,6 +121,30 @@ func countRecoverySeconds(samples []gridSample, userCount int) (seconds int) {
 	return seconds
 }
 
+// runFleet runs peak.toml behind the link until second endS. Its criteria are the longest stall and the slowest eviction.
+func (c gridCase) runFleet(tb testing.TB, endS float64) (_ *scenario.Scenario, rate float64, _ []gridSample, _ *checker.Output) {
+	config := loadConfig(tb, "peak")
+	s := config.Scenario
+	if err := s.ApplyScale(gridScale); err != nil {
+		tb.Fatal(err)
+	}
+	s.Seed, s.Criteria = int64(c.seed), nil
+	s.Run.MeasureStartS, s.Run.MeasureEndS, s.Run.DrainEndS = gridStartS, endS, endS
+	for _, metric := range []string{"stall_s", "eviction_s"} {
+		s.Criteria = append(s.Criteria, scenario.Criterion{Metric: metric, Scope: "all", Statistic: "max", WindowS: scenario.Window{0, endS}, Operator: "<=", Basis: "advisory"})
+	}
+	f, err := startFleet(config)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	rate, samples := c.limitLink(f)
+	output, err := f.runAndCollect(tb.Context())
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return s, rate, *samples, output
+}
+
 // BenchmarkBottleneck runs peak.toml behind one shared link. Its metrics are in virtual time. tools/bottleneck-grid runs many cases.
 func BenchmarkBottleneck(b *testing.B) {
 	c, err := parseGridCase(*gridCaseName)
@@ -128,29 +152,11 @@ func BenchmarkBottleneck(b *testing.B) {
 		b.Fatalf("-grid-case=%s: %v", *gridCaseName, err)
 	}
 	for b.Loop() {
-		config := loadConfig(b, "peak")
-		s := config.Scenario
-		if err := s.ApplyScale(gridScale); err != nil {
-			b.Fatal(err)
-		}
-		s.Seed, s.Criteria = int64(c.seed), nil
-		s.Run.MeasureStartS, s.Run.MeasureEndS, s.Run.DrainEndS = gridStartS, gridDrainS, gridDrainS
-		for _, metric := range []string{"stall_s", "eviction_s"} {
-			s.Criteria = append(s.Criteria, scenario.Criterion{Metric: metric, Scope: "all", Statistic: "max", WindowS: scenario.Window{0, gridDrainS}, Operator: "<=", Basis: "advisory"})
-		}
-		f, err := startFleet(config)
-		if err != nil {
-			b.Fatal(err)
-		}
-		rate, samples := c.limitLink(f)
-		output, err := f.runAndCollect(b.Context())
-		if err != nil {
-			b.Fatal(err)
-		}
+		s, rate, samples, output := c.runFleet(b, gridDrainS)
 		for index, criterion := range result.Evaluate(s, output, result.RunInfo{}).Criteria {
 			b.ReportMetric(float64(criterion.Value), s.Criteria[index].Metric)
 		}
-		first, last := (*samples)[gridSettledS], (*samples)[gridEndS]
+		first, last := samples[gridSettledS], samples[gridEndS]
 		if c.stride == 1 {
 			capacityBytes := rate * (gridEndS - gridSettledS)
 			if c.unit == "packets" {
@@ -159,10 +165,10 @@ func BenchmarkBottleneck(b *testing.B) {
 			b.ReportMetric(100*float64(last.progress.GoodputBytes-first.progress.GoodputBytes)/capacityBytes, "goodput_%")
 		}
 		b.ReportMetric(100*float64(last.queue.droppedCount-first.queue.droppedCount)/float64(last.queue.offeredCount-first.queue.offeredCount), "loss_%")
-		b.ReportMetric(slices.MaxFunc(*samples, func(x, y gridSample) int { return cmp.Compare(x.delay, y.delay) }).delay.Seconds(), "peak_queue_s")
+		b.ReportMetric(slices.MaxFunc(samples, func(x, y gridSample) int { return cmp.Compare(x.delay, y.delay) }).delay.Seconds(), "peak_queue_s")
 		b.ReportMetric(last.delay.Seconds(), "last_queue_s")
-		b.ReportMetric(float64(countRecoverySeconds(*samples, s.Population.UserCount)), "recovery_s")
-		b.ReportMetric(float64((*samples)[gridStartS].progress.OpenFlowCount), "flows")
+		b.ReportMetric(float64(countRecoverySeconds(samples, s.Population.UserCount)), "recovery_s")
+		b.ReportMetric(float64(samples[gridStartS].progress.OpenFlowCount), "flows")
 		b.ReportMetric(output.Diagnostics["sender.transport.broken_flows"], "resets")
 		b.ReportMetric(output.Diagnostics["sender.window.blackhole_evictions"]+output.Diagnostics["sender.window.dead_evictions"], "evictions")
 	}
