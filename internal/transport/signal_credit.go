@@ -40,8 +40,13 @@ func (c *Credit) Earn(now machine.Time, signalCount int) { (*credit)(c).add(now,
 // Silence is then no sign that the sender's link is down, and more signals would prolong it.
 func (s *SenderSession) IsLinkCongested() bool { return s.liveness.isCongested || s.liveness.isHolding }
 
-// IsHolding reports whether a shared queue may explain the gateway's silence.
-func (s *SenderSession) IsHolding(now machine.Time) bool { return now < s.rate.hold.endAt }
+// GetHoldStart returns since when a shared queue may explain the gateway's silence, or machine.Never.
+func (s *SenderSession) GetHoldStart(now machine.Time) machine.Time {
+	if now < s.rate.hold.endAt {
+		return s.rate.hold.startAt
+	}
+	return machine.Never
+}
 
 // IsCreditLow reports whether many of the session's packets are lost or late.
 func (s *SenderSession) IsCreditLow(now machine.Time) bool { return s.loop.credit.isLow(now) }
