@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"net/netip"
 
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/nat/portmap"
@@ -10,7 +11,7 @@ import (
 )
 
 // newPortMapper returns a sender.Config.RequestPortMapping. Its first call starts a mapping of endpoint's port, which ends with ctx.
-func (c *Client) newPortMapper(ctx context.Context, endpoint *netio.Endpoint) func() {
+func (c *Client) newPortMapper(ctx context.Context, endpoint *netio.Endpoint) func(netip.Addr) {
 	// Whoever administers the router reads the description, so it does not name the product.
 	request := portmap.Request{Protocol: portmap.UDP, Port: endpoint.GetLocalAddress().Port(), Description: "UDP"}
 	_, _ = rand.Read(request.Nonce[:]) // It never fails.
@@ -19,7 +20,10 @@ func (c *Client) newPortMapper(ctx context.Context, endpoint *netio.Endpoint) fu
 		c.logger.Info("port mapping", "result", result.String())
 		endpoint.Post(func(now machine.Time) { c.sender.SetMappedPort(now, result.ExternalPort) })
 	}
-	return func() {
+	return func(observedIP netip.Addr) {
+		if observedIP.IsLoopback() {
+			return // No router lies between the sender and a network on this host.
+		}
 		if isStarted {
 			mapping.Refresh()
 			return

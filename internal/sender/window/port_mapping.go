@@ -21,10 +21,10 @@ func (n *NAT) SetMappedPort(now machine.Time, port uint16) {
 // requestPortMapping leaves the router alone unless its NAT has proved to be in the way.
 func (w *Window) requestPortMapping(now machine.Time) {
 	class := w.NAT.getFamilyReachability(wire.IPv4)
-	isFiltered := (class == wire.ReachabilityCone || class == wire.ReachabilitySymmetric) && !w.NAT.families[wire.IPv4].address.Addr().IsLoopback()
+	isFiltered := class == wire.ReachabilityCone || class == wire.ReachabilitySymmetric
 	if isFiltered && w.RequestPortMapping != nil && now >= w.NAT.mappingRequestAt {
 		w.NAT.mappingRequestAt = now.Add(symmetricRetryInterval)
-		w.RequestPortMapping()
+		w.RequestPortMapping(w.NAT.families[wire.IPv4].address.Addr())
 	}
 }
 

@@ -1,6 +1,7 @@
 package systemtest
 
 import (
+	"net/netip"
 	"testing"
 	"time"
 
@@ -16,7 +17,7 @@ func (n *network) addMappingUser(class wire.Reachability, isEffective bool) (use
 	config.NAT.GrantsPortMapping = isEffective
 	user, requestCount = n.addUser(config), new(0)
 	user.configureSender = func(senderConfig *sender.Config) {
-		senderConfig.RequestPortMapping = func() {
+		senderConfig.RequestPortMapping = func(netip.Addr) {
 			*requestCount++
 			n.world.Schedule(20*time.Millisecond, func(machine.Time) {
 				port := uint16(9)
