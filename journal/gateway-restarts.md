@@ -6,6 +6,8 @@ Every panic, SIGKILL or release of a gateway cut the 15,000 flows of its cell. A
 downloads can outlive the process. It needed a directory, could connect an origin twice, died with its service manager, and had never kept a full cell.
 [The design page](../docs/gateway-restarts.md) has the result.
 
+The first design resumed flows in a new session. The sections up to "Checks" describe it, and [the second](session-restarts.md) replaced its handshake, its flow keys and its revalidation.
+
 ## Decisions
 
 | Question | Chosen | Rejected |
@@ -65,9 +67,7 @@ Without a packet limit, the later commit stalls longer. Other changes lie betwee
 - Aligned segments for huge pages gained nothing. Reads leave most of their reserved chunks untouched, so no segment was resident enough.
 - A connect that was refused while no process ran was repeated. The successor now reports the socket's pending error.
 - An inherited connect was answered before its result. If the origin had spoken first, a second crash then let the flow stall beyond 10 s, in 1 of 1,500 seeds.
-- **Not fixed:** the other 8 stalls in those seeds had a socket attached while the open still waited for a session. The 8.5 s count from the open's transmission, so the stall can reach 19 s.
-  It needs no restart, and `de06272` has it too. I narrowed the workload of `TestCrashesAmongRandomFaults` to exclude such sockets, which nobody else has reviewed.
-  [A partial fix](prototypes/early-data-stall-timer.patch) restores that workload and passes its directed test, but seed 37 and 5 of 3,000 others still stall, for reasons that I have not traced.
+- The other 8 stalls in those seeds had a socket attached while the open still waited for a session. [That is fixed now](session-restarts.md#other-bugs).
 
 ## Checks
 
