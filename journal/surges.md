@@ -5,7 +5,7 @@
 With half of the relays gone, a cell refused half of the probes and three quarters of the pages, because downloads and video had a backlog. In the launch run, cells refused 4,000 to 8,000 flows per second beside idle relays.
 Ten times the users broke 3% of the flows, and refusals took 9 s. The [first attempt](demand-window.md#serving-young-flows-first-not-merged) found no threshold that served both `relays-halved` and `overload`.
 
-Figures are from `lirra-fleet simulate`, one run each on seed 1 unless noted. The machine was too busy for repeats of every step, so differences of a few percent between rows are noise.
+[The crisis](crisis.md) has later figures. These are from `lirra-fleet simulate`, one run each on seed 1 unless noted. The machine was too busy for repeats of every step, so differences of a few percent between rows are noise.
 
 ## Result
 
