@@ -5,7 +5,7 @@
 `launch-slow-machines.toml` failed on seeds 7, 8 and 9: a steady p99 of 2.7 to 3.3 s, 13 to 16% of the streams failed when steady, 1.7 to 2.3% of the flows broke, and stalls lasted 12 to 16 s.
 In [the second launch run](launch-run-second.md), half of the gateways reported impairment, and the median machine never recovered.
 
-[prototypes/request-log.diff](prototypes/request-log.diff) prints each request with its gateway and link, and each cell and queue every 2 s. All simulated figures are single runs unless stated.
+[prototypes/request-trace.diff](prototypes/request-trace.diff) prints each request with its gateway and link, and each cell and queue every 2 s. All simulated figures are single runs unless stated.
 
 ## Attribution
 
@@ -25,7 +25,7 @@ Its estimate of the user's link had also fallen to 0.1 to 0.7 Mbit/s, for the qu
 
 One slow gateway with 750 users, seed 7. The count is that of the stream requests of seconds 10 to 20 that had not finished at second 35:
 
-| Variant | Unfinished, of about 200 |
+| Variant | Unfinished |
 |---|---|
 | Before | 59 |
 | Data may use the third that the turn has paid for | 15 |
@@ -72,6 +72,44 @@ So that class is worth a quick reaction, if the users stop leaving when it ends.
 | The same with 25 ms | Over 14 s | 18; 29 | 20%; 48% |
 
 The price is that a gateway with a mild delay needs 44 s instead of 30 to lose all its weight.
+
+## Idle senders lengthened the starved link's queue
+
+An idle sender connected its standby after 1 to 6 s of silence, whatever the cause. It now waits for a prompt answer. The starved link alone, with 94 users behind it and three gateways, on seeds 7 and 8:
+
+| Variant | Longest queue | Broken flows |
+|---|---|---|
+| Before | 14.2 s; 5.6 s | 364; 143 |
+| **An idle sender needs a prompt answer (chosen)** | 6.8 s; 4.8 s | 165; 117 |
+| No failover at all, on an earlier commit and seed 7 | 5.2 s | 125 |
+| No connect while the session reports congestion, the same | 7.5 to 8.0 s | 242 to 296 |
+
+The last rule came too late: behind a queue of 3 s, an idle session has seen nothing but silence.
+
+## Result
+
+Seed 8 ran without the changes for long shared queues, and seed 7 with the first of them. Neither had the rule for idle senders.
+
+| Criterion | Before: seeds 7; 8 | After | Limit |
+|---|---|---|---|
+| Steady probe p99 | 2.86; 2.75 s | **1.17; 1.17 s** | 1 s |
+| Failed streams when steady | 15.5; 13.0% | 0; **0.21%** | 0.1% |
+| Failed pages when steady | 0.71; 1.54% | **0.43; 0.49%** | 0.1% |
+| Failed from 120 to 150 s | 0.65%; passed | 0.056; 0.018% | 0.1% |
+| Failed pages without the fiber relays | 1.5; 0.6% | **1.16**; 0.89% | 1% |
+| Failed 20 to 40 s after the last fault | 0.51; 0.42% | **0.37; 0.49%** | 0.1% |
+| The same 40 to 70 s after it | 0.23; 0.11% | 0.028; 0.016% | 0.1% |
+| Longest stall | 15.7; 16.3 s | 9.3; **15.6 s** | 10 s |
+| Broken flows from second 70 | 1.7; 2.3% | **1.6; 1.6%**, all behind the starved link | 0.01% |
+
+What stands in the way of the rest:
+
+- **The p99.** The limit has no slack: without slow gateways it is 0.98 s. The slow cells keep 40% of the streams, which cannot move, and use only 60% of their relays between their pauses. The others therefore run at 90% instead of 80%.
+- **Pages when steady.** They began in the first 20 s at a slow gateway, whose 85 Mbit/s give each of about 130 busy sessions 80 kB/s. That is 2.4 MB within the timeout, for all flows of a user. The requests that such a flow would have sent next fall into the steady window.
+- **After the fiber relays' loss.** The remaining relays have about 880 Mbit/s for a demand of 890. Large pages of the two fullest cells time out until second 220.
+
+[Two further changes](prototypes/flow-weights-and-scarce-needs.diff) were rejected. Up to four shares of the rate for a session with many waiting flows cut the pages over 10 s by a third, but not the timeouts.
+A need that follows only the load while the fleet has a backlog changed nothing on two seeds without slow gateways.
 
 ## Wrong guesses
 
