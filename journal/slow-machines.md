@@ -102,6 +102,9 @@ Seed 8 ran without the changes for long shared queues, and seed 7 with the first
 | Longest stall | 15.7; 16.3 s | 9.3; **15.6 s** | 10 s |
 | Broken flows from second 70 | 1.7; 2.3% | **1.6; 1.6%**, all behind the starved link | 0.01% |
 
+Seed 9 ran only to second 105, at `26850113`, which has all those changes: a p99 of **1.05 s**, a longest stall of 9.3 s, and **0.18%** of the pages failed. **1.6%** of the streams did, mostly because the killed gateway was a slow one that still owed them.
+The starved link's queue reached 8.5 s instead of 27, and still broke nearly all flows behind it.
+
 What stands in the way of the rest:
 
 - **The p99.** The limit has no slack: without slow gateways it is 0.98 s. The slow cells keep 40% of the streams, which cannot move, and use only 60% of their relays between their pauses. The others therefore run at 90% instead of 80%.
@@ -110,6 +113,18 @@ What stands in the way of the rest:
 
 [Two further changes](prototypes/flow-weights-and-scarce-needs.diff) were rejected. Up to four shares of the rate for a session with many waiting flows cut the pages over 10 s by a third, but not the timeouts.
 A need that follows only the load while the fleet has a backlog changed nothing on two seeds without slow gateways.
+
+## The placement's targets
+
+The scenario is `gateway-faults.toml` of [prototypes/request-log.diff](prototypes/request-log.diff), with the slow gateways of `gateway-slow.toml` from second 0.
+Cells of 80 are scale 0.64 with eight gateways and seed 671. Cells of 350 are scale 1.4 with four gateways and seed 672. [docs/placement.md](../docs/placement.md#measurements) has their figures.
+
+| Scenario | Seeds | Result |
+|---|---|---|
+| `gateway-slow`, scale 0.64, eight gateways | 661 | Passes: 0.003% failed, and a p99 of 1.15 times the ideal |
+| `users-far-from-relays`, scale 0.3 | 661 | Passes: none failed, and a p99 of 1.22 s |
+| `small-cells`, scale 0.25, ten gateways | 661 to 663 | **One of three passes:** 0, 0 and 0.66% failed; 1.51, 1.41 and 1.54 times the ideal p99, against 1.5 |
+| The death of one of four gateways, scale 0.32 | 681 to 683 | A pooled p99 of **1.57 s** in the next 10 s, as before, against 1.3 s |
 
 ## Wrong guesses
 
