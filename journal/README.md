@@ -9,8 +9,14 @@ Each file records one design decision: the problem, every option with its measur
 
 - [The launch run after those three changes](launch-run-281441b.md)
 - [The launch run after the stable weights](launch-run-second.md)
+- [The crisis across 30 cells, and an upgrade across machines](cluster-surge-and-upgrade.md)
+- [Why slow machines failed requests](slow-machines.md)
 - [One rate for a shared bottleneck](gateway-rate.md)
 - [Serving short flows first, and admitting sessions](surges.md)
+- [Keeping messages and short requests working in a crisis](crisis.md)
+- [Replacements from the gateway, a relay's NAT entries, and port mapping at senders](replacements-and-nat-entries.md)
+- [Relays that drop a part of the packets](partial-droppers.md)
+- [A move from cellular to Wi-Fi](address-moves.md)
 - [Where the time goes after the control loop, the placement and the demand window](time-table-5a3f4c7.md)
 - [The launch run's conditions on one machine](launch-conditions.md)
 - [Where the time goes at launch size (`de06272`)](launch-time-table-de06272.md)
@@ -40,6 +46,7 @@ Each file records one design decision: the problem, every option with its measur
 
 - [The flows' package](flows-package.md)
 - [Flows that survive a gateway's restart](gateway-restarts.md)
+- [Sessions continue through a gateway's restart](session-restarts.md)
 - [Early data and fast opens](early-replies.md)
 - [Flow buffers and resets](flow-buffers.md)
 - [Closing connections and sessions](closing-connections.md)
@@ -68,6 +75,7 @@ Each file records one design decision: the problem, every option with its measur
 - [Gateway CPU time at peak load](gateway-cpu.md)
 - [The gateway CPU prototype](gateway-cpu-prototype.md)
 - [A gateway's CPU time by event, and its saturation](gateway-cpu-by-events.md)
+- [Datagrams by purpose, shorter masks, and prefetches](datagram-budget.md)
 - [Growth of a worker's memory](sender-memory.md)
 
 ## Placement and the directory

@@ -4,3 +4,38 @@
 And do sessions that continue through a restart end the storm of [the last launch run](launch-run-second.md)? One machine never showed that storm, but a run at a quarter of the launch size did.
 
 The smallest cluster for both has 21 machines and 102 cores: ten for gateways, ten for workers and one for the directories.
+
+## The launch scenario with an upgrade
+
+**Answer.** The upgrade of all ten gateways at once broke no flow, failed no request and caused no lookups. The run is valid and **meets every launch target, at 7.5% of the launch size**.
+It does not show that the launch run passes. Its machines lost 0.1 to 0.2 cores to other tenants, against 0.3 to 2.2 in that run, and no tunnel had a p99 above 56 ms. The earlier code was not run on this cluster.
+
+`launch-upgrade.toml --scale 3 --gateways 10`, seed 83002, `17aad400`: 3,000 relays, 11,250 users and 2.2 Gbit/s. The limit is the lower bound of the users' links and distances.
+
+| Steady probes | Time (ms) | Limit | Open | Upload | Origin | First byte | Transfer |
+|---|---|---|---|---|---|---|---|
+| Typical | 378 | 179 | 125 | 67 | 60 | 91 | 35 |
+| The slowest 1% | 1,052 | 499 | 238 | 160 | 306 | 155 | 194 |
+
+The p99 is 0.90 s, 1.5 times its limit of 0.60 s. Each triple is the median worker machine, the 90th percentile and the last one.
+
+| Seconds | Phase | Probe p99 per machine (s) | Failed requests | Broken flows | Lookups/s, scaled to launch |
+|---|---|---|---|---|---|
+| 30–100 | Steady | 0.90, 0.94, 1.04 | 0.03% | 0 | 3 |
+| 110–120 | One gateway killed | 0.85, 0.94, 1.88 | 3.7% | 7.5%, with its own | 1,640 |
+| 120–150 | Still down | 0.94, 0.99, 1.02 | 0.003% | 0 | 7 |
+| 150–170 | Restarted | 0.86, 0.98, 1.06 | 0.003% | 0 | 710 |
+| 190–220 | Directories down | 0.86, 1.04, 1.16 | 0 | 0 | 14 |
+| 250–290 | Fiber relays dead | 1.05, 1.22, 4.31 | 0.013% | 0 | 380 |
+| 310–330 | 20 s after their return | 0.95, 1.01, 1.16 | 0.003% | 0 | 5 |
+| 360–390 | All gateways upgraded | 1.65, 1.92, 2.03 | 0 | 0 | 16 |
+
+In 503,000 flows there was no wrong byte, silent truncation or overcount. The longest stall was 9.2 s, and the slowest eviction took 7.1 s.
+
+| Mean cores when steady | Cores | Computing | Socket calls | Sending (tunnel and kernel) | Origin proxy | Disk | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|
+| Gateways, first 90% | 3 | 0.22 | 0.19 | 0.74 | 0.26 | 0 | 0.10 | 1.49 |
+| Workers, first 90% | 7 | 1.24 | 0.89 | 0.77 | | 0 | 0.23 | 3.86 |
+
+**Why the last were last.** In the kill, the last worker held that gateway's users. Without the fiber relays, one gateway's machine lost 40% of its CPU time to other tenants, and its weight fell to 1%.
+It was still there 100 s after its delay had returned to 2 ms.

@@ -5,8 +5,8 @@ import (
 	"crypto/sha256"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/nat/portmap"
+	"lirra.example/lirra/internal/netio"
 )
 
 // requestPortMappings runs on the event loop whenever the gateway finds the relay filtered. If there already

@@ -28,10 +28,10 @@ import (
 	"lirra.example/lirra/internal/logqueue"
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/nat"
+	"lirra.example/lirra/internal/nat/portmap"
 	"lirra.example/lirra/internal/netio"
 	"lirra.example/lirra/internal/netio/fallback"
 	"lirra.example/lirra/internal/relay"
-	"lirra.example/lirra/internal/nat/portmap"
 	"lirra.example/lirra/internal/wire"
 )
 
