@@ -25,6 +25,9 @@ func (s *Session) AwaitsRestart(now machine.Time) bool { return now < s.monitor.
 
 // HandleRestart continues the session with the gateway's next process. The keys must never have been used.
 func (s *SenderSession) HandleRestart(now machine.Time, sendKey, receiveKey Secret) {
+	if s.applyLastPause(now); s.closeReason != wire.ReasonNone {
+		return
+	}
 	s.eraseKeys()
 	s.SendKey, s.ReceiveKey = sendKey, receiveKey
 	// The process has its own clock, and has requested nothing.
@@ -36,6 +39,7 @@ func (s *SenderSession) HandleRestart(now machine.Time, sendKey, receiveKey Secr
 	for _, path := range s.paths {
 		s.restartPath(now, path)
 	}
+	s.advanceRole(now) // The flows' deadlines must exclude an outage of the sender's link, which has just ended.
 	s.flows.ResumeFlows(now)
 	s.requestPoll(now)
 }

@@ -69,3 +69,16 @@ func TestResumingFlowAddsNoDataToAPoll(t *testing.T) {
 		t.Errorf("the poll has the bytes %+v", data)
 	}
 }
+
+// The notice has waited in the socket, so it precedes the first Advance after the pause.
+func TestResumptionAfterAPauseGetsTheRecoveryDelay(t *testing.T) {
+	pair := newIdlePair(t)
+	sender, now := pair.sender.session.role.(*SenderSession), pair.now.Add(20*time.Second)
+	pair.sender.pause = machine.Pause{Start: pair.now, End: now}
+	sender.HandleRestart(now, &handshake.Secret{2}, &handshake.Secret{3})
+	for _, delay := range []time.Duration{0, recoveryDelay - time.Second, recoveryDelay} {
+		if sender.Advance(now.Add(delay)); pair.sender.socket.isReset != (delay == recoveryDelay) {
+			t.Fatalf("%v after the pause, the flow is reset: %t", delay, pair.sender.socket.isReset)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/testing/deployment"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
 )
@@ -53,5 +54,26 @@ func TestStallOfEarlyBytesIncludesTheirWaitForASession(t *testing.T) {
 		n.waitUntil(maxStall, "the next session", user.isConnected)
 		g.Process.Kill()
 		f.waitUntil(2*maxStall, "the reset", f.isResolved)
+	})
+}
+
+// The notice waits in the sender's socket, or follows the return of its link, and so precedes the sender's own timers.
+func TestIdleFlowSurvivesARestartWhileItsSenderIsUnavailable(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		n, g, user := newRestartNetwork(t, networkConfig{seed: seed})
+		idle, duration := user.openIdleFlow(), drawBetween(n, 10*time.Second, 40*time.Second)
+		n.world.RunFor(maxStall)
+		if seed/2%2 == 0 {
+			user.process.Pause(duration)
+		} else {
+			endTime := n.world.Now().Add(duration)
+			n.addFilter(func(source, destination netip.AddrPort, _ []byte) bool {
+				return n.world.Now() >= endTime || getRole(source) != roleUser && getRole(destination) != roleUser
+			})
+		}
+		n.world.RunFor(drawBetween(n, time.Second, duration))
+		drawOne(n, g.Crash, g.Upgrade)(deployment.RestartDelay)
+		n.world.RunFor(duration + maxStall)
+		idle.expectEcho()
 	})
 }
