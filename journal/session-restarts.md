@@ -92,6 +92,7 @@ A profile of the gateway at peak load attributes 0.7% of its CPU time to the flo
 | A session ended with a protocol violation, 35 requests in one starved run | Under a rate, a poll took data from a flow that had no answer to its Resume. The answer rewound the upload below what the gateway then reported. The first design had emptied the scheduler's queue. No system test had a rate |
 | Early bytes stalled for up to 19 s | Their timer started when the open left, and a confirmation or the acceptance restarted it. One deadline now runs from the write until the origin has the bytes. On a link that needs over 9.4 s for a session and an open, such a flow now fails, visibly |
 | A sender that was paused for over 9 s during a restart reset its idle flows | The notice waited in its socket, and the resumption took its deadline before the pause had been applied. The simulation runs the timers first, so only real processes showed it |
+| An outage of the user's link during a resumption reset idle flows | The resumption's deadline was a frozen copy of the watermark's timer. It now excludes outages and pauses too, and a restart postpones the detection of an outage only while that leaves enough time. With delay spikes as well, 1 of 48 flows still broke, which I have not traced |
 | A stopped keeper held the ports | Its parent-death signal is now SIGCONT |
 | UDP flows ended | The sender opens them again. Inheriting their sockets would keep the source port, but needs the table of permitted peers too |
 | A restart evicted honest relays | They failed the probes of all sessions' revalidations, which no longer exist |

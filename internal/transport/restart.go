@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -22,6 +23,19 @@ func (s *SenderSession) ExpectRestart(now machine.Time) {
 
 // AwaitsRestart reports whether a restart of the gateway explains the lack of answers.
 func (s *Session) AwaitsRestart(now machine.Time) bool { return now < s.monitor.restartUntil }
+
+// postponesOutage is AwaitsRestart while the flows would still survive an outage of the sender's own link, whose detection takes seconds.
+func (s *Session) postponesOutage(now machine.Time) bool {
+	return s.AwaitsRestart(now) && (s.flows.Len() == 0 || now.Sub(s.role.getWaitStart(now)) < watermarkRefreshAge-outageTimeout || !s.role.(*SenderSession).canTestLink())
+}
+
+func (s flowSession) GetRecoveryEnd(now machine.Time) machine.Time {
+	l := &s.role.(*SenderSession).liveness
+	if l.state == sessionLinkDown {
+		return now.Add(linkReturnDelay)
+	}
+	return min(max(l.linkReturnAt, l.resumedAt).Add(recoveryDelay), l.getTimerStart().Add(flows.WatermarkTimeout))
+}
 
 // HandleRestart continues the session with the gateway's next process. The keys must never have been used.
 func (s *SenderSession) HandleRestart(now machine.Time, sendKey, receiveKey Secret) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/testing/deployment"
 	"lirra.example/lirra/internal/testing/link"
 	"lirra.example/lirra/internal/wire"
@@ -74,6 +75,27 @@ func TestIdleFlowSurvivesARestartWhileItsSenderIsUnavailable(t *testing.T) {
 		n.world.RunFor(drawBetween(n, time.Second, duration))
 		drawOne(n, g.Crash, g.Upgrade)(deployment.RestartDelay)
 		n.world.RunFor(duration + maxStall)
+		idle.expectEcho()
+	})
+}
+
+// The user's link fails once a notice has passed it, so the flow waits for its resumption throughout.
+func TestIdleFlowSurvivesAnOutageDuringItsResumption(t *testing.T) {
+	runSeeds(t, 12, func(t *testing.T, seed uint64) {
+		n, g, user := newRestartNetwork(t, networkConfig{seed: seed})
+		idle, duration := user.openIdleFlow(), drawBetween(n, 10*time.Second, 40*time.Second)
+		n.world.RunFor(maxStall + drawBetween(n, 0, 2*time.Second))
+		var endTime machine.Time
+		n.addFilter(func(source, destination netip.AddrPort, datagram []byte) bool {
+			if endTime == 0 && getRole(destination) == roleUser && wire.Type(datagram[0]) == wire.TypeStatelessReset {
+				endTime = n.world.Now().Add(duration)
+				return true
+			}
+			return n.world.Now() >= endTime || getRole(source) != roleUser && getRole(destination) != roleUser
+		})
+		drawOne(n, g.Crash, g.Upgrade)(deployment.RestartDelay)
+		n.world.RunFor(duration + maxStall)
+		n.require(endTime != 0, "no notice has reached the user")
 		idle.expectEcho()
 	})
 }

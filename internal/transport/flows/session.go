@@ -39,6 +39,8 @@ type Session interface {
 	RecordEvent(now machine.Time) machine.Time
 	// GetWaitStart returns the earliest time from which a gap that appears now may have stalled its flow.
 	GetWaitStart(now machine.Time) machine.Time
+	// GetRecoveryEnd returns the end of the time that a sender gets after its own outage or pause.
+	GetRecoveryEnd(now machine.Time) machine.Time
 
 	// GetLastReceiveTime returns the arrival of the last authentic packet.
 	GetLastReceiveTime() machine.Time

@@ -50,12 +50,15 @@ func (f *Flow) getStallDeadline() machine.Time {
 	if !f.isLive() {
 		return machine.Never
 	}
-	deadline := min(f.getTransferDeadline(), f.GetEarlyWriteDeadline())
-	if f.send.isResuming {
-		// No watermark covers the flow.
-		return min(deadline, f.resumption.waitStart.Add(WatermarkTimeout))
+	return min(f.getTransferDeadline(), f.GetEarlyWriteDeadline())
+}
+
+// getResumeDeadline applies to a flow that no watermark covers yet. Like the watermark's timer, it excludes the user's own outage.
+func (f *Flow) getResumeDeadline(now machine.Time) machine.Time {
+	if !f.send.isResuming || !f.isLive() {
+		return machine.Never
 	}
-	return deadline
+	return max(f.resumption.waitStart.Add(WatermarkTimeout), f.table.session.GetRecoveryEnd(now))
 }
 
 func (f *Flow) getTransferDeadline() machine.Time {
@@ -82,7 +85,7 @@ func (t *Table) breakStalledFlows(now machine.Time) {
 	t.ProcessEvents(now)
 	t.stallAt = machine.Never
 	for _, flow := range t.flows {
-		switch deadline := flow.getStallDeadline(); {
+		switch deadline := min(flow.getStallDeadline(), flow.getResumeDeadline(now)); {
 		case now < deadline:
 			t.stallAt = min(t.stallAt, max(deadline, now.Add(StallCheckInterval)))
 		case flow.isAccepted:
