@@ -17,11 +17,13 @@ import (
 const (
 	saturationSampleInterval = 10 * time.Millisecond
 	maxRunnablePerCore       = 8
-	// Refusals start after burstTolerance of saturation.
-	burstTolerance = 500 * time.Millisecond
-	// maxQueueDelay is the time after which a client also tries another replica. Without it,
-	// a long queue spends all CPU time on the handshakes of clients that have left. It does not include the link's delay.
-	maxQueueDelay = time.Second
+	// An interval of idleInterval without a handshake was idle, whatever the run queue holds at its end.
+	idleInterval = 250 * time.Millisecond
+	// maxQueueDelay is the time after which a client dials again. Without it, a long queue spends
+	// all CPU time on the handshakes of clients that have left. It does not include the link's delay.
+	maxQueueDelay = 3 * time.Second
+	// Refusals start after burstTolerance of saturation. A shorter burst waits, because a refused user would wait longer.
+	burstTolerance = maxQueueDelay
 	// maxPendingPerCore bounds the accepted connections whose goroutines have not yet
 	// run, and with them the run queue in which the admitted ones wait for each later step.
 	maxPendingPerCore = 8 * maxRunnablePerCore
@@ -59,8 +61,7 @@ func (a *handshakeAdmission) isOverloaded(now time.Time) bool {
 			a.pauseStart, a.pauseEnd = a.sampledAt, now
 		}
 		a.sampledAt = now
-		// A long interval without a handshake was idle, whatever the run queue holds at its end.
-		if elapsed < burstTolerance/2 && a.isSaturated() {
+		if elapsed < idleInterval && a.isSaturated() {
 			a.saturation = min(a.saturation+elapsed, 2*burstTolerance)
 		} else {
 			a.saturation = max(a.saturation-elapsed, 0)

@@ -9,7 +9,7 @@ import (
 
 const (
 	// hedgeDelay is the time without a completed handshake after which the next replica is tried as well.
-	// An overloaded replica refuses a handshake within the same time, so hedging adds no load then.
+	// A replica in a lasting overload refuses at once, so hedging adds load only in a burst.
 	hedgeDelay = time.Second
 	// redialDelay replaces hedgeDelay once every replica has been tried. A new connection
 	// recovers from an outage or an address change sooner than TCP's backoff does.
