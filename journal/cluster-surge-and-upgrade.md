@@ -5,6 +5,40 @@ And do sessions that continue through a restart end the storm of [the last launc
 
 The smallest cluster for both has 21 machines and 102 cores: ten for gateways, ten for workers and one for the directories.
 
+## The crisis
+
+**Answer.** No flow broke and service returned in time, but **the run failed**: the directories were too small for the arrivals. It does not yet show that 30 cells pass.
+
+`crisis.toml --scale 2.5 --gateways 30` at `17aad400`: 2,500 relays, 25,000 users and 1.9 Gbit/s. The run is valid.
+
+| Measure | Value | Limit |
+|---|---|---|
+| Broken flows; longest stall (s) | 0 of 212,297; 4.3 | 0; 10 |
+| Failed probes; chat, in seconds 100 to 135 (%) | **11.5; 16.9** | 2; 2 |
+| Failed chat in seconds 135 to 200 (%); refusal p99 (s) | **1.3; 9.0** | 0.1; 1 |
+| Failed requests from 30 s after the return (%) | 0.016 | 0.1 |
+
+Of the failed probes, 99% were new users'. 17,750 requests were refused as "gateway unreachable", against 4,429 for overload.
+
+**Cause.** Both replicas shared a machine of two cores, on which the tunnel and other tenants took about 60% of the busy time. By its output it served about 550 lookups per second at most, and the mean demand was 556.
+The scenario's users arrive in six instantaneous waves of 2,778. The samples show the machine saturated for 2 to 4 s after each wave, and then nearly idle until the next.
+A replica refused after 0.5 s of saturation, and those users retried 5 to 10 s later, mostly into the next wave. Each needed about 3.5 connections, and the last were served 20 s after the last wave. Their opens waited 9 s.
+Our plan had sized the directories for the mean rate, and without the tunnel's cost.
+
+**Change.** A replica now queues for 3 s before it refuses. We measured two real replicas that shared one core with a busy loop, and production clients with a sender's retry times. Each cell lists alternating runs on a loaded machine.
+
+| Users without an answer after 7 s (%) | Refusal after 0.5 s | After 3 s |
+|---|---|---|
+| Waves of 3,000, 6 s apart | 12.5, 0, 0.3 | 0, 0, 0 |
+| Waves of 6,000 | 23, 14, 13 | 2.7, 6.8, 8.2 |
+| 3,000 per second for 10 s, a lasting overload | 77 | 81 |
+
+[The load generator](prototypes/directory-waves_test.go.txt) is a test for `internal/testing/bench`. Also skipping the connections that their clients had closed gave 0% with waves of 6,000 in one run. Its run in a lasting overload was cut short, so it is not merged.
+
+- The longer queue **would not have rescued this run**, whose mean demand equalled the capacity. A repeat needs about 8 cores for the directories, and should pass with 4 only because of the queue. Both figures are estimates.
+- An earlier retry would fill the idle gaps, but adds refusals to a lasting overload. We did not try it.
+- An open behind overloaded directories still waits 9 s. The refusal of a handshake is not authenticated, so a censor could forge it, and the sender meanwhile tries its entry relays.
+
 ## The launch scenario with an upgrade
 
 **Answer.** The upgrade of all ten gateways at once broke no flow, failed no request and caused no lookups. The run is valid and **meets every launch target, at 7.5% of the launch size**.
