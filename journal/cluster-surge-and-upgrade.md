@@ -7,16 +7,26 @@ The smallest cluster for both has 21 machines and 102 cores: ten for gateways, t
 
 ## The crisis
 
-**Answer.** No flow broke and service returned in time, but **the run failed**: the directories were too small for the arrivals. It does not yet show that 30 cells pass.
+**Answer.** **Neither of two runs passed.** In the first, the directories were too small for the arrivals. With larger ones, every criterion held except the promise that no flow breaks: 10 of 212,328 did.
 
-`crisis.toml --scale 2.5 --gateways 30` at `17aad400`: 2,500 relays, 25,000 users and 1.9 Gbit/s. The run is valid.
+`crisis.toml --scale 2.5 --gateways 30`, seed 83001, `17aad400`: 2,500 relays, 25,000 users and 1.9 Gbit/s. Both runs are valid.
 
-| Measure | Value | Limit |
-|---|---|---|
-| Broken flows; longest stall (s) | 0 of 212,297; 4.3 | 0; 10 |
-| Failed probes; chat, in seconds 100 to 135 (%) | **11.5; 16.9** | 2; 2 |
-| Failed chat in seconds 135 to 200 (%); refusal p99 (s) | **1.3; 9.0** | 0.1; 1 |
-| Failed requests from 30 s after the return (%) | 0.016 | 0.1 |
+| Measure | One directory machine of 2 cores | Two of 8 cores | Limit |
+|---|---|---|---|
+| Broken flows; longest stall (s) | 0; 4.3 | **10**; 9.3 | 0; 10 |
+| Failed probes; chat, in seconds 100 to 135 (%) | **11.5; 16.9** | 0.11; 0.10 | 2; 2 |
+| Failed chat in seconds 135 to 200 (%); refusal p99 (s) | **1.3; 9.0** | 0; 0.61 | 0.1; 1 |
+| Probe p95 in seconds 100 to 170 (s) | **Infinite** | 1.3 | 3 |
+| Failed requests from 30 s after the return (%) | 0.016 | 0.018 | 0.1 |
+
+### The broken flows of the second run
+
+They stalled and were reset in seconds 118 to 124, so their stalls began with the relays' exit at second 110 or just after it. The result describes three, all of one page that one new user had opened at second 109.
+**The cause is not known**, and no simulation broke a flow. The probes of seconds 110 to 112 had a p99 of 19 s, so more sessions than those recovered slowly.
+A guess: a window that has just started is small and consists of public relays. It loses them all with a chance of about one in 16, and then competes with the next waves for the remaining public ones.
+A directed test would kill a new session's whole window and half of its candidates while other users arrive.
+
+### The directories of the first run
 
 Of the failed probes, 99% were new users'. 17,750 requests were refused as "gateway unreachable", against 4,429 for overload.
 
@@ -35,7 +45,7 @@ Our plan had sized the directories for the mean rate, and without the tunnel's c
 
 [The load generator](prototypes/directory-waves_test.go.txt) is a test for `internal/testing/bench`. Also skipping the connections that their clients had closed gave 0% with waves of 6,000 in one run. Its run in a lasting overload was cut short, so it is not merged.
 
-- The longer queue **would not have rescued this run**, whose mean demand equalled the capacity. A repeat needs about 8 cores for the directories, and should pass with 4 only because of the queue. Both figures are estimates.
+- The longer queue **would not have rescued this run**, whose mean demand equalled the capacity. The second run did not have it either. Its directories used 1.5 of their 16 cores on average during the arrivals, tunnels included, so the waves and not the mean set their size.
 - An earlier retry would fill the idle gaps, but adds refusals to a lasting overload. We did not try it.
 - An open behind overloaded directories still waits 9 s. The refusal of a handshake is not authenticated, so a censor could forge it, and the sender meanwhile tries its entry relays.
 

@@ -27,7 +27,7 @@ Figures are single runs of `lirra-fleet simulate` unless noted, because the mach
 | `many-light-users`, 0.1, seeds 1 and 2 | Goodput of the offered (%); probe p99 over the ideal | 92; 1.25 on seed 1 | **91**, 97; 1.45, **1.72** | 93; 1.5 |
 | `heavy-users`, 0.25 | | Passes | Passes | |
 
-No real-socket run broke a flow, including [the one across 30 cells](cluster-surge-and-upgrade.md#the-crisis), which failed for other reasons. Another, on three shared cores, was invalid for lag.
+No run on one machine broke a flow, but [one across 30 cells](cluster-surge-and-upgrade.md#the-crisis) broke ten. A third real-socket run, on three shared cores, was invalid for lag.
 
 ## The slow probes after the crisis
 
