@@ -37,8 +37,8 @@ func TestAttachTimeoutGrowsWithRoundTripTime(t *testing.T) {
 		counts := n.countSentDatagrams(user, func([]byte) bool { return false })
 		initialCount := user.getStatus().Counters.Window.Attaches
 		for index, relay := range user.listWindowRelays() {
-			// The first member dies in any case, or a window without one of those 24 relays would need no attach.
-			if index == 0 || slices.Contains(n.relays[:24], relay) {
+			// Three members die in any case, because an idle window that keeps eight needs no attach.
+			if index < 3 || slices.Contains(n.relays[:24], relay) {
 				relay.process.Kill()
 			}
 		}
