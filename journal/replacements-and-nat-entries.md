@@ -28,6 +28,7 @@ The [earlier trial of fresh candidates](tail-latency.md#a-second-search) was rej
 | Attach bytes per user and second | 828 | 466 |
 
 The whole scenario passes at scale 0.25 on the seeds 1, 61 and 62, with 1.23, 1.17 and 1.26 times the ideal. On `peak` (seeds 11 and 12) no time changed beyond the noise, and offers rose from 0.02 to 0.07% of the bytes.
+Each message costs the gateway a sample of about 50 µs, which by arithmetic is 2% of its CPU time at peak. Sending none after a retirement saved a quarter of them, and was not kept.
 
 ## 1,024 NAT entries
 
@@ -39,24 +40,30 @@ A traversal succeeds when one of the relay's R probes meets one of the sender's 
 | The limit, R = 256, and the gateway declines what has no room | 1,831 | About 25% |
 | R = 128, no backoff after a decline, and late probes only from spare entries | 2,703 | 10% |
 | **The last room goes to senders with few relays**, and the two fixes below | 3,202 | 6.4% |
+| Twice the ports while no relay delivers, and a stricter test for sequential ports, on a later main | 3,002 | 1.7% |
 
 - A symmetric sender with fewer than three observers never got a verdict on its NAT, and attached cone relays in vain for minutes. A successful traversal is now that verdict.
-- Full public relays are not listed, so their large cell looked like a small one, which is polled every 2 s. Lookups fell from 112 to 30 per second.
+- Full public relays are not listed, so their large cell looked like a small one, which is polled every 2 s. Lookups fell from 112 to 30 per second, but the last row has 71.
 
 **`symmetric-users` cannot pass within the limit.** Its 162 cone relays at that scale have about 770 free entries each, which is 3,800 probes per second in total. The run used 3,450.
 A pair costs about 160, so at most 24 pairs per second can form. The scenario needs 3,400 pairs within its first minute, and 14 per second to replace those that end. It also failed without the limit.
-R = 64 might pass, but would cost the sender 1,000 ports per pair. R = 128 already costs about 450 instead of 200, and four busy senders behind one router held 2,742 entries.
+R = 64 might pass, but would cost the sender 1,000 ports per pair. R = 128 already costs about 450 instead of 200. **Four busy senders behind one router now hold 4,207 entries instead of 1,595** (real sockets, one run each).
 
-`carrier-nat` at scale 0.25 passes on the seeds 801 and 803, with 0.038% and 0.023% failures. The [first patch](relay-protocol-3.md#a-limit-on-a-relays-nat-entries-is-not-merged) had 0.2 to 0.3% on seed 801, because a relay without entries failed silently.
+`carrier-nat` at scale 0.25 passes on the seeds 801, 802 and 803, with 0.038%, no and 0.023% failures, each on another build. The [first patch](relay-protocol-3.md#a-limit-on-a-relays-nat-entries-is-not-merged) had 0.2 to 0.3% on seed 801, because a relay without entries failed silently.
 `few-public-relays` at that scale passes on seed 721. Seed 722 fails 403 requests, and 440 before.
 Fewer probes first raised the resets after an outage with a new address from 15 to 24%, and left 0.5% of the senders without a session for 40 s: two of three random ports had looked like a sequence.
 A stricter test for that, and twice the ports while no relay delivers, gave 6% and none in 1,500 seeds.
-On real sockets with nftables, a relay's peak fell from about 2,100 to 550 entries.
+On real sockets with nftables, a relay's peak fell from 2,113 to 559 entries.
 
 ## Port mapping at senders
 
 The sender uses the relay's code, and only after its NAT has kept relays out of reach. Nothing verifies the mapping except an attach through it, so the mapped port is named only where nothing else works.
 Our first version counted the attaches that had begun before the mapping against it, and 2 of 86 seeds then ignored a working mapping for five minutes.
+
+| `peak`, scale 0.25, seconds 20 to 70, seeds 71 and 72 | Download (Mbit/s) | Stream p50 (ms) | Page p99 (ms) |
+|---|---|---|---|
+| No router grants a mapping, as in the scenario | 8.9, 6.4 | 522, 507 | 1,221, 1,448 |
+| 20% of the mobile and 60% of the broadband users' cone NATs do, which is an assumption | 9.7, 6.4 | 497, 492 | 1,116, 1,419 |
 
 
 ## `second-fleet` had regressed too
@@ -72,7 +79,7 @@ the loss and delay of wireless relays made a tenth of the users count as queued,
 | A session's loss counts only beyond 10% | 741, 595 | 1.54, 1.54 | 12, 6 |
 | **A user counts as queued from a level of 0.6 instead of 0.3** | 741, 595 | 1.54, 1.54 | 3, 3 |
 
-That is still one threshold between two distributions. A fleet with much worse relays would cross it again.
+On the new seeds 71 to 73, the stream p50 is 631, 644 and 549 ms. That is still one threshold between two distributions. A fleet with much worse relays would cross it again.
 
 ## Where the slowest probes wait
 
@@ -86,6 +93,7 @@ On `peak` (scale 0.25, seed 1) the slowest 1% take 978 ms against their bound of
 | The relay; the user's link; recovery | 64; 47; 20 |
 
 The largest part is the round trip of the open. These probes dial an IP address, and must get the exact error of a failed connect, so no early reply may remove it. Around the p99 nearly every probe has a distant origin, and is within 5% of its ideal time.
+With `--fast-open=true`, which gives up that error, the p99 falls from 795 and 819 ms to 670 and 657 (seeds 71 and 72), and the p50 from 336 to 231 ms. Requests for a host name on a TLS port get that by default.
 
 ## Downloads: tried without gain
 
