@@ -71,7 +71,7 @@ Mean cores in the steady state:
    We first blamed a queue in front of all of a worker's users. The samples of the three paths that we traced show otherwise: the worker still received 24,000 to 66,000 packets per second, while the gateway fell to between 300 and 15,000.
    A worker whose users have left its gateway carries about three times the packets, because each byte then crosses two tunnels. A real network has no such cost.
 3. **Too many gateways count as slow.** From second 60 at least a tenth had a weight of 1%, and late in the run 50 to 63 of the 114 reported impairment. The median machine's p99 rose from 1.2 to 4.7 s and did not return.
-4. **The upgrade.** Every cell starts new sessions at once, on machines whose tunnels are already behind, and the senders that wait ask the directories. One cell on one machine shows [a stall of 5 to 6 s](gateway-restarts.md), but no such storm.
+4. **The upgrade.** We blamed the new sessions that every cell starts at once. [A simulation](session-restarts.md) later found another cause: each new process reported an empty cell, so the fleet moved its relays, and it had lost the gateway's rate.
 
 ## Wrong guesses
 
