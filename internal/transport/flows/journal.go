@@ -149,6 +149,8 @@ func (f *Flow) restoreConnection(now machine.Time, held HeldFlow) {
 		f.startStallTimer(now)
 		f.table.session.QueueData(now, f)
 	}
+	// The answer restarts the stall bound of a FIN that the sender withholds, so it must have the delivered offset that releases that FIN.
+	f.checkDelivery(now)
 	f.schedulePoll(now, finishPollDelay)
 }
 
