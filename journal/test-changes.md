@@ -412,3 +412,47 @@ The reviewer's own changes have no second reviewer. Another reviewer checked two
 |---|---|
 | `TestSummaryRecordCarriesEveryField` skips the new field `Health`, which the feed omits on purpose | As strict for every earlier field. `TestFeedIgnoresHealth` fails under two mutations, but lists the fields of `CellHealth` itself, so it would miss a new one |
 | Hostile relays count a packet's size on the wire | Stricter, by reading. Swallowed bytes are no longer comparable with earlier runs |
+
+## After `386328f9`
+
+A model that wrote none of these changes read every changed line of a test, checker, scenario and failure rate. No recorded rate rose, and no existing scenario's keys changed.
+**Four tests had become weaker**, and are restored. The reviewer's own changes have no second reviewer.
+
+| Change | Verdict |
+|---|---|
+| The check of nonces allowed each header one more use per restart | **Weaker.** It missed a repeated packet number on a path that was opened after a restart. A repeat now needs a change of keys since the header's last use. With that fault planted, 34 of 60 seeds fail instead of 5, and none of 1,000 reports a reuse without it |
+| `TestOnlyIdlePathsAreOutsideTheBusySet` took 48 seeds instead of 12 after a failure | **Weaker**: 51% of the paths are skipped on 12 seeds, 58% on 48 and 61% on 300, and the limit stayed at 50%. It is now 55% on 300 seeds |
+| `TestAnnouncedRestartKeepsTheStartOfALease` left with its mechanism | **Its successor covered only the gateway.** `TestRestartKeepsTheSendersUnvalidatedPackets` covers the sender |
+| The weight is read after `sustainedDuration + shedDuration` instead of 30 s | The [slower fall](slow-machines.md) is intended, but **the test followed the constants**. It now has 44 s, and requires the fall to have begun at 30 s |
+| `TestUsersWhoOpenFlowsLeaveASlowGatewayFirst` starts at the first fall of the weight | As strict: 4 of 4 seeds fail without either of the two rules that move those users |
+| The check of amplification counts the masks | Stricter. Unbounded forwarding fails 4 of 150 seeds |
+| The mask's test of a claimed size tries every length; the wire test exempts requests from the limit on answers | As strict: a decoder that inflates a request, and an answer of 33 bytes, are detected |
+| The test of constant bytes accepts datagrams shorter than a header | As strict: probes are now that short, and all their bytes count |
+| The collector's test has rates 2.7 times as high | The same cases for a headroom of 150 instead of 400 ms, which is a [trade-off](datagram-budget.md) and no promise |
+| A relay's total budget of probes became a limit on NAT entries; 896 users instead of 1,024 | Stricter in the first 30 s, and about equal afterwards. A larger limit is detected |
+| The tests of the restart table use sessions instead of users and keys | Stricter, by reading: another session of the same user gets no flow, and the secret must be erased |
+| The test that a relay cannot turn a reset into a restart notice is deleted | The notice has no signature any more. `FuzzOpenNotice` accepts only the authentic bytes |
+| `TestCrashesAmongRandomFaults` no longer gives early bytes 19 s | Stricter |
+| The drain after a restart expects no flow instead of no session; the restart test stops a keeper | As strict, and stricter. Sessions now continue |
+| Two known bugs of partial droppers became six ordinary cases | Stricter: their lines fell from 88% and 71% to at most 0.4%. Two of the six still record one failure |
+| `TestTUNStopEndsPendingConnects` has 200 connects and a leak capture | Stricter, by reading |
+| The Windows test writes a byte after its link is cut | The test was wrong: without a pending byte, the guarantees allow 63 s. The same reset is required. It no longer shows that a stalled download alone is reset on Windows |
+| The restart tests open their long flows before the first restart | As strict: those flows now meet every restart, and the short ones still race with it |
+| Six real-time tests run in parallel, and one has a name server | The assertions are unchanged |
+| The directory refuses by a boolean instead of a growing share; the test of a surge moved to `placement` | The same phases and limits |
+| The benchmarks' test runs `directory-first-start` instead of `directory-new-uncached` | A superset of its requests |
+| The fleet waits 120 s instead of 45 for a proxy's reports, and that hop has no keepalive | Only the instrument waits longer. No criterion changes |
+| Simulated users spread over the replicas; a symmetric NAT or a user's NAT may grant a mapping | Closer to the product. No scenario grants such a mapping |
+
+### A stall that the sweep of the stricter check found
+
+Seed 880373 of `TestCrashesAmongRandomFaults` waited over 10 s for a FIN, which was 1 of 1,000 seeds. A sender withholds the origin's FIN until it learns that its upload has arrived.
+The gateway crashed before that report. Its next process answered the resumption, which ended the flow's timer, and crashed again within the 200 ms for which a delivered offset may wait.
+We first guessed that the answer ignored a waiting FIN, but the sender already had it. The answer now carries the delivered offset.
+`TestStallOfAWithheldFINCountsThroughAResumption` fails 58 of 200 seeds without that, and none with it.
+
+### Constants that rest on few runs
+
+None is tied to a seed, and no experiment switch remains. These were chosen among few values on one or two workloads, and have not been tried on variants:
+the 450 packets of a response (`relays-halved`), the excess of 22 ms from which a gateway counts as starved (two recorded runs), and the level of 0.6 from which a user counts as queued.
+`discovery.NewPinnedTLSConfig` now has callers only in tests.

@@ -50,8 +50,11 @@ func TestWeightAfterALastingUsage(t *testing.T) {
 		"halfway to a limit":             {Usage{LimitShare: (lowLimitShare + fullLimitShare) / 2}, &Peers{}, 0.5},
 		"at a limit without a directory": {Usage{LimitShare: 1}, nil, 0},
 	} {
-		if actual := new(weightFixture).runFor(sustainedDuration+shedDuration, c.usage, c.peers); math.Abs(actual-c.expected) > 1e-9 {
+		if actual := new(weightFixture).runFor(44*time.Second, c.usage, c.peers); math.Abs(actual-c.expected) > 1e-9 {
 			t.Errorf("%s: weight = %v, expected %v", name, actual, c.expected)
+		}
+		if early := new(weightFixture).runFor(30*time.Second, c.usage, c.peers); early < 1 != (c.expected < 1) {
+			t.Errorf("%s: weight = %v after 30 s, on the way to %v", name, early, c.expected)
 		}
 	}
 }

@@ -42,9 +42,9 @@ func (p *testPair) deliverUnlessLost(source, destination *testEnd, isLost func(p
 
 // A path that the scans skip by mistake would be missing from the path reports, on which the eviction bound depends.
 func TestOnlyIdlePathsAreOutsideTheBusySet(t *testing.T) {
-	const pathCount, stepDuration = 12, 20 * time.Millisecond
+	const pathCount, stepDuration, minSkippedShare = 12, 20 * time.Millisecond, 0.55
 	var totalCount, visitedCount int
-	for seed := range uint64(48) {
+	for seed := range uint64(300) {
 		random, pair := rand.New(rand.NewPCG(seed, 7)), newTestPair(t)
 		pair.gateway.socket.isSource = false
 		sender, gateway := pair.sender.session, pair.gateway.session
@@ -93,7 +93,7 @@ func TestOnlyIdlePathsAreOutsideTheBusySet(t *testing.T) {
 			totalCount += len(gateway.paths)
 		}
 	}
-	if skippedCount := totalCount - visitedCount; skippedCount < visitedCount {
-		t.Errorf("the gateway's scans skipped %d paths and visited %d, expected most to be skipped", skippedCount, visitedCount)
+	if skippedCount := totalCount - visitedCount; float64(skippedCount) < minSkippedShare*float64(totalCount) {
+		t.Errorf("the gateway's scans skipped %d of %d paths, expected a share of at least %v", skippedCount, totalCount, minSkippedShare)
 	}
 }

@@ -168,12 +168,19 @@ type packetIdentity struct {
 	header [wire.PacketHeaderSize - wire.SessionIndex]byte
 }
 
+type sessionDirection struct {
+	source  role
+	session wire.SessionID
+}
+
 // datagramMonitor observes every datagram that leaves a node's link.
 type datagramMonitor struct {
 	// digest covers the time, addresses and content of every datagram.
-	digest  uint64
-	packets map[packetIdentity]uint16
-	notices map[wire.SessionID][]string
+	digest uint64
+	// packets holds the value of keyChangeCounts at each packet's last use.
+	packets         map[packetIdentity]uint16
+	keyChangeCounts map[sessionDirection]uint16
+	notices         map[wire.SessionID][]string
 	// extraCounts counts, by checksum, the datagrams that the impaired network added. They are not a user's traffic.
 	extraCounts map[uint32]int
 	// forgedSourceCredit is, per forged source, the bytes sent in its name minus the bytes sent to it.
@@ -184,7 +191,7 @@ type datagramMonitor struct {
 
 func newDatagramMonitor() datagramMonitor {
 	return datagramMonitor{
-		packets: map[packetIdentity]uint16{}, notices: map[wire.SessionID][]string{},
+		packets: map[packetIdentity]uint16{}, keyChangeCounts: map[sessionDirection]uint16{}, notices: map[wire.SessionID][]string{},
 		extraCounts: map[uint32]int{}, forgedSourceCredit: map[netip.AddrPort]int{}, probingSources: map[netip.AddrPort]bool{},
 	}
 }
@@ -220,9 +227,13 @@ func (n *network) checkDatagram(source, destination netip.AddrPort, datagram []b
 	case route.Type == wire.TypeData && sourceRole != roleRelay:
 		identity := packetIdentity{source: sourceRole}
 		copy(identity.header[:], datagram[wire.SessionIndex:])
-		// Each distinct restart notice replaces the session's keys once.
-		n.requireSafety(int(m.packets[identity]) <= len(m.notices[route.Session]), "nonce reuse")
-		m.packets[identity]++
+		// A node's link keeps the order, so a repeated header needs a change of keys since its last use. Each distinct restart notice allows one.
+		direction := sessionDirection{sourceRole, route.Session}
+		if changeCount, isUsed := m.packets[identity]; isUsed && changeCount == m.keyChangeCounts[direction] {
+			m.keyChangeCounts[direction]++
+			n.requireSafety(int(changeCount) < len(m.notices[route.Session]), "nonce reuse")
+		}
+		m.packets[identity] = m.keyChangeCounts[direction]
 	case route.Type == wire.TypeStatelessReset && sourceRole == roleGateway && len(datagram) < ed25519.SignatureSize:
 		if notice := string(datagram[wire.RouteSize:]); !slices.Contains(m.notices[route.Session], notice) {
 			m.notices[route.Session] = append(m.notices[route.Session], notice)
