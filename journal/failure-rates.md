@@ -82,5 +82,24 @@ that had led to them: **only one of the eight made a seed fail**. Each fails a d
 | A paused blackhole's packets count at their arrival | 80004122, 80004278, 80008236 | Existing system test |
 | A throttled cell keeps its relays' rates | 7, 8, 10, 12, 14 of `TestDownloadsDoNotFillSharedQueue` | Existing unit test |
 
-Some of those commits changed several rules, and only the named one was undone. The other 46 seeds remain in `regressionSeeds`, because we did not isolate their fixes.
-They count like any other seed. The pinned seeds of open bugs are gone, since the bugs now have rates.
+Some of those commits changed several rules, and only the named one was undone. The pinned seeds of open bugs are gone, since the bugs now have rates.
+
+We later traced the other 46 seeds through the history, and deleted them with `regressionSeeds`. The names in the last column are those of `rates.py reverted`.
+
+| Test and seeds | Fix | Now |
+|---|---|---|
+| Rate drop, nine seeds. Datagrams in overload, four, which were never traced | The eight rules of [known-13](bugs/known-13.md) | Seven had unit tests. `unconfirmed_flight` has a new one |
+| Backlogged symmetric user 5, 19. Field conditions 13000913, 13001045 | The first three of [known-15](bugs/known-15.md) | `joining_path` and `slow_probe_gain` had tests. **The system test of `unpaced_window` passed 30 of 30 seeds without its fix**, so it has a new unit test |
+| Field conditions 13000278, 40002016 | [known-14](bugs/known-14.md). Polls have replaced its rounds, and kept its rules | `suspect_poll` and `overtaken_path` had tests. `heavy_loss_polls` has a new one |
+| Suspend 20, 68, 78. Longer route, three from 31000012 | [known-34](bugs/known-34.md) | `partial_clock_step` and `long_floor` had tests |
+| Longer route 7, 84 | Two tolerances for wrong base delays | A new test of `route_share` and `route_spread` |
+| Long round trip 310267 | A bound on the spacing of probes, and a renewal of unused attachments after a slow handshake | A new test of `probe_spacing`. The renewal is gone, because a probe now leaves with an Attach |
+| Random faults 900, 1001, 9843 | An address change voids the relays' answers in a reconnect | **Its system test passed 120 of 120 runs without the fix**, probably for the same reason. `address_change` has a new unit test, which omits the sender's call |
+| Random faults 12453 | One budget per relay, across its paths, as inferred from the commit that pinned it | `relay_budget` had a test |
+| Blackholes 9015720. Random faults 9016877 | No cause is recorded. They were pinned with the verdict by shared loss | `shared_loss` had a test |
+| Saturated gateway link 13, 51, 115 | A common limit for that link | Removed by `e74911b9`. The [gateway's rate](gateway-rate.md) has its own tests |
+| Slow link's failover 7100594 | None in the product: the test's round trip was [too long for the bound](gateway-faults.md) | Nothing to undo |
+| Buffered outage 7000027. Hostile user 7000050. Busiest relay 3009891. Sparse loss 7000181 | None. They began to pass after other changes | Nothing to undo |
+| Degraded gateway 1142, 1369, 179, 180 | Neither a commit nor the journal names a cause | Nothing to undo |
+
+The two system tests in bold still check an outcome, but other rules now produce it too. Their rules may be redundant, which we did not measure in a fleet.

@@ -8,7 +8,7 @@ Usage: tools/mutations/rates.py neutral [--wide] [DRAW_COUNT...]
 neutral: each session discards DRAW_COUNT random numbers (default: 1 to 10), which moves every trace and changes no rule.
          go test must pass, and with --wide also the CI stage "rates".
 planted: a mutation of check.py is active in 5% of the seeds. The CI stage "rates" must fail for the cases that test its promise.
-reverted: a fix is undone. The directed tests that replace its regression seeds must fail.
+reverted: a fix is undone. The directed tests of that fix must fail.
 """
 
 import argparse
@@ -77,8 +77,87 @@ REVERTED_FIXES = {
         {"cache.isSample = isSample && slices": "cache.isSample = isSample || slices"},
         {"testing/systemtest": "TestQuarantinedRelaysReturnWhenABatchHasNoOthers"},
     ),
-    "attach_charge": ("transport", {"attachingProbeSize-smallPacketSize": "0"}, {"transport": "TestAttachIsChargedAtItsSizeOnTheLink"}),
+    "attach_charge": ("transport", {"attachingProbeSize - smallPacketSize": "0"}, {"transport": "TestAttachIsChargedAtItsSizeOnTheLink"}),
     "severe_congestion": ("gateway/relaystate", {"(b.isSevere.Load() || !b": "(false || !b"}, {"gateway/relaystate": "TestOnlyARelaysOwnDelayLowersItsRate"}),
+    "queued_probe": ("transport", {"if s.mayHaveQueuedData(path) && 2*": "if false && 2*"}, {"transport": "TestProbeBehindAFullFlightIsSmall"}),
+    "unconfirmed_flight": (
+        "transport",
+        {"GetInFlightLimit(s.getLatestRTT(now))": "GetInFlightLimit(s.GetCongestedRTT(now))"},
+        {"transport": "TestFlightShrinksWhileNothingIsConfirmed"},
+    ),
+    "base_rtt_step": (
+        "transport/congestion",
+        {"cmp.Or(s.interval.startBaseRTT, s.baseRTT)": "cmp.Or(s.baseRTT)"},
+        {"transport/congestion": "TestOneAcknowledgmentOfManyPathsBarelyRaisesTheBaseRTT"},
+    ),
+    "older_backlog": ("transport", {"c.burstBytes += size": "c.burstBytes = 1 << 30"}, {"transport": "TestBurstOmitsThePacersOlderBacklog"}),
+    "recovery_queue": ("transport/congestion", {"3*rtt+maxRecoveryQueue": "time.Minute"}, {"transport/congestion": "TestFalseRecoveryProbeBuildsABoundedQueue"}),
+    "drained_queue": ("transport", {"maxRTTSpread), path.minRTT)": "maxRTTSpread), 0)"}, {"transport": "TestDrainedQueueIsNoClockStep"}),
+    "guessed_capacity": (
+        "transport/congestion",
+        {" && fairRate < a.deliveredCapacity.Scale(1-2*rateError)": ""},
+        {"transport/congestion": "TestGuessedCapacityStartsNoCompetition"},
+    ),
+    "competing_queue": (
+        "transport/congestion",
+        {"if a.isCompeting() && a.deliveryRate > 0 {": "if false {"},
+        {"transport/congestion": "TestCompetingSessionBoundsItsOwnQueue"},
+    ),
+    "suspect_poll": (
+        "transport",
+        {"path.state != pathActive && !usesAnyPath": "path.state != pathActive || !usesAnyPath && false"},
+        {"transport": "TestWaitingFlowPollsSuspectPathsUntilTheirLeasesEnd"},
+    ),
+    "heavy_loss_polls": ("transport", {"s.getSharedLoss(nil, 0) > heavyProgressLoss": "false"}, {"transport": "TestHeavyLossDoublesThePollsOfAllFlows"}),
+    "overtaken_path": ("transport", {"delay += 2 * unavailablePenalty": ""}, {"transport": "TestWaitingFlowAvoidsAnOvertakenPath"}),
+    "unpaced_window": ("transport", {"option.spreadWindow(now)": ""}, {"transport": "TestRelayOfUnknownRateGetsNoBurstAtALongRoundTrip"}),
+    "joining_path": ("transport", {"if !hasBase && rtt <=": "if false && rtt <="}, {"transport": "TestFastPathThatJoinsCongestedRelaysKeepsItsBaseDelay"}),
+    "slow_probe_gain": (
+        "transport/congestion",
+        {"probeDuration-longProbeDuration": "0*probeDuration"},
+        {"transport/congestion": "TestProbeOfAFewPacketsPerSecondRaisesTheBandwidth"},
+    ),
+    "partial_clock_step": (
+        "transport",
+        {
+            "s.rate.hasClockOffset, s.rate.minBaseDelay = false, 0": "s.rate.clockOffset += wire.Ticks((delay - base) / wire.TickDuration); s.rate.minBaseDelay = 0",
+            "other.forwardDelay, other.returnDelay = 0,": "other.returnDelay =",
+        },
+        {"transport": "TestPartlySeenClockStepLeavesPathsComparable"},
+    ),
+    "route_share": (
+        "transport/congestion",
+        {"minShare  = 0.2": "minShare  = 0.1"},
+        {"transport/congestion": "TestLongerRouteIsRecognizedDespiteErrorsOfTheBaseDelays"},
+    ),
+    "route_spread": ("transport/congestion", {"+m.minDelay/8": ""}, {"transport/congestion": "TestLongerRouteIsRecognizedDespiteErrorsOfTheBaseDelays"}),
+    "long_floor": ("transport/congestion", {"+a.floor/16": ""}, {"transport/congestion": "TestSmallErrorOfALongFloorIsNoQueue"}),
+    "probe_spacing": (
+        "transport",
+        {"min(2*s.GetCongestedRTT(now), maxProbeSpacing)": "2*s.GetCongestedRTT(now)"},
+        {"transport": "TestSecondProbePrecedesTheExpiryOfAnUnusedAttachment"},
+    ),
+    "address_change": (
+        "sender/window",
+        {"member.receiptAt = min(member.receiptAt, w.reconnect.since)": "_ = member"},
+        {"sender/window": "TestAddressChangeVoidsTheAnswersOfAReconnect"},
+    ),
+    "relay_budget": (
+        "transport",
+        {"budget.lastLargeAt = max(budget.lastLargeAt, path.getLargeUnvalidatedTime())": ""},
+        {"transport": "TestNextPathWaitsForTheAllowanceToRefill"},
+    ),
+    "shared_loss": ("transport", {"shared := s.getSharedLoss(path, count)": "shared := 0.0"}, {"transport": "TestPersistentLossNeedsOtherPathsThatDeliver"}),
+    "restart_lease": (
+        "transport",
+        {"path.lease.loss, path.untrackedSince, path.hasLatePacket = loss,": "path.lease.loss, path.untrackedSince, path.hasLatePacket = unresolvedLoss{},"},
+        {"transport": "TestRestartKeepsTheSendersUnvalidatedPackets"},
+    ),
+    "withheld_fin": (
+        "transport/flows",
+        {"releases that FIN.\n\tf.checkDelivery(now)": ""},
+        {"testing/systemtest": "TestStallOfAWithheldFINCountsThroughAResumption"},
+    ),
 }
 
 # The name of the subtest, with its seed, decides before the network's start. Each child process of a sweep runs one seed at a time, so it may set global variables.

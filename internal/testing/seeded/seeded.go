@@ -61,10 +61,10 @@ func listKnownBugs(name string) []KnownBug {
 	return nil
 }
 
-// Run makes t a parallel, seeded case. It calls test for the first defaultCount seeds, or a tenth of them in short mode, and for extraSeeds.
+// Run makes t a parallel, seeded case. It calls test for the first defaultCount seeds, or a tenth of them in short mode.
 // If more of them fail than the baseline explains, further seeds decide. A case without a baseline allows no failure.
 // The result has the outcomes of the first seeds, unless they ran in this process.
-func Run(t *testing.T, defaultCount int, test func(t *testing.T, seed uint64), extraSeeds ...uint64) []Outcome {
+func Run(t *testing.T, defaultCount int, test func(t *testing.T, seed uint64)) []Outcome {
 	t.Helper()
 	if name, isChild := os.LookupEnv(caseVariable); isChild {
 		serveParent(t, name, test)
@@ -90,7 +90,7 @@ func Run(t *testing.T, defaultCount int, test func(t *testing.T, seed uint64), e
 	}
 	record, binary := baseline[t.Name()], Binary{Path: os.Args[0], Arguments: listPackageFlags()}
 	trial := Trial{
-		FirstSeeds: append(ListSeeds(0, defaultCount), extraSeeds...), ConfirmationSeed: confirmationSeed, MaxConfirmationCount: 2 * record.SeedCount, MinRise: minRise,
+		FirstSeeds: ListSeeds(0, defaultCount), ConfirmationSeed: confirmationSeed, MaxConfirmationCount: 2 * record.SeedCount, MinRise: minRise,
 		RunSeeds: func(seeds []uint64) ([]Outcome, error) {
 			return binary.RunSeeds(t.Context(), t.Name(), seeds, record.SeedCost)
 		},
