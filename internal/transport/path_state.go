@@ -159,7 +159,9 @@ func (s *Session) resumeTransmission(now machine.Time) {
 func (s *Session) ResetPath(now machine.Time, path *Path) {
 	if path.leaseStart = now; !path.IsHealthy() {
 		s.discardOlderThan(now, path, machine.Never)
-		path.getBudget().inherited = unresolvedLoss{}
+		if budget := path.getBudget(); budget != nil {
+			budget.inherited = unresolvedLoss{}
+		}
 		path.state, path.window, path.lease, path.untrackedSince = pathValidating, congestion.NewWindow(), pathLease{peerSince: now}, 0
 		s.applyPathEvent(now, path, eventConfirmed)
 	}
