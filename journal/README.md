@@ -12,6 +12,7 @@ Each file records one design decision: the problem, every option with its measur
 - [The crisis across 30 cells, and an upgrade across machines](cluster-surge-and-upgrade.md)
 - [Why slow machines failed requests](slow-machines.md)
 - [One rate for a shared bottleneck](gateway-rate.md)
+- [What fills a sudden shared queue, and the hold of the credit](credit-hold.md)
 - [Serving short flows first, and admitting sessions](surges.md)
 - [Keeping messages and short requests working in a crisis](crisis.md)
 - [Replacements from the gateway, a relay's NAT entries, and port mapping at senders](replacements-and-nat-entries.md)
