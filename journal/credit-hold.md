@@ -63,6 +63,22 @@ Single runs during development. Identical settings differ by a factor of two in 
 - **No search for the whole hold.** The only honest relay among blackholes was found too late in half of the seeds. The wait is now 2.4 s.
 - **Default seeds hid three regressions** of 5 to 14%, all in the recovery from an outage, and the fix of one caused a fourth at a round trip of 2.8 s. A sweep of 60 to 100 seeds found each.
 
+## Short fades of the link
+
+The hold made `TestTransferResumesAfterEachFadeOfTheLink` fail 25 of 899 seeds instead of none of 400. In a fade of 300 ms all paths become suspect within milliseconds, and each requested a poll at once.
+Three polls within 20 to 50 ms spent the hold's last credits before the fade had ended, and the end then sent nothing for over 0.4 s. During a hold, those polls are now 100 ms apart, which costs no further credit.
+
+| Variant, the same 200 seeds | Failed seeds | Goodput in percent of the link: minimum, median |
+|---|---|---|
+| Before | 8 | 60, 72 |
+| No doubt of lossy paths | 2 | 60, 72 |
+| No hold | 0 | 66, 76 |
+| **Polls 100 ms apart in a hold** | 0 | 69, 76 |
+| 200 ms apart; one round trip apart | 0; 0 | 67, 76; 68, 76 |
+| 100 ms apart, also without a hold | 0 | 70, 76 |
+
+The last variant would also delay the verdict on a single dead relay. None of 700 further seeds failed with the chosen one.
+
 ## Ablations
 
 Thirteen older rules were disabled together. A sweep of 306 cases then had two rises of its own: a lost packet on a slow link was resent too late in 79% of the seeds, and heavy loss at a long round trip broke flows in 20%.

@@ -89,6 +89,15 @@ func (s *Session) startHold(now machine.Time) {
 	credit.add(now, -hold.amount)
 }
 
+// getFaultPollTime returns when to poll after a path has become suspect. In a fade of the link all paths do
+// within milliseconds, and polls that followed them at once would spend a hold's credit before the fade ends.
+func (s *Session) getFaultPollTime(now machine.Time) machine.Time {
+	if s.loop.credit.isHeld {
+		return max(now, s.loop.polledAt.Add(minPollInterval))
+	}
+	return now
+}
+
 // releaseCredit returns up to amount of the held credit.
 func (s *Session) releaseCredit(now machine.Time, amount float64) {
 	hold, credit := &s.rate.hold, &s.loop.credit

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/wire"
 )
 
@@ -40,6 +41,21 @@ func TestOnlyATimelyPacketOfTheHoldEndsIt(t *testing.T) {
 		session.recordAckAge(now, c.rtt)
 		if credit := &session.loop.credit; credit.isLow(now) != c.isHeld {
 			t.Errorf("%+v: the credit is %.1f, and isLow = %t", c, credit.get(now), !c.isHeld)
+		}
+	}
+}
+
+func TestSuspectPathsPollAtIntervalsOnlyDuringAHold(t *testing.T) {
+	for isHeld, expectedDelay := range map[bool]time.Duration{false: 0, true: minPollInterval} {
+		pair := newIdlePair(t)
+		session, now := pair.gateway.session, pair.now.Add(2*recentConfirmation)
+		if isHeld {
+			session.startHold(now)
+		}
+		session.loop.polledAt, session.loop.pollAt = now, machine.Never
+		session.abandonOutstanding(now, session.paths[0])
+		if delay := session.loop.pollAt.Sub(now); delay != expectedDelay {
+			t.Errorf("isHeld = %t: the poll is due after %v, expected %v", isHeld, delay, expectedDelay)
 		}
 	}
 }
