@@ -443,6 +443,10 @@ A model that wrote none of these changes read every changed line of a test, chec
 | The benchmarks' test runs `directory-first-start` instead of `directory-new-uncached` | A superset of its requests |
 | The fleet waits 120 s instead of 45 for a proxy's reports, and that hop has no keepalive | Only the instrument waits longer. No criterion changes |
 | Simulated users spread over the replicas; a symmetric NAT or a user's NAT may grant a mapping | Closer to the product. No scenario grants such a mapping |
+| `TestAttachTimeoutGrowsWithRoundTripTime` kills three members in any case instead of one | The test was wrong: some seeds made no attach. As strict, but weak: a fixed interval of 250 ms fails 9 of 60 seeds, and failed 11 before, of which about two made no attach |
+| A directory queues a burst for 3 s instead of 0.5 s | Intended. Its tests follow the constants, so they pin neither value |
+| The comment of `crisis.toml` asks for directory machines of 8 cores instead of 2 | **The set-up changed after a failed run.** The scenario's keys did not, and [the scale page](../docs/scale.md#a-crisis-across-30-cells) reports both runs |
+| 52 further cases have a record | None has a failure. Those with under 100 seeds detect only a large rise |
 
 ### A stall that the sweep of the stricter check found
 
