@@ -328,3 +328,45 @@ A tester who wrote none of the code recorded what clients sent and received on r
 | After a restart of a gateway whose relays are overloaded, senders evict honest relays | 7 and 29 evictions among 30 users; no flow broke |
 | An upload waited 18 s behind a congested gateway link, probably in the retransmission timeout of the connection to its origin | Once. The guarantees exempt only that connection's other direction, and stay as they are |
 | Beside several users with a queue of 20 ms on their own links, a fast user of a small gateway gets 83 to 93% of its link instead of 93% | Virtual time, two seeds |
+
+## After sessions came to survive a restart
+
+A tester who wrote none of the code read the restart's keys, records and resumption, and then recorded what applications and origins sent and received on real processes.
+Each host had its own network namespace behind an emulated link. The 76 stored runs have 37,079 flows, 393 crashes of a serving process and 160 upgrades, on commits from `f1e7f537` to `ada9333d`.
+**None had a wrong byte, an EOF before the last byte, a second connect with bytes, an overcount or a stall beyond the bound.** The uniqueness of nonces was checked only by reading.
+
+| Subject | Faults |
+|---|---|
+| Restarts | Up to four kills within 2 s; kills during an upgrade and during a sender's start; a stopped, replaced or simultaneously killed keeper; 1 to 4 loops after an upgrade; 30% of the datagrams repeated up to 12 s later |
+| Beside restarts | Blocked readers, half-closes, `--user-rate`, 16 MiB of buffers, two relays, NATs, the TCP fallback, droppers, new addresses, UDP associations and a revocation |
+| Holds | Outages of 4 to 30 s in either direction, during a sudden delay of up to 2 s, behind a queue of 5 s and behind a gateway's bottleneck; pushes while the gateway is cut off |
+| Port mapping | A mock UPnP router with a symmetric NAT, with and without `--tun`. The mapping was deleted at exit, and its port answered none of 1,536 random datagrams. PCP and NAT-PMP were not run |
+| New users | 60 users started within 2 s on four relays of 2 Mbit/s. No first open waited over 0.1 s |
+
+### Fixed
+
+Both faults were also in `386328f9`. The deadline of a resuming flow was a copy of the watermark's timer, without that timer's exception for the user's own outage.
+
+| Finding | Before | After |
+|---|---|---|
+| A sender that was paused during a restart reset its idle flows as it continued, because the notice preceded the pause's accounting | 3 of 12 users | None of 12, in two runs |
+| An outage of the user's link between the notice and the answer reset idle flows after 9.4 s | 1 to 4 of 12 users in three runs; 8 at `386328f9` in one | 1 user in two repetitions of the worst run, and none in three other runs |
+
+### Open
+
+| Finding | Seen |
+|---|---|
+| A relay that drops 35% of the large packets in one direction keeps some traffic, probably because deliveries in the other direction end the doubt | 20 to 50 full packets per 10 s from the busiest user, for a minute |
+| Each restart gives a relay without a lease one more small probe and echo. With a restart every 1.5 s, that exceeds the allowance | By 1 kB in a minute, for 2 of 23 pairs. Not with a restart every 5 to 12 s |
+| An outage of the user's link that overlaps a pause of the sender or a sudden delay can reset idle flows | One user in 4 of about 20 such runs, three of them at a round trip of 1 s. `386328f9` does so too |
+| A gateway that hangs for 4.5 s and then crashes resets the flows of users with a round trip of 1 s | 2 of 2 users; 1 of 2 at `386328f9` |
+| A restart of all relays at new ports moves users to another gateway | 14 and 24 moves among 30 users, with 3 and 1 resets in 1,300 flows; 10 moves and 4 resets at `386328f9` |
+| Senders evicted honest relays while the test's cores were saturated | 2 and 12 evictions; 0 and 1 in the repetitions with idle cores |
+| With a default route that has no router, a sender sends its PCP request to its own host | Once. The request fails, and nothing else follows from it |
+
+### Reports that were no violations
+
+- A half-closed client read EOF although its upload was lost. The origin's FIN had reached its kernel before its own half-close, which the guarantees exempt.
+- Of three partial runs of `lirra-audit` with 18,014 flows, one reported a stall of 25 s. The origin reset its connection 1 ms after its write, and the user's link failed at that moment.
+  The client had one write of 32 KiB and exactly 15 segments, so we infer that the origin's kernel had discarded the rest, and only the reset was pending. That is a push during the user's own outage.
+  The rule takes a flow for idle only at a multiple of the write size. It is unchanged, and the run was not repeated.
