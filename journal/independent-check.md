@@ -350,7 +350,7 @@ Both faults were also in `386328f9`. The deadline of a resuming flow was a copy 
 | Finding | Before | After |
 |---|---|---|
 | A sender that was paused during a restart reset its idle flows as it continued, because the notice preceded the pause's accounting | 3 of 12 users | None of 12, in two runs |
-| An outage of the user's link between the notice and the answer reset idle flows after 9.4 s | 1 to 4 of 12 users in three runs; 8 at `386328f9` in one | 1 user in two repetitions of the worst run, and none in three other runs |
+| An outage of the user's link between the notice and the answer reset idle flows after 9.4 s | 1 to 4 of 12 users in three runs; 8 at `386328f9` in one | 1 and 0 users in two repetitions of the worst run, and none in three other runs |
 
 ### Open
 
@@ -358,7 +358,7 @@ Both faults were also in `386328f9`. The deadline of a resuming flow was a copy 
 |---|---|
 | A relay that drops 35% of the large packets in one direction keeps some traffic, probably because deliveries in the other direction end the doubt | 20 to 50 full packets per 10 s from the busiest user, for a minute |
 | Each restart gives a relay without a lease one more small probe and echo. With a restart every 1.5 s, that exceeds the allowance | By 1 kB in a minute, for 2 of 23 pairs. Not with a restart every 5 to 12 s |
-| An outage of the user's link that overlaps a pause of the sender or a sudden delay can reset idle flows | One user in 4 of about 20 such runs, three of them at a round trip of 1 s. `386328f9` does so too |
+| An outage of the user's link that overlaps a pause of the sender or a sudden delay can reset idle flows | One user in 3 of 12 such runs, two of them at a round trip of 1 s. `386328f9` does so too |
 | A gateway that hangs for 4.5 s and then crashes resets the flows of users with a round trip of 1 s | 2 of 2 users; 1 of 2 at `386328f9` |
 | A restart of all relays at new ports moves users to another gateway | 14 and 24 moves among 30 users, with 3 and 1 resets in 1,300 flows; 10 moves and 4 resets at `386328f9` |
 | Senders evicted honest relays while the test's cores were saturated | 2 and 12 evictions; 0 and 1 in the repetitions with idle cores |
