@@ -131,3 +131,8 @@ Cells of 80 are scale 0.64 with eight gateways and seed 671. Cells of 350 are sc
 - **That the budget of redirects limited the evacuation.** Idle users were checked in batches, and the reserve for active users let half of the budget through.
 - **That the tight link's queue came from base delays that moved relays had measured behind it.**
 - **That the simulation had an easy gain.** Its profile is flat: the largest entry is 8% of cache misses.
+
+## After all changes
+
+Seeds 7, 8 and 9 at `1afec1c5` keep the stall bound, at 9.3 to 9.4 s, and meet the limits without the fiber relays. They still fail the steady p99 (1.09 to 1.17 s) and the broken flows (1.3 to 1.6%).
+Seeds 8 and 9 also fail 0.4% of the steady pages, and 0.18 and 0.33% of the requests 20 to 40 s after the last fault. Seed 9 fails 2.2% of the steady streams.
