@@ -79,6 +79,23 @@ Three polls within 20 to 50 ms spent the hold's last credits before the fade had
 
 The last variant would also delay the verdict on a single dead relay. None of 700 further seeds failed with the chosen one.
 
+## Brief returns of the link
+
+The hold also reset more idle flows in `TestIdleFlowSurvivesBriefReturnsOfTheLink/returns=3`. Packets that were lost after a return of 300 ms started a new hold, which postponed the link test.
+The next return then ended the outage with an old watermark, before the flows' timer had been stopped. Late packets now start no hold at a sender within 2.5 s of an outage's end.
+
+| Variant | Failed seeds of the same 3,000 | Of 3,000 others |
+|---|---|---|
+| `386328f` | 4 | |
+| With the hold | 14 | |
+| No hold at the sender; none at the gateway | 1; 10 | |
+| A relay drops the datagrams that it has held for over 3 s | 13 | |
+| **No hold at a sender right after an outage** | 8 | 2 |
+| The last two together | 4 | 1 |
+
+A provisional attachment releases acknowledgments that are up to 10 s old, and the sender takes them for a long queue. [The change to the relay](prototypes/held-datagram-age.diff) has not been tested at long round trips, so it is not applied.
+In the other traced failures, an acknowledgment with an old watermark ends the outage, and the next one is detected too late.
+
 ## Ablations
 
 Thirteen older rules were disabled together. A sweep of 306 cases then had two rises of its own: a lost packet on a slow link was resent too late in 79% of the seeds, and heavy loss at a long round trip broke flows in 20%.

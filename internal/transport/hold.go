@@ -47,7 +47,9 @@ func (s *Session) recordLatePacket(now machine.Time, path *Path, sendTime machin
 	if sendTime < confirmedSendTime {
 		return
 	}
-	if hold.latePath != path.ID && hold.lateSendTime >= confirmedSendTime && s.monitor.outageSince == 0 {
+	// A link that has just returned is more likely to be down again, and a hold would postpone the test that stops the flows' timer.
+	followsOutage := s.traits.testsOwnLink && now.Sub(s.monitor.outageEndedAt) < linkSilenceTimeout
+	if hold.latePath != path.ID && hold.lateSendTime >= confirmedSendTime && s.monitor.outageSince == 0 && !followsOutage {
 		s.startHold(now)
 	}
 	hold.latePath, hold.lateSendTime = path.ID, sendTime

@@ -49,6 +49,8 @@ type roleTraits struct {
 	followsRateHints bool
 	// probesIdlePaths makes an outage suspect the paths without outstanding packets too.
 	probesIdlePaths bool
+	// testsOwnLink is set at the end whose flows depend on detecting an outage of its own link.
+	testsOwnLink bool
 	// alwaysReplies answers a poll even without credit.
 	alwaysReplies bool
 }
@@ -56,7 +58,7 @@ type roleTraits struct {
 var (
 	senderTraits = roleTraits{
 		initialRate: congestion.InitialUplinkRate, Traits: flows.SenderTraits,
-		followsRateHints: true, probesIdlePaths: true,
+		followsRateHints: true, probesIdlePaths: true, testsOwnLink: true,
 	}
 	gatewayTraits = roleTraits{
 		initialRate: congestion.InitialDownlinkRate, Traits: flows.GatewayTraits,
