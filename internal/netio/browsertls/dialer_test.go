@@ -18,6 +18,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -50,6 +51,17 @@ func startProxy(t *testing.T, target net.Addr) (*url.URL, *atomic.Int32) {
 	return address, requestCount
 }
 
+// reserveClosedAddress returns an address that refuses connections. Its port stays bound, so no other process can listen there.
+func reserveClosedAddress(t *testing.T) net.Addr {
+	fd := requireValue(syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0))
+	t.Cleanup(func() { _ = syscall.Close(fd) })
+	if err := syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err != nil {
+		t.Fatal(err)
+	}
+	bound := requireValue(syscall.Getsockname(fd)).(*syscall.SockaddrInet4)
+	return &net.TCPAddr{IP: bound.Addr[:], Port: bound.Port}
+}
+
 func newProxyDialer(proxy *url.URL, ownPort uint16) *Dialer {
 	dialer := NewDialer(&netio.NAT64{}, ownPort)
 	dialer.selectProxy = func(*url.URL) (*url.URL, error) { return proxy, nil } // The environment's proxy never applies to loopback.
@@ -71,14 +83,13 @@ func connectSecurely(ctx context.Context, dialer *Dialer, address net.Addr, time
 func TestDialerFindsTheRouteThatWorks(t *testing.T) {
 	server := httptest.NewTLSServer(nil)
 	defer server.Close()
-	closed, silent := requireValue(net.Listen("tcp", "127.0.0.1:0")), requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	closedAddress, silent := reserveClosedAddress(t), requireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
 	proxy, requestCount := startProxy(t, server.Listener.Addr())
-	_ = closed.Close()
-	if err := connectSecurely(t.Context(), newProxyDialer(proxy, 0), closed.Addr(), testTimeout); err != nil {
+	if err := connectSecurely(t.Context(), newProxyDialer(proxy, 0), closedAddress, testTimeout); err != nil {
 		t.Errorf("without a direct route: %v", err)
 	}
-	if err := connectSecurely(t.Context(), newProxyDialer(&url.URL{Scheme: "http", Host: closed.Addr().String()}, 0), server.Listener.Addr(), testTimeout); err != nil {
+	if err := connectSecurely(t.Context(), newProxyDialer(&url.URL{Scheme: "http", Host: closedAddress.String()}, 0), server.Listener.Addr(), testTimeout); err != nil {
 		t.Errorf("with a proxy that does not run: %v", err)
 	}
 	dialer := newProxyDialer(proxy, 0)
@@ -87,12 +98,12 @@ func TestDialerFindsTheRouteThatWorks(t *testing.T) {
 			t.Errorf("the second attempt behind a firewall that accepts connections and drops their data: %v", err)
 		}
 	}
-	if err := connectSecurely(t.Context(), newProxyDialer(&url.URL{Scheme: "http", Host: proxy.Host}, 0), closed.Addr(), testTimeout); err == nil || !strings.Contains(err.Error(), "status 407") {
+	if err := connectSecurely(t.Context(), newProxyDialer(&url.URL{Scheme: "http", Host: proxy.Host}, 0), closedAddress, testTimeout); err == nil || !strings.Contains(err.Error(), "status 407") {
 		t.Errorf("without a password: %v, expected the proxy's status", err)
 	}
 	requestCount.Store(0)
 	ownPort := uint16(requireValue(net.LookupPort("tcp", proxy.Port())))
-	if err := connectSecurely(t.Context(), newProxyDialer(proxy, ownPort), closed.Addr(), testTimeout); err == nil || requestCount.Load() > 0 {
+	if err := connectSecurely(t.Context(), newProxyDialer(proxy, ownPort), closedAddress, testTimeout); err == nil || requestCount.Load() > 0 {
 		t.Errorf("the sender's own proxy got %d requests, and the result is %v", requestCount.Load(), err)
 	}
 }
@@ -145,9 +156,8 @@ func TestHandshakeReportsADirectorysRefusal(t *testing.T) {
 }
 
 func TestUnusableProxyIsLoggedWithoutItsPassword(t *testing.T) {
-	closed := requireValue(net.Listen("tcp", "127.0.0.1:0"))
-	proxy, _ := startProxy(t, closed.Addr())
-	_ = closed.Close()
+	closedAddress := reserveClosedAddress(t)
+	proxy, _ := startProxy(t, closedAddress)
 	for value, expected := range map[string]string{
 		"http://user:secret@" + proxy.Host: "status 407", "socks5://user:secret@" + proxy.Host: "expected http://", "http://user:secret%@" + proxy.Host: "expected http://",
 	} {
@@ -157,7 +167,7 @@ func TestUnusableProxyIsLoggedWithoutItsPassword(t *testing.T) {
 		dialer := newProxyDialer(address, 0)
 		dialer.Logger = slog.New(slog.NewTextHandler(&log, nil))
 		dialer.CheckProxy()
-		if connectSecurely(t.Context(), dialer, closed.Addr(), testTimeout) == nil || !strings.Contains(log.String(), expected) || strings.Contains(log.String(), "secret") {
+		if connectSecurely(t.Context(), dialer, closedAddress, testTimeout) == nil || !strings.Contains(log.String(), expected) || strings.Contains(log.String(), "secret") {
 			t.Errorf("the log for %q is %q, expected %q", value, log.String(), expected)
 		}
 	}
