@@ -9,6 +9,8 @@ import (
 
 var (
 	clockOrigin = time.Now()
+	// originTime is the result of Now at clockOrigin.
+	originTime = machine.Time(clockOrigin.UnixNano())
 	// initialSuspendedTime is the result of readSuspendedTime at clockOrigin.
 	initialSuspendedTime = readSuspendedTime()
 	// suspendedNanoseconds is the time since clockOrigin that package time's monotonic clock has not counted.
@@ -17,7 +19,7 @@ var (
 
 // Now returns the monotonic time of this process. It includes system suspends, during which peers' timeouts keep running.
 func Now() machine.Time {
-	return machine.Time(clockOrigin.UnixNano() + suspendedNanoseconds.Load()).Add(time.Since(clockOrigin))
+	return originTime.Add(time.Duration(suspendedNanoseconds.Load()) + time.Since(clockOrigin))
 }
 
 // suspendDetector adds system suspends to Now. It makes a system call only after a step of the wall clock.

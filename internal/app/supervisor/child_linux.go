@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lirra.example/lirra/internal/app/lifecycle"
+	"lirra.example/lirra/internal/netio"
 )
 
 // handoverTimeout bounds the wait for a keeper that has been stopped.
@@ -65,7 +66,7 @@ func (s *supervisor) startChild(program *program) (_ *child, err error) {
 	// os.StartProcess would make the sockets blocking.
 	pid, err := syscall.ForkExec(fmt.Sprint("/proc/self/fd/", programFD), os.Args, &syscall.ProcAttr{
 		Env: append(os.Environ(), fmt.Sprintf("%s=%s %d %d %s", roleVariable, roleServe, len(s.sockets), s.crashCount, s.upgradeAddress),
-			fmt.Sprint(lifecycle.ConfigCopyVariable, "=/proc/self/fd/", configFD)),
+			fmt.Sprintf("%s=%d", bootTimeVariable, netio.GetBootTime()), fmt.Sprint(lifecycle.ConfigCopyVariable, "=/proc/self/fd/", configFD)),
 		Files: files, Sys: &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL},
 	})
 	if err != nil {

@@ -8,6 +8,10 @@ package supervisor
 // for roleServe also the socket count, the crash count and the upgrade address. It has no LIRRA_ prefix, because it is no setting.
 const roleVariable = "_LIRRA_PROCESS"
 
+// bootTimeVariable holds the supervisor's netio.GetBootTime in nanoseconds. All its serving processes use that clock,
+// so a step of the wall clock changes the age of nothing in the table.
+const bootTimeVariable = "_LIRRA_BOOT_TIME"
+
 const (
 	roleServe = "serve"
 	// roleCheck exits once the command line and the configuration file have been accepted.

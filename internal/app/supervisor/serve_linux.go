@@ -8,10 +8,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 
 	"golang.org/x/sys/unix"
 
+	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/netio"
 )
 
@@ -35,6 +37,9 @@ func runServingProcess(ctx context.Context, logger *slog.Logger, arguments strin
 	var socketCount int
 	if _, err := fmt.Sscan(arguments, &socketCount, &inheritance.CrashCount, &inheritance.UpgradeAddress); err != nil {
 		return fmt.Errorf("variable %s has the arguments %q: %w", roleVariable, arguments, err)
+	}
+	if bootTime, err := strconv.ParseInt(os.Getenv(bootTimeVariable), 10, 64); err == nil {
+		netio.SetBootTime(machine.Time(bootTime))
 	}
 	// The kernel has named the threads after programFD.
 	namePaths, _ := filepath.Glob("/proc/self/task/*/comm")
