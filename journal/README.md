@@ -7,8 +7,9 @@ Each file records one design decision: the problem, every option with its measur
 
 ## Scale and overload
 
-- [The launch run after those three changes](launch-run-281441b.md)
+- [The launch run after the control loop, the placement and the demand window](launch-run-281441b.md)
 - [The launch run after the stable weights](launch-run-second.md)
+- [The launch run after the hold and the continued sessions](launch-run-third.md)
 - [The crisis across 30 cells, and an upgrade across machines](cluster-surge-and-upgrade.md)
 - [Why slow machines failed requests](slow-machines.md)
 - [One rate for a shared bottleneck](gateway-rate.md)
