@@ -4,6 +4,7 @@ package portmap
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -23,6 +24,8 @@ const (
 	ssdpPort         = 1900
 )
 
+var errNoRouter = errors.New("the default route has no router")
+
 // Router holds the addresses to which requests go.
 type Router struct {
 	// Address receives NAT-PMP requests and is the only host that UPnP may contact.
@@ -36,6 +39,10 @@ func FindDefaultRouter() (Router, error) {
 	ip, err := gateway.DiscoverGateway()
 	if err != nil {
 		return Router{}, fmt.Errorf("find the default router: %w", err)
+	}
+	if ip.IsUnspecified() {
+		// A point-to-point link has such a route, and the kernel delivers datagrams for 0.0.0.0 to this host.
+		return Router{}, errNoRouter
 	}
 	address, _ := netip.AddrFromSlice(ip)
 	return Router{address.Unmap(), netip.AddrPortFrom(netip.AddrFrom4([4]byte{239, 255, 255, 250}), ssdpPort)}, nil
