@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/testing/closedport"
 )
 
 // connectRawSocket returns a connected blocking socket and its peer.
@@ -96,22 +97,13 @@ func TestInspectReportsEveryEndingExactly(t *testing.T) {
 }
 
 func TestInspectTellsAFailedConnectFromNone(t *testing.T) {
-	createSocket := func() int {
-		fd, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0)
-		if err != nil {
-			t.Fatal(err)
-		}
-		t.Cleanup(func() { _ = unix.Close(fd) })
-		return fd
-	}
-	// A bound socket that does not listen refuses connections.
-	refusing, fd := createSocket(), createSocket()
-	_ = unix.Bind(refusing, &unix.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}})
-	address, _ := unix.Getsockname(refusing)
+	fd := requireValue(unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC|unix.SOCK_NONBLOCK, 0))
+	defer unix.Close(fd)
+	address := closedport.ReserveAddress(t)
 	if state, err := NewInheritedTCP(fd).Inspect(0); err != nil || !state.IsUnconnected {
 		t.Fatalf("state before the connect = %+v, %v, expected IsUnconnected", state, err)
 	}
-	_ = unix.Connect(fd, address)
+	_ = unix.Connect(fd, &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())})
 	waitForPollEvent(fd, unix.POLLERR)
 	state, err := NewInheritedTCP(fd).Inspect(0)
 	if code, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_ERROR); err != nil || state.IsUnconnected || code != int(unix.ECONNREFUSED) {

@@ -18,12 +18,12 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/netio"
+	"lirra.example/lirra/internal/testing/closedport"
 )
 
 // startProxy returns the URL of a proxy that connects every authorized tunnel to target, and the count of its requests.
@@ -51,17 +51,6 @@ func startProxy(t *testing.T, target net.Addr) (*url.URL, *atomic.Int32) {
 	return address, requestCount
 }
 
-// reserveClosedAddress returns an address that refuses connections. Its port stays bound, so no other process can listen there.
-func reserveClosedAddress(t *testing.T) net.Addr {
-	fd := requireValue(syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0))
-	t.Cleanup(func() { _ = syscall.Close(fd) })
-	if err := syscall.Bind(fd, &syscall.SockaddrInet4{Addr: [4]byte{127, 0, 0, 1}}); err != nil {
-		t.Fatal(err)
-	}
-	bound := requireValue(syscall.Getsockname(fd)).(*syscall.SockaddrInet4)
-	return &net.TCPAddr{IP: bound.Addr[:], Port: bound.Port}
-}
-
 func newProxyDialer(proxy *url.URL, ownPort uint16) *Dialer {
 	dialer := NewDialer(&netio.NAT64{}, ownPort)
 	dialer.selectProxy = func(*url.URL) (*url.URL, error) { return proxy, nil } // The environment's proxy never applies to loopback.
@@ -83,7 +72,7 @@ func connectSecurely(ctx context.Context, dialer *Dialer, address net.Addr, time
 func TestDialerFindsTheRouteThatWorks(t *testing.T) {
 	server := httptest.NewTLSServer(nil)
 	defer server.Close()
-	closedAddress, silent := reserveClosedAddress(t), requireValue(net.Listen("tcp", "127.0.0.1:0"))
+	closedAddress, silent := net.TCPAddrFromAddrPort(closedport.ReserveAddress(t)), requireValue(net.Listen("tcp", "127.0.0.1:0"))
 	defer silent.Close()
 	proxy, requestCount := startProxy(t, server.Listener.Addr())
 	if err := connectSecurely(t.Context(), newProxyDialer(proxy, 0), closedAddress, testTimeout); err != nil {
@@ -156,7 +145,7 @@ func TestHandshakeReportsADirectorysRefusal(t *testing.T) {
 }
 
 func TestUnusableProxyIsLoggedWithoutItsPassword(t *testing.T) {
-	closedAddress := reserveClosedAddress(t)
+	closedAddress := net.TCPAddrFromAddrPort(closedport.ReserveAddress(t))
 	proxy, _ := startProxy(t, closedAddress)
 	for value, expected := range map[string]string{
 		"http://user:secret@" + proxy.Host: "status 407", "socks5://user:secret@" + proxy.Host: "expected http://", "http://user:secret%@" + proxy.Host: "expected http://",

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"lirra.example/lirra/internal/sender/client/clienttest"
+	"lirra.example/lirra/internal/testing/closedport"
 	"lirra.example/lirra/internal/testing/pause"
 	"lirra.example/lirra/internal/wire"
 )
@@ -32,8 +33,7 @@ func encodeReply(code socksCode) string { return string([]byte{5, byte(code), 0,
 func TestSOCKSReplyCodes(t *testing.T) {
 	server, _ := startProxy(t, Config{})
 	originPort := clienttest.StartOrigin(t, clienttest.EchoBytes).Port()
-	// The local port of an open connection has no listener.
-	closedAddress := convertAddress(sendRequest(t, server, "").LocalAddr())
+	closedAddress := closedport.ReserveAddress(t)
 	for request, code := range map[string]socksCode{
 		encodeNameRequest(clienttest.OriginName, originPort):                                                   0,
 		encodeRequest(commandConnect, netip.AddrPortFrom(netip.MustParseAddr("::ffff:127.0.0.1"), originPort)): 0,
