@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity/identitytest"
 )
@@ -23,7 +24,7 @@ const manifestRequest = "POST /v1/manifest HTTP/1.1\r\nHost: directory\r\nConten
 func (c *cluster) dialReplica(sourceIP string) *tls.Conn {
 	c.t.Helper()
 	entry, dialer := c.Manifest.Directories[0], &net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(sourceIP)}, Timeout: testTimeout / 2}
-	connection, err := tls.DialWithDialer(dialer, "tcp", entry.Addresses[0].String(), discovery.NewPinnedTLSConfig(entry.SigningKey))
+	connection, err := tls.DialWithDialer(dialer, "tcp", entry.Addresses[0].String(), directory.ClientTLSConfig)
 	if err == nil {
 		c.t.Cleanup(func() { connection.Close() })
 		err = connection.SetDeadline(time.Now().Add(testTimeout / 2))

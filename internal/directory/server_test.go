@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity"
 	"lirra.example/lirra/internal/identity/identitytest"
@@ -92,7 +93,7 @@ func TestStalledManifestUploadsAreBoundedAndDoNotBlockGateways(t *testing.T) {
 		if uploadCount == 40 {
 			t.Fatalf("%d uploads of the maximum size were admitted", uploadCount)
 		}
-		connection := identitytest.RequireValue(tls.Dial("tcp", entry.Addresses[0].String(), discovery.NewPinnedTLSConfig(entry.SigningKey)))
+		connection := identitytest.RequireValue(tls.Dial("tcp", entry.Addresses[0].String(), directory.ClientTLSConfig))
 		defer connection.Close()
 		fmt.Fprintf(connection, "PUT %s HTTP/1.1\r\nHost: directory\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n", discovery.RecordsPath, 16<<20)
 		code = identitytest.RequireValue(http.ReadResponse(bufio.NewReader(connection), nil)).StatusCode

@@ -28,7 +28,7 @@ func listenWithPause(t *testing.T, queueLength int) (dial func() error) {
 	return func() error {
 		socket := identitytest.RequireValue(net.Dial("tcp", server.GetAddress().String()))
 		defer socket.Close()
-		return tls.Client(notifyingWriter{socket, startPause}, discovery.NewPinnedTLSConfig(server.publicKey)).Handshake()
+		return tls.Client(notifyingWriter{socket, startPause}, ClientTLSConfig).Handshake()
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"runtime"
 	"testing"
 
+	"lirra.example/lirra/internal/directory"
 	"lirra.example/lirra/internal/discovery"
 	"lirra.example/lirra/internal/identity/identitytest"
 )
@@ -20,7 +21,7 @@ func (c *cluster) stallTransfers(request string) (connections []*tls.Conn) {
 		if len(connections) == 400 {
 			c.t.Fatalf("one source has %d transfers", len(connections))
 		}
-		connection := identitytest.RequireValue(tls.Dial("tcp", entry.Addresses[0].String(), discovery.NewPinnedTLSConfig(entry.SigningKey)))
+		connection := identitytest.RequireValue(tls.Dial("tcp", entry.Addresses[0].String(), directory.ClientTLSConfig))
 		c.t.Cleanup(func() { _ = connection.Close() })
 		fmt.Fprint(connection, request)
 		connections, code = append(connections, connection), identitytest.RequireValue(http.ReadResponse(bufio.NewReader(connection), nil)).StatusCode

@@ -186,10 +186,3 @@ func parseTable(data []byte, addEntry func(entry *TableEntry, start, end int)) (
 	}
 	return summary, nil
 }
-
-// ParseCellTable reverses CellTable.Encode.
-func ParseCellTable(data []byte) (CellTable, error) {
-	entries := make([]TableEntry, 0, len(data)/minEntrySize)
-	summary, err := parseTable(data, func(entry *TableEntry, _, _ int) { entries = append(entries, *entry) })
-	return CellTable{summary, entries}, err
-}

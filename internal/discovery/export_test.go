@@ -19,3 +19,10 @@ func (r *Replicator) NewPollFunc() func(ctx context.Context, entry identity.Dire
 func (f ManifestFetcher) FetchFromAddresses(ctx context.Context, entry identity.DirectoryEntry) {
 	_ = f.fetchFromAddresses(ctx, entry) // Poll only logs the error.
 }
+
+// ParseCellTable reverses CellTable.Encode.
+func ParseCellTable(data []byte) (CellTable, error) {
+	entries := make([]TableEntry, 0, len(data)/minEntrySize)
+	summary, err := parseTable(data, func(entry *TableEntry, _, _ int) { entries = append(entries, *entry) })
+	return CellTable{summary, entries}, err
+}

@@ -117,11 +117,6 @@ func verifyCertificate(key ed25519.PublicKey, certificate *x509.Certificate) err
 	return errUnexpectedKey
 }
 
-// NewPinnedTLSConfig returns a client configuration that accepts only a server that holds key.
-func NewPinnedTLSConfig(key ed25519.PublicKey) *tls.Config {
-	return newTLSConfig(func(certificate *x509.Certificate) error { return verifyCertificate(key, certificate) })
-}
-
 func newTLSConfig(verify func(*x509.Certificate) error) *tls.Config {
 	return &tls.Config{
 		// P-256 has the security level of X25519 at two thirds of its cost in crypto/ecdh, which has a base point table only for P-256.
