@@ -13,7 +13,7 @@ import (
 const (
 	// A search starts after minEntrySearchDelay, or directRoundTripCount, without a session or a directory's answer.
 	// startSearchDelay applies instead until the first datagram of a directory or relay, which a block would keep away.
-	minEntrySearchDelay, startSearchDelay = time.Second, 500 * time.Millisecond
+	minEntrySearchDelay, startSearchDelay = time.Second, 250 * time.Millisecond
 	// A round sends up to probesPerRound probes, which is 40 kbit/s, and attaches up to attachesPerRound relays.
 	minRoundInterval = 200 * time.Millisecond
 	probesPerRound   = 16
