@@ -15,6 +15,8 @@ import (
 const (
 	headroomDuration           = 150 * time.Millisecond
 	minGCPercent, maxGCPercent = 8, 48
+	// initialGCPercent lasts for one tuningInterval, in which a successor's heap grows from nothing to a whole cell's.
+	initialGCPercent = 100
 	// gcPercentStep makes changes rare, because each one stops all event loops.
 	gcPercentStep  = 4
 	tuningInterval = 3 * time.Second
@@ -33,7 +35,7 @@ func selectGCPercent(current int, trafficRate wire.Rate, liveBytes uint64) int {
 func tuneCollector(ctx context.Context, getStatus func() gateway.Status) {
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	var previousBytes uint64
-	for percent, ticks := minGCPercent, time.Tick(tuningInterval); ; {
+	for percent, ticks := initialGCPercent, time.Tick(tuningInterval); ; {
 		select {
 		case <-ctx.Done():
 			return

@@ -135,7 +135,7 @@ func (s *gatewayService) bindShards(address netip.AddrPort) (netip.AddrPort, err
 		s.loops = append(s.loops, loop)
 	}
 	netio.ReserveProcessors(len(s.loops))
-	debug.SetGCPercent(minGCPercent)
+	debug.SetGCPercent(initialGCPercent)
 	endpoints, err := netio.ListenShardedUDP(s.loops, address, netio.ListenConfig{IsServer: true})
 	if err != nil {
 		return address, fmt.Errorf("--listen: %w", err)
