@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/transport/congestion"
 	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
@@ -79,6 +80,7 @@ func (s *SenderSession) restartPath(now machine.Time, path *Path) {
 // AnnounceRestart tells a gateway's sender to expect a pause.
 func (s *Session) AnnounceRestart(now machine.Time) {
 	for _, option := range s.rankPaths(now, restartCopyCount) {
-		s.sendUntracked(now, option.path, wire.Message{Kind: wire.MessageRestart}.Append(s.beginPacket(option.path)))
+		packet := wire.Message{Kind: wire.MessageRestart}.Append(s.beginPacket(option.path))
+		s.sendUntracked(now, option.path, s.flows.AppendLastRequests(now, packet, getFrameRoom(congestion.PacketSize)))
 	}
 }

@@ -78,6 +78,20 @@ func (f *Flow) releaseJournal() {
 	}
 }
 
+// AppendLastRequests precedes an upgrade. It appends a progress request of each waiting flow, due or not,
+// while frames stays within sizeLimit, so that the restart does not add to a stall that has already begun.
+func (t *Table) AppendLastRequests(now machine.Time, frames []byte, sizeLimit int) []byte {
+	for _, flow := range t.flows {
+		if flow.getProgressDueTime() == machine.Never {
+			continue
+		}
+		if extended := flow.appendProgressRequest(now.Add(MinProgressAge), frames); len(extended) <= sizeLimit {
+			frames = extended
+		}
+	}
+	return frames
+}
+
 // HandleResume processes a sender's request or a gateway's answer, and reports whether its packet may be confirmed.
 func (t *Table) HandleResume(now machine.Time, frame wire.Resume) bool {
 	switch {

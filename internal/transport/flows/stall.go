@@ -34,6 +34,9 @@ func (f *Flow) startWaiting(pendingSince machine.Time) {
 
 // startStallTimer applies when a flow without pending bytes gets some.
 func (f *Flow) startStallTimer(now machine.Time) {
+	if f.table.traits.acceptsFlows && f.hasResumeFrame() {
+		now = now.Add(-MinProgressAge) // The bytes have waited through a restart, so their progress request is due.
+	}
 	f.progressAt = now
 	f.table.stallAt = min(f.table.stallAt, now.Add(StallTimeout), f.getStallDeadline())
 	f.table.session.ScheduleProgressRound(now.Add(MinProgressAge))
