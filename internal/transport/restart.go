@@ -54,6 +54,13 @@ func (s *SenderSession) HandleRestart(now machine.Time, sendKey, receiveKey Secr
 	for _, path := range s.paths {
 		s.restartPath(now, path)
 	}
+	for _, path := range s.paths {
+		if path.state == pathRestricted && s.HasHealthyPath() {
+			s.restartProbes(path.probes.nextAt, path) // A probe and an echo per restart could exceed the relay's allowance.
+		} else {
+			s.restartProbes(now, path)
+		}
+	}
 	s.advanceRole(now) // The flows' deadlines must exclude an outage of the sender's link, which has just ended.
 	s.flows.ResumeFlows(now)
 	s.requestPoll(now)
@@ -72,7 +79,7 @@ func (s *SenderSession) restartPath(now machine.Time, path *Path) {
 	s.discardOlderThan(now, path, machine.Never)
 	path.lease.loss, path.untrackedSince, path.hasLatePacket = loss, 0, false
 	path.nextNumber, path.skippedNumber, path.received = 1, 0, receivedPackets{highestAt: path.received.highestAt}
-	if s.restartProbes(now, path); isOnlyInterrupted {
+	if isOnlyInterrupted {
 		s.applyPathEvent(now, path, eventConfirmed)
 	}
 }
