@@ -141,9 +141,10 @@ func TestUnblockedSenderUsesNoCarrier(t *testing.T) {
 	d.publishManifest()
 	sender := d.startSender(user, "")
 	requireText(t, strings.Join(sender.command.Args, " "), "lirra-invitation-3-")
+	requireText(t, d.operator.runScript("lirra network invite short --entry-relays=false"), "lirra-invitation-3-")
 	requireText(t, d.getNetworkString(), "lirra-network-2-")
 	time.Sleep(5 * time.Second) // A first contact is due before then.
 	requireText(t, front.runScript("nft list ruleset"), "counter packets 0 ")
 	d.operator.runScript("lirra network set-carriers directory-0")
-	requireText(t, d.operator.runScript("lirra network invite other"), "lirra-invitation-2-")
+	requireText(t, d.operator.runScript("lirra network invite other --entry-relays=false"), "lirra-invitation-2-")
 }

@@ -49,6 +49,18 @@ func TestRelayListsCanBePastedAroundAnInvitation(t *testing.T) {
 	}
 }
 
+// An earlier release then names the version, instead of a wrong character.
+func TestInvitationWithRelaysHasVersion3(t *testing.T) {
+	network := identitytest.NewNetwork(1)
+	invitation := identity.Invitation{Network: network.Manifest.GetNetwork(), Credential: network.IssueCredential(7)}
+	for _, relays := range []identity.RelayList{nil, ownRelays} {
+		invitation.Relays = relays
+		if text := invitation.Encode(); strings.HasPrefix(text, "lirra-invitation-3-") != (relays != nil) {
+			t.Errorf("the invitation with %d relays is %q", len(relays), text)
+		}
+	}
+}
+
 func FuzzRelayLists(f *testing.F) {
 	f.Add(invitationVersion3 + relayListVersion1)
 	f.Add(relayListVersion1)

@@ -178,13 +178,14 @@ func (i Invitation) Encode() string {
 
 func (i Invitation) encodeCredential() string {
 	version, certificate := i.Network.selectVersion(), &i.Credential.Certificate
-	hasCarriers := slices.ContainsFunc(i.Network.Directories, func(directory DirectoryEntry) bool { return len(directory.Carriers) > 0 })
-	if version == 1 && certificate.Issuer == 0 && !hasCarriers {
+	// A release that reads only version 2 would report an appended relay list as a wrong character.
+	needsVersion3 := len(i.Relays) > 0 || slices.ContainsFunc(i.Network.Directories, func(directory DirectoryEntry) bool { return len(directory.Carriers) > 0 })
+	if version == 1 && certificate.Issuer == 0 && !needsVersion3 {
 		content := wire.AppendUint(append(i.Network.encode(1), i.Credential.Key.Private[:]...), certificate.Subject, 8)
 		return invitationKind.encodeString(1, append(content, certificate.Signature[:]...))
 	}
 	content := certificate.Append(append(i.Network.encode(2), i.Credential.Key.Private[:]...))
-	if !hasCarriers {
+	if !needsVersion3 {
 		return invitationKind.encodeString(2, content)
 	}
 	for _, directory := range i.Network.Directories {
