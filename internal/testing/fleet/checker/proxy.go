@@ -68,15 +68,15 @@ func (f *FlowMonitor) RecordProxyRead(now, drainTime, readTime machine.Time, dat
 	if len(data) == 0 {
 		return
 	}
-	f.endUploadWait(readTime)
+	f.RecordProxyProgress(readTime)
 	if drainTime > f.endTime {
 		f.proxy.lateBytes += int64(len(data))
 	}
 	f.Upload.RecordReceive(now, data)
 }
 
-// endUploadWait ends the wait for the next upload byte at readTime, or at the flow's end if that is earlier.
-func (f *FlowMonitor) endUploadWait(readTime machine.Time) {
+// RecordProxyProgress ends the wait for the next upload byte at readTime, or at the flow's end if that is earlier. It counts no byte.
+func (f *FlowMonitor) RecordProxyProgress(readTime machine.Time) {
 	wait := progressWait{f.Upload.receivedBytes, f.proxy.lastReadTime, readTime, "progress"}
 	if readTime > f.endTime {
 		wait.end, wait.event = f.endTime, f.endEvent
@@ -132,7 +132,7 @@ func (f *FlowMonitor) resumeEnd() {
 		return
 	}
 	f.proxy.isEndDeferred = false
-	f.endUploadWait(machine.Never)
+	f.RecordProxyProgress(machine.Never)
 	f.addStallSamples()
 	if f.proxy.checkDelivered != nil {
 		f.proxy.checkDelivered()

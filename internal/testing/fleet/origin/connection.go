@@ -23,8 +23,8 @@ type connection struct {
 	exchange  *Exchange
 	tag       [checker.TagSize]byte
 	tagLength int
-	// tagTimes holds the time at which each byte of tag was read.
-	tagTimes [checker.TagSize]machine.Time
+	// tagReads holds the read of each byte of tag.
+	tagReads [checker.TagSize]uploadRead
 	report   reportDecoder
 	// clock is nil without a Proxy. referenceTimes holds the creation time of each reference without a reportReceipt.
 	clock          *proxyClock
@@ -40,6 +40,13 @@ type connection struct {
 	shouldReset      bool
 	isWriteClosed    bool
 	isReleased       bool
+}
+
+// uploadRead holds the times of one read of upload bytes.
+type uploadRead struct {
+	serverTime machine.Time
+	// proxyTime and drainTime are those of the reportData that carried the bytes, and zero without a Proxy.
+	proxyTime, drainTime machine.Time
 }
 
 // HandleSocketEvents implements machine.SocketHandler.
@@ -127,51 +134,42 @@ func (c *connection) receiveBytes(now machine.Time, data []byte) {
 	}
 }
 
-func (c *connection) recordUpload(now machine.Time, data []byte) {
+func (c *connection) recordUpload(read uploadRead, data []byte) {
 	if c.server.usesProxy() {
-		c.clock.recordMessageToProxy(c.exchange.Monitor.GetOpenTime(), c.report.time)
-		c.exchange.Monitor.RecordProxyRead(now, c.clock.getMinTime(c.report.drainTime), c.clock.estimateTime(c.report.time), data)
+		c.clock.recordMessageToProxy(c.exchange.Monitor.GetOpenTime(), read.proxyTime)
+		c.exchange.Monitor.RecordProxyRead(read.serverTime, c.clock.getMinTime(read.drainTime), c.clock.estimateTime(read.proxyTime), data)
 	} else {
-		c.exchange.Monitor.Upload.RecordReceive(now, data)
-	}
-}
-
-// recordTag counts each byte of the complete tag as progress at its own time, except behind a Proxy.
-func (c *connection) recordTag(now machine.Time) {
-	if c.server.usesProxy() {
-		c.recordUpload(now, c.tag[:])
-		return
-	}
-	for index, readTime := range c.tagTimes {
-		c.recordUpload(readTime, c.tag[index:index+1])
+		c.exchange.Monitor.Upload.RecordReceive(read.serverTime, data)
 	}
 }
 
 // recordPartialTag counts the bytes of an incomplete tag as progress, if only one unconnected flow starts with them.
 // It runs at each read, because the flow may end at its sender long before the connection does.
 func (c *connection) recordPartialTag() {
-	if c.server.usesProxy() {
-		return
-	}
-	var matches []*Exchange
+	var matches []*checker.FlowMonitor
 	for tag, exchange := range c.server.exchanges {
 		if exchange.connection == nil && exchange.Monitor.Upload.HasPendingBytes() && bytes.HasPrefix(binary.BigEndian.AppendUint32(nil, tag), c.tag[:c.tagLength]) {
-			matches = append(matches, exchange)
+			matches = append(matches, exchange.Monitor)
 		}
 	}
 	if len(matches) != 1 {
 		return
 	}
-	for _, readTime := range c.tagTimes[:c.tagLength] {
-		matches[0].Monitor.Upload.RecordProgress(readTime)
+	for _, read := range c.tagReads[:c.tagLength] {
+		matches[0].Upload.RecordProgress(read.serverTime)
+		if c.server.usesProxy() {
+			c.clock.recordMessageToProxy(matches[0].GetOpenTime(), read.proxyTime)
+			matches[0].RecordProxyProgress(c.clock.estimateTime(read.proxyTime))
+		}
 	}
 }
 
 func (c *connection) receiveUpload(now machine.Time, data []byte) {
+	read := uploadRead{serverTime: now, proxyTime: c.report.time, drainTime: c.report.drainTime}
 	if c.exchange == nil {
 		count := copy(c.tag[c.tagLength:], data)
 		for index := range count {
-			c.tagTimes[c.tagLength+index] = now
+			c.tagReads[c.tagLength+index] = read
 		}
 		if c.tagLength += count; c.tagLength < checker.TagSize {
 			c.recordPartialTag()
@@ -184,10 +182,12 @@ func (c *connection) receiveUpload(now machine.Time, data []byte) {
 		c.exchange.connection = c
 		delete(c.server.untagged, c)
 		c.exchange.Monitor.RecordSource(c.exchange.Session, c.source)
-		c.recordTag(now)
+		for index, tagRead := range c.tagReads { // Each byte is progress at its own time.
+			c.recordUpload(tagRead, c.tag[index:index+1])
+		}
 		data = data[count:]
 	}
-	c.recordUpload(now, data)
+	c.recordUpload(read, data)
 }
 
 func (c *connection) receiveEOF(now machine.Time) {

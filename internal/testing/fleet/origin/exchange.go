@@ -35,14 +35,13 @@ type Exchange struct {
 	server     *Server
 	requests   []Request
 	connection *connection
-	// releaseTime is machine.Never before Release.
-	releaseTime machine.Time
+	isReleased bool
 }
 
 // NewExchange announces one flow.
 func (s *Server) NewExchange() *Exchange {
 	s.hasConnected = append(s.hasConnected, false)
-	exchange := &Exchange{Tag: uint32(len(s.hasConnected)) * tagMultiplier, server: s, releaseTime: machine.Never}
+	exchange := &Exchange{Tag: uint32(len(s.hasConnected)) * tagMultiplier, server: s}
 	s.exchanges[exchange.Tag] = exchange
 	return exchange
 }
@@ -86,14 +85,14 @@ func (e *Exchange) drainDelivered(now machine.Time, deliveredBytes int64) {
 // unless its evaluation waits for the reports of a Proxy.
 func (e *Exchange) Release(now machine.Time) {
 	e.drainConnection(now)
-	if e.releaseTime = now; e.Monitor.Upload.GetSentBytes() == 0 {
+	if e.isReleased = true; e.Monitor.Upload.GetSentBytes() == 0 {
 		e.server.emptyFlowCount++
 	}
 	e.deleteIfEvaluated()
 }
 
 func (e *Exchange) deleteIfEvaluated() {
-	if e.releaseTime != machine.Never && !e.Monitor.IsEndDeferred() {
+	if e.isReleased && !e.Monitor.IsEndDeferred() {
 		delete(e.server.exchanges, e.Tag)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/netip"
+	"syscall"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -16,10 +17,8 @@ import (
 const (
 	// A reference replaces response bytes between a Server and a Proxy: a 32-bit payload seed, then a 64-bit length.
 	// A length of 0 stands for a reset.
-	referenceSize = 12
-	// maxAwaitedDialDuration is how long after a flow's end a Server waits for its connection at the end of a run.
-	maxAwaitedDialDuration = 30 * time.Second
-	dialRetryDelay         = 250 * time.Millisecond
+	referenceSize  = 12
+	dialRetryDelay = 250 * time.Millisecond
 	// drainInterval bounds the time between two polls of an idle proxy, and so the age of a reportDrain.
 	drainInterval = time.Millisecond
 	// resetPollInterval is the period of the check whether the server has acknowledged the last report.
@@ -39,9 +38,7 @@ type Proxy struct {
 	// DialFailureCount counts the failed dials to a server. Each is retried.
 	DialFailureCount int
 
-	lastDialError error
-	// slowDialTime is the end of the last dial that took over maxAwaitedDialDuration, retries included.
-	slowDialTime            machine.Time
+	lastDialError           error
 	readClock, getDrainTime func() machine.Time
 	loop                    *netio.Loop
 	schedule                func(delay time.Duration, callback func(machine.Time))
@@ -76,21 +73,19 @@ type dialCallback = func(now machine.Time, dialed machine.Socket, err error)
 
 func (p *Proxy) schedulePoll(machine.Time) { p.schedule(drainInterval, p.schedulePoll) }
 
-// CheckDials returns an error if a Server whose run ended at endTime may have evaluated a flow without its reports.
-func (p *Proxy) CheckDials(endTime machine.Time) error {
-	isLate := p.slowDialTime > endTime
+// CheckDials returns an error if a dial is incomplete. After ReportTimeout, its Server may have evaluated the flow without its reports.
+func (p *Proxy) CheckDials() error {
 	for flow := range p.flows {
-		isLate = isLate || flow.server.Socket == nil
-	}
-	if isLate {
-		return errors.Join(errors.New("a dial to an origin was incomplete at the end of the run"), p.lastDialError)
+		if flow.server.Socket == nil {
+			return errors.Join(errors.New("a dial to an origin was incomplete at the end of the run"), p.lastDialError)
+		}
 	}
 	return nil
 }
 
 // addFlow starts reading accepted at once, so that the read times exclude the dial to the server.
 func (p *Proxy) addFlow(now machine.Time, accepted machine.Socket, dial func(dialCallback)) {
-	flow := &proxiedFlow{proxy: p, dial: dial, acceptTime: now}
+	flow := &proxiedFlow{proxy: p, dial: dial}
 	flow.gateway, flow.server = proxySocket{Socket: accepted, flow: flow}, proxySocket{flow: flow}
 	p.flows[flow] = true
 	accepted.SetHandler(&flow.gateway)
@@ -179,7 +174,6 @@ type proxiedFlow struct {
 	proxy           *Proxy
 	gateway, server proxySocket
 	dial            func(dialCallback)
-	acceptTime      machine.Time
 	// partialReference holds the received prefix of the next reference.
 	partialReference []byte
 	// referencedBytes is the total length of the received references.
@@ -190,14 +184,15 @@ type proxiedFlow struct {
 }
 
 func (f *proxiedFlow) handleDial(now machine.Time, dialed machine.Socket, err error) {
+	if f.proxy.handleDrained != nil && errors.Is(err, syscall.ECONNREFUSED) {
+		f.resetSockets() // The Server has exited, so it awaits no report.
+		return
+	}
 	if err != nil {
 		f.proxy.DialFailureCount++
 		f.proxy.lastDialError = err
 		f.proxy.schedule(dialRetryDelay, func(machine.Time) { f.dial(f.handleDial) })
 		return
-	}
-	if now.Sub(f.acceptTime) > maxAwaitedDialDuration {
-		f.proxy.slowDialTime = now
 	}
 	f.server.Socket = dialed
 	dialed.SetHandler(&f.server)

@@ -55,7 +55,7 @@ func RunProxy(ctx context.Context, input io.Reader, output io.Writer) error {
 	defer cancel()
 	loop.Schedule(time.Until(assignment.EndTime)+shutdownDelay, func(now machine.Time) { proxy.Shutdown(now, cancel) })
 	err = loop.Run(ctx)
-	return encoder.Encode(proxy.buildResult(errors.Join(err, proxy.CheckDials(netio.Now().Add(time.Until(assignment.EndTime)-shutdownDelay)))))
+	return encoder.Encode(proxy.buildResult(errors.Join(err, proxy.CheckDials())))
 }
 
 func (p *Proxy) buildResult(err error) ProxyResult {

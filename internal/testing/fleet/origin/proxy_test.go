@@ -139,7 +139,7 @@ func TestProxyRetriesRefusedDial(t *testing.T) {
 	_, err = gateway.Write(upload)
 	requireNoError(t, errors.Join(err, gateway.Close()))
 	for deadline := time.Now().Add(time.Minute); !errors.Is(err, syscall.ECONNREFUSED); time.Sleep(time.Millisecond) {
-		if loop.Call(func(now machine.Time) { err = proxy.CheckDials(now) }); time.Now().After(deadline) {
+		if loop.Call(func(machine.Time) { err = proxy.CheckDials() }); time.Now().After(deadline) {
 			t.Fatalf("CheckDials = %v, expected ECONNREFUSED", err)
 		}
 	}
@@ -154,6 +154,6 @@ func TestProxyRetriesRefusedDial(t *testing.T) {
 	if received := readUpload(t, server, reportEOF); !bytes.Equal(received, upload) {
 		t.Errorf("read %d bytes, expected the %d sent bytes", len(received), len(upload))
 	}
-	loop.Call(func(now machine.Time) { err = proxy.CheckDials(now) })
+	loop.Call(func(machine.Time) { err = proxy.CheckDials() })
 	requireNoError(t, err)
 }

@@ -81,15 +81,14 @@ func (c *connection) handleReport(now machine.Time) {
 	}
 }
 
-// IsAwaitingReports reports whether the evaluation of an ended flow depends on reports that may be in transit.
-func (s *Server) IsAwaitingReports(now machine.Time) bool {
+// IsAwaitingReports reports whether the evaluation of an ended flow depends on reports that may be in transit,
+// or on a connection that the proxy may still be dialing.
+func (s *Server) IsAwaitingReports() bool { return s.lacksReports(true) }
+
+// lacksReports is IsAwaitingReports. mayConnect is false if no further flow's first bytes can arrive.
+func (s *Server) lacksReports(mayConnect bool) bool {
 	for _, exchange := range s.exchanges {
-		if !exchange.Monitor.IsEndDeferred() {
-			continue
-		}
-		// A flow's first bytes can be in any untagged connection, or in one that the proxy is still dialing.
-		mayConnect := len(s.untagged) > 0 || now.Sub(exchange.releaseTime) < maxAwaitedDialDuration
-		if exchange.connection != nil || (mayConnect && exchange.Monitor.HasSuspectUpload()) {
+		if exchange.Monitor.IsEndDeferred() && (exchange.connection != nil || (mayConnect && exchange.Monitor.HasSuspectUpload())) {
 			return true
 		}
 	}
@@ -97,8 +96,9 @@ func (s *Server) IsAwaitingReports(now machine.Time) bool {
 }
 
 // finishReports evaluates the deferred flows. Unless a connection was lost, it assumes that the proxy has read nothing more.
-func (s *Server) finishReports(now machine.Time) {
-	if s.IsAwaitingReports(now) {
+// The proxy itself reports an incomplete dial.
+func (s *Server) finishReports() {
+	if s.lacksReports(len(s.untagged) > 0) {
 		s.recorder.RecordInvalid("the origin proxy's reports of an ended flow did not arrive")
 	}
 	for index := range s.hasConnected { // The order of serial numbers keeps the incidents reproducible.

@@ -79,6 +79,12 @@ func failHop(s *proxiedSystem) {
 	}
 }
 
+func requireAwaitedReports(s *proxiedSystem) {
+	if !s.exchange.server.IsAwaitingReports() {
+		s.t.Error("IsAwaitingReports = false while the proxy is dialing, expected true")
+	}
+}
+
 func shutDownProxy(s *proxiedSystem) {
 	isDrained := false
 	s.proxy.Shutdown(s.world.Now(), func() { isDrained = true })
@@ -111,6 +117,23 @@ func TestPromisesAreMeasuredAtTheProxy(t *testing.T) {
 			steps: []testStep{sendRequest, advanceSeconds(3), deliverUpload(0, 40), advanceSeconds(12), breakFlow(40), resetGateway}, chargedSeconds: 15, stallSeconds: 12,
 		},
 		"upload stall before the tag": {steps: []testStep{sendRequest, advanceSeconds(12), breakFlow(0), shutDownProxy}, chargedSeconds: 12, stallSeconds: 12},
+		// A congested session delivers a waiting flow's bytes one or two at a time.
+		"partial tag, then a break": {
+			steps:          []testStep{sendRequest, advanceSeconds(2), deliverUpload(0, 2), advanceSeconds(9), breakFlow(2), resetGateway},
+			chargedSeconds: 11, stallSeconds: 9,
+		},
+		"partial tag, then a stall": {
+			steps:          []testStep{sendRequest, advanceSeconds(2), deliverUpload(0, 2), advanceSeconds(12), breakFlow(2), resetGateway},
+			chargedSeconds: 14, stallSeconds: 12,
+		},
+		"tag in two parts": {
+			steps:          []testStep{sendRequest, advanceSeconds(4), deliverUpload(0, 2), advanceSeconds(7), deliverUpload(2, 100), breakFlow(100)},
+			chargedSeconds: 11, stallSeconds: 7,
+		},
+		"dial that outlasts the flow by a minute": {
+			steps:          []testStep{sendRequest, deliverUpload(0, 100), advanceSeconds(15), breakFlow(100), resetGateway, advanceSeconds(59), requireAwaitedReports},
+			chargedSeconds: 15, dialDuration: 75 * time.Second,
+		},
 		"upload stall with a link outage": {
 			steps: []testStep{sendRequest, setLinkDown(true), advanceSeconds(5), setLinkDown(false), advanceSeconds(11), deliverUpload(0, 100), setLinkDown(true), breakFlow(100)}, chargedSeconds: 11,
 			stallSeconds: 11,
@@ -195,5 +218,28 @@ func TestPromisesAreMeasuredAtTheProxy(t *testing.T) {
 				t.Errorf("invalid reasons = %q, expected isInvalid = %v", output.InvalidReasons, testCase.isInvalid)
 			}
 		})
+	}
+}
+
+func TestOnlyARefusedDialEndsAfterTheShutdown(t *testing.T) {
+	for dialError, expectsDrained := range map[error]bool{syscall.ECONNREFUSED: true, syscall.ETIMEDOUT: false} {
+		world, proxy := simulation.NewWorld(), NewProxy(nil)
+		process := world.NewProcess(0)
+		proxy.readClock, proxy.getDrainTime = process.Now, process.Now
+		proxy.schedule = func(delay time.Duration, callback func(machine.Time)) { process.Schedule(delay, callback) }
+		_, accepted := simulation.NewSocketPair(process, process, simulation.SocketConfig{Latency: time.Microsecond})
+		proxy.addFlow(process.Now(), accepted, func(done dialCallback) {
+			process.Schedule(time.Second, func(now machine.Time) { done(now, nil, dialError) })
+		})
+		world.RunFor(5 * time.Second)
+		if proxy.CheckDials() == nil {
+			t.Errorf("%v: CheckDials = nil before the shutdown, expected an error", dialError)
+		}
+		isDrained := false
+		proxy.Shutdown(process.Now(), func() { isDrained = true })
+		world.RunFor(ReportTimeout)
+		if err := proxy.CheckDials(); isDrained != expectsDrained || (err == nil) != expectsDrained {
+			t.Errorf("%v: drained = %v and CheckDials = %v, expected drained = %v", dialError, isDrained, err, expectsDrained)
+		}
 	}
 }

@@ -101,7 +101,7 @@ func (s *Server) AddMovedOpens(count int) { s.movedOpenCount += count }
 // connects that carried no bytes and so named no flow.
 func (s *Server) Finish(now machine.Time) {
 	if s.usesProxy() {
-		s.finishReports(now)
+		s.finishReports()
 	}
 	for range s.connectionCount - len(s.hasConnected) - s.movedOpenCount {
 		detail := fmt.Sprintf("%d connections for %d flows", s.connectionCount, len(s.hasConnected))
