@@ -61,7 +61,7 @@ func collapseResidentRanges(ctx context.Context, collapseTimes map[uintptr]time.
 		mappings, _ = self.ProcMaps()
 	}
 	for _, mapping := range mappings {
-		if mapping.Inode != 0 || !mapping.Perms.Write {
+		if !mapping.Perms.Write || mapping.Inode != 0 && !mapping.Perms.Shared {
 			continue
 		}
 		for index := (mapping.StartAddr-1)/hugePageSize + 1; index < mapping.EndAddr/hugePageSize && ctx.Err() == nil; index++ {

@@ -28,11 +28,21 @@ func (m fileMemory) MapSegment(index int) (*hold.Segment, error) {
 			return nil, fmt.Errorf("extend the table of flows to %d segments: %w", index+1, err)
 		}
 	}
-	data, err := unix.Mmap(int(m), offset, hold.SegmentSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	address, err := unix.MmapPtr(int(m), offset, findAlignedAddress(), hold.SegmentSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		return nil, fmt.Errorf("map segment %d of the table of flows: %w", index, err)
 	}
-	return (*hold.Segment)(unsafe.Pointer(unsafe.SliceData(data))), nil
+	return (*hold.Segment)(address), nil
+}
+
+// findAlignedAddress returns a hint for mmap at which a segment can become one huge page, or nil.
+func findAlignedAddress() unsafe.Pointer {
+	start, err := unix.MmapPtr(-1, 0, nil, 2*hold.SegmentSize, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil
+	}
+	_ = unix.MunmapPtr(start, 2*hold.SegmentSize) // After a failure, mmap ignores the hint.
+	return unsafe.Add(start, hold.SegmentSize-uintptr(start)%hold.SegmentSize)
 }
 
 func (m fileMemory) Truncate() error {

@@ -20,7 +20,7 @@ func (t *Table) NewArena() *Arena {
 	return &Arena{t, bufferCache[chunkData]{slab: &t.chunks}, bufferCache[smallBufferData]{slab: &t.smallBuffers}}
 }
 
-// Trim releases the memory of the free buffers that have not been used since the last call.
+// Trim releases the memory of as many free buffers as have not been needed since the last call.
 func (a *Arena) Trim() {
 	a.chunks.trim(a.table)
 	a.smallBuffers.trim(a.table)
@@ -56,7 +56,10 @@ func (c *bufferCache[Data]) release(released *buffer[Data]) {
 // maxTrimCount bounds the time for which a trim blocks the loop.
 const maxTrimCount = 4096
 
+// trim releases the buffers with the lowest addresses, which the latest segments usually have. The buffers in
+// use thus gather in the other segments, whose huge pages a release would split (journal/gateway-cpu-profile.md).
 func (c *bufferCache[Data]) trim(t *Table) {
+	slices.SortFunc(c.free, func(a, b *buffer[Data]) int { return cmp.Compare(a.getAddress(), b.getAddress()) })
 	idle := c.free[:min(c.idleCount, maxTrimCount)]
 	releasePages(t.memory, idle)
 	t.mutex.Lock()
@@ -66,13 +69,13 @@ func (c *bufferCache[Data]) trim(t *Table) {
 	c.idleCount = len(c.free)
 }
 
-// releasePages sorts buffers, and releases adjacent ones together, because a buffer shares its first and last pages.
+func (b *buffer[Data]) getAddress() uintptr { return uintptr(unsafe.Pointer(b)) }
+
+// releasePages releases adjacent elements of the sorted buffers together, because a buffer shares its first and last pages.
 func releasePages[Data any](memory Memory, buffers []*buffer[Data]) {
 	size := unsafe.Sizeof(buffer[Data]{})
-	getAddress := func(b *buffer[Data]) uintptr { return uintptr(unsafe.Pointer(b)) }
-	slices.SortFunc(buffers, func(a, b *buffer[Data]) int { return cmp.Compare(getAddress(a), getAddress(b)) })
 	for start, end := 0, 1; start < len(buffers); end++ {
-		if end == len(buffers) || getAddress(buffers[end]) != getAddress(buffers[end-1])+size {
+		if end == len(buffers) || buffers[end].getAddress() != buffers[end-1].getAddress()+size {
 			memory.ReleasePages(unsafe.Slice((*byte)(unsafe.Pointer(buffers[start])), uintptr(end-start)*size))
 			start = end
 		}
