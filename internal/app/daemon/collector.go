@@ -11,9 +11,9 @@ import (
 )
 
 // An idle gateway's memory per user matters, and a busy gateway's CPU time. Flows and paths allocate in proportion to
-// the traffic, so the heap may exceed its live size by the traffic of headroomDuration (journal/datagram-budget.md).
+// the traffic, so the heap may exceed its live size by the traffic of headroomDuration (journal/gateway-cpu-profile.md).
 const (
-	headroomDuration           = 150 * time.Millisecond
+	headroomDuration           = 300 * time.Millisecond
 	minGCPercent, maxGCPercent = 8, 48
 	// initialGCPercent lasts for one tuningInterval, in which a successor's heap grows from nothing to a whole cell's.
 	initialGCPercent = 100

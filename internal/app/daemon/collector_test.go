@@ -14,9 +14,9 @@ func TestGCPercentFollowsTheTraffic(t *testing.T) {
 		expected    int
 	}{
 		{minGCPercent, 0, minGCPercent},
-		{minGCPercent, 1600 * wire.Mbit, 30},
-		{30, 1750 * wire.Mbit, 30},
-		{30, 1070 * wire.Mbit, 20},
+		{minGCPercent, 800 * wire.Mbit, 30},
+		{30, 875 * wire.Mbit, 30},
+		{30, 535 * wire.Mbit, 20},
 		{30, 40_000 * wire.Mbit, maxGCPercent},
 		{minGCPercent + 1, wire.Mbit, minGCPercent},
 	} {
