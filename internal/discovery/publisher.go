@@ -91,6 +91,8 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 
 func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string, tables <-chan CellTable) {
 	defer replica.Close()
+	// net/http allocates 32 KiB for each body that exceeds this buffer, which holds a table of about 2,000 relays.
+	replica.transport.WriteBufferSize = 128 << 10
 	var view PushState
 	push := repeatedCall{replica: replica}
 	for isFailing := false; ; {

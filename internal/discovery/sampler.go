@@ -2,6 +2,7 @@ package discovery
 
 import (
 	"cmp"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -73,17 +74,22 @@ func NewSampler(table CellTable) *Sampler {
 
 // Sample returns distinct candidates of user's view that the sender's NAT can reach, in weighted random order.
 func (s *Sampler) Sample(user wire.UserID, request LookupRequest, random *rand.Rand) []Candidate {
-	return s.AppendSample(nil, user, request, random)
-}
-
-// AppendSample appends the result of Sample, which has at most MaxCandidateCount elements, to candidates.
-func (s *Sampler) AppendSample(candidates []Candidate, user wire.UserID, request LookupRequest, random *rand.Rand) []Candidate {
-	indexes := s.indexes.sampleIndexes(make([]int32, 0, MaxCandidateCount), user, request, random)
-	candidates = slices.Grow(candidates, len(indexes))
-	for _, index := range indexes {
-		candidates = append(candidates, s.entries[index].Candidate)
+	candidates := make([]Candidate, 0, SampleSize)
+	for candidate := range s.IterateSample(user, request, random) {
+		candidates = append(candidates, *candidate)
 	}
 	return candidates
+}
+
+// IterateSample is Sample without copies. The caller must not change the candidates.
+func (s *Sampler) IterateSample(user wire.UserID, request LookupRequest, random *rand.Rand) iter.Seq[*Candidate] {
+	return func(yield func(*Candidate) bool) {
+		for _, index := range s.indexes.sampleIndexes(make([]int32, 0, MaxCandidateCount), user, request, random) {
+			if !yield(&s.entries[index].Candidate) {
+				return
+			}
+		}
+	}
 }
 
 // viewMember is a relay of the view from which a sample is drawn.

@@ -41,15 +41,17 @@ func (s *session) sendReplacements(now machine.Time) {
 	}
 	request := discovery.LookupRequest{Reachability: classes[wire.IPv4], IPv6Reachability: classes[wire.IPv6], CanTraverse: state.needsTraversable}
 	reachable, traversable := make([]discovery.Candidate, 0, 2*candidatesPerMessage), make([]discovery.Candidate, 0, candidatesPerMessage)
-	for _, candidate := range sampler.AppendSample(make([]discovery.Candidate, 0, discovery.MaxCandidateCount), s.getViewer(), request, s.Random) {
-		switch _, hasPath := s.GetOutcome(candidate.ID); {
-		case hasPath:
-		case classes.CanReach(wire.ClassPair{candidate.FindEndpoint(wire.IPv4).Reachability, candidate.FindEndpoint(wire.IPv6).Reachability}):
-			if state.isNeeded && len(reachable) < candidatesPerMessage {
-				reachable = append(reachable, candidate)
+	isNew := func(candidate *discovery.Candidate) bool {
+		_, hasPath := s.GetOutcome(candidate.ID)
+		return !hasPath
+	}
+	for candidate := range sampler.IterateSample(s.getViewer(), request, s.Random) {
+		if classes.CanReach(wire.ClassPair{candidate.FindEndpoint(wire.IPv4).Reachability, candidate.FindEndpoint(wire.IPv6).Reachability}) {
+			if state.isNeeded && len(reachable) < candidatesPerMessage && isNew(candidate) {
+				reachable = append(reachable, *candidate)
 			}
-		case len(traversable) < candidatesPerMessage && s.mayTraverse(now, s.shard.gateway.registry.FindByID(candidate.ID)):
-			traversable = append(traversable, candidate)
+		} else if len(traversable) < candidatesPerMessage && isNew(candidate) && s.mayTraverse(now, s.shard.gateway.registry.FindByID(candidate.ID)) {
+			traversable = append(traversable, *candidate)
 		}
 	}
 	state.isNeeded, state.needsTraversable, state.nextAt = false, state.needsTraversable && len(traversable) == 0, now.Add(minReplacementInterval)

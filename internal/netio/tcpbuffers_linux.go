@@ -172,7 +172,7 @@ func (s *tcpSocket) chargeGrowth() {
 
 func (s *tcpSocket) getRoundTrip() time.Duration {
 	if s.buffers.roundTrip == 0 {
-		if info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+		if info, err := s.loop.poller.readTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			s.buffers.roundTrip = time.Duration(min(info.Min_rtt, info.Rtt)) * time.Microsecond
 		}
 	}

@@ -14,7 +14,7 @@ func (s *tcpSocket) GetMinRTT() time.Duration {
 	if s.closed {
 		return 0
 	}
-	info, err := unix.GetsockoptTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	info, err := s.loop.poller.readTCPInfo(s.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil || info.Min_rtt == math.MaxUint32 {
 		return 0
 	}
