@@ -460,3 +460,23 @@ We first guessed that the answer ignored a waiting FIN, but the sender already h
 None is tied to a seed, and no experiment switch remains. These were chosen among few values on one or two workloads, and have not been tried on variants:
 the 450 packets of a response (`relays-halved`), the excess of 22 ms from which a gateway counts as starved (two recorded runs), and the level of 0.6 from which a user counts as queued.
 `discovery.NewPinnedTLSConfig` now has callers only in tests.
+
+## Tests that were removed after `de06272`
+
+A model that wrote none of the changes compared the test functions of `de06272` and `88884f97` by name, and read those removed ones that no section above and no [review of the signed records](signed-set.md#the-replaced-tests) covers.
+**Four checks had left although they still apply**, and are restored. None of them found a fault. The restored tests have no second reviewer.
+
+| Removed | Verdict |
+|---|---|
+| `gateway/offers_test.go` | As strict. `gateway/offer` detects each of nine planted faults: an offer of a known, unreachable or full relay, no credit per relay or per cell, either credit doubled, no debt, and an offer without a wait. The threshold on a session's rate left with its rule, and `TestOffersStopWhileTheUsersLinkLimitsADownload` covers its purpose |
+| `transport/flow_table_test.go` | Both tests moved to `flows` with their limits, but onto a stub of the session. **They no longer noticed a closed session that keeps its flows charged to the user.** `TestClosedSessionsReleaseTheirUnadmittedFlows` does. Three more planted faults were already detected |
+| `fleet/virtual/shared_links_test.go` | Accepted. It was skipped without a flag, so CI never ran it. `launch-slow-machines.toml` has the same five promise criteria behind shared links, and CI does not run that either |
+| `operator/import_test.go`: a backup with a conflicting root chain | **Only format 1 was left.** The test is back for one to three conflicting rotations. The **product** is weaker: a revocation that follows two such rotations used to be signed again, and is now discarded. `pull` reports that, which the test requires |
+| The same file: a revocation beside a later manifest of format 1 | **Restored.** Its second half needed the limited history of hashes, which is gone |
+| The same file: the other four | The rotation of an outdated backup has two successors. The longest fork, the widened revocation and `changes.json` left with their mechanisms, and [the costs](signed-set.md#costs) list what an operator now repeats |
+| `directory/manifests_test.go` lost "a replica accepted a manifest without its policy" | A replica now merges it. **Nothing checked that it keeps its revocations**; `TestUploadWithoutRecordsErasesNoRevocation` does |
+| Seven tests of polls and probes in `transport`, and one of the window's attach budget | Renamed, with the same inputs and limits, by reading. A report now also returns on a suspect path, and is repeated on another |
+| Three tests of `identity/policy_test.go`, and `TestPostdatedTimesAreBounded` | The successors are `FuzzVerifySnapshot`, `TestPolicyIsThatOfTheUnionInAnyOrder`, `TestPolicyIsNotPublic` and `TestPolicyKeyHasNoPowerOfTheRootKey`, by reading. The encoder of revocation lists and the list of postdated times are gone |
+| `transport/lag_test.go` | Two tests moved to `drain_test.go`. Those of false delays, pauses, lasting lag and a minimum rate have successors in `congestion/bottleneck_test.go` and `vote_test.go`, by reading |
+
+`TestUnblockedSenderUsesNoCarrier` tells the invitation's version with `--entry-relays=false`, because relays now also give it version 3. Its assertions remain, and it has one more.
