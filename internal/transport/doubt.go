@@ -16,12 +16,12 @@ const doubtProbeInterval = 4 * time.Second
 
 func (p *Path) isInDoubt() bool { return p.window.Doubt.Level > 0 }
 
-// raiseDoubt counts one run of lost packets on path. If most paths are in doubt, their loss is shared, and all lose a level.
-func (s *Session) raiseDoubt(now machine.Time, path *Path) {
+// raiseDoubt counts one run of lost packets on path, of this end if isOwn is set. If most paths are in doubt, their loss is shared, and all lose a level.
+func (s *Session) raiseDoubt(now machine.Time, path *Path, isOwn bool) {
 	if !path.rtt.Measured || s.monitor.outageSince != 0 || s.monitor.isRecovering(now) {
 		return // The packets may have preceded the attachment, or met the outage.
 	}
-	if path.window.Doubt.RecordLoss(); 2*s.countPaths((*Path).isInDoubt) > len(s.paths) {
+	if path.window.Doubt.RecordLoss(isOwn); 2*s.countPaths((*Path).isInDoubt) > len(s.paths) {
 		for _, other := range s.paths {
 			other.window.Doubt.ExcuseLoss()
 		}
@@ -35,9 +35,9 @@ func (s *Session) recordPeerOutcome(now machine.Time, path *Path, number wire.Pa
 	case number <= highest:
 		return
 	case number == highest+1 || number == highest+2 && received.maySkipNext:
-		path.window.Doubt.RecordDelivery()
+		path.window.Doubt.RecordDeliveries(1, false)
 	default:
-		s.raiseDoubt(now, path)
+		s.raiseDoubt(now, path, false)
 	}
 	received.maySkipNext = tag%skipInterval == 0
 }

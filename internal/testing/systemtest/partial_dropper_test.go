@@ -93,8 +93,14 @@ func TestPartialDroppersStayWithinTheAllowance(t *testing.T) {
 	}
 }
 
-// checkResponsesBesidePartialDroppers sends responses that need several of the relays, whose delays differ.
+// checkResponsesBesidePartialDroppers sends responses that need several of the relays.
 func (n *network) checkResponsesBesidePartialDroppers(isDropped func(source role, size int) bool) {
+	f := n.openFlowBesidePartialDroppers(isDropped)
+	n.exchangeMessages(f, 3000, 50_000)
+}
+
+// openFlowBesidePartialDroppers adds nine relays whose delays differ, of which three drop when isDropped holds.
+func (n *network) openFlowBesidePartialDroppers(isDropped func(source role, size int) bool) *flow {
 	for range 9 {
 		n.addRelay(link.Config{Delay: drawBetween(n, 5*time.Millisecond, 30*time.Millisecond)}, 3*wire.Mbit, hostile.Config{})
 	}
@@ -102,9 +108,34 @@ func (n *network) checkResponsesBesidePartialDroppers(isDropped func(source role
 	f := n.addUser(link.Config{Delay: 10 * time.Millisecond}).openIdleFlow()
 	n.world.RunFor(time.Second / 2)
 	n.dropAtRelays(n.relays[:3], isDropped)
+	return f
+}
+
+func (n *network) exchangeMessages(f *flow, requestSize, responseSize int) {
 	for range 50 {
-		f.client.expectDelivery(3000, maxStall)
-		f.origin.expectDelivery(50_000, maxStall)
+		f.client.expectDelivery(requestSize, maxStall)
+		f.origin.expectDelivery(responseSize, maxStall)
 		n.world.RunFor(time.Second)
+	}
+}
+
+// The relay delivers all packets of the other direction, which must not end its doubt. They are outside the allowance here.
+func TestOneWayDroppersStayWithinTheAllowanceInThatDirection(t *testing.T) {
+	t.Parallel()
+	for direction, droppedSource := range map[string]role{"upstream": roleUser, "downstream": roleGateway} {
+		for workload, sizes := range map[string][2]int{"downloads": {3000, 50_000}, "uploads": {50_000, 3000}} {
+			t.Run(direction+"/"+workload, func(t *testing.T) {
+				runSeeds(t, 4, func(t *testing.T, seed uint64) {
+					n := newNetwork(t, networkConfig{seed: seed})
+					dropFraction := 0.3 + 0.2*float64(seed%2)
+					f := n.openFlowBesidePartialDroppers(func(role, int) bool { return n.drawChance(dropFraction) })
+					dropAndCount := n.world.Filter
+					n.world.Filter = func(source, destination netip.AddrPort, datagram []byte) bool {
+						return getRole(source) != droppedSource || dropAndCount(source, destination, datagram)
+					}
+					n.exchangeMessages(f, sizes[0], sizes[1])
+				})
+			})
+		}
 	}
 }
