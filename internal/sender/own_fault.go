@@ -28,8 +28,9 @@ func (e *exit) updateOwnFault(now machine.Time) (isRecovering bool) {
 	if e.active != fault.gateway || e.active.isDelivering() && e.searchStart == 0 || e.active.isSuspended {
 		*fault = ownFault{gateway: e.active, address: address}
 	}
-	if e.isLinkSilent(now) {
-		fault.silence = max(fault.silence, e.getSilence(now))
+	if e.isLinkSilent(now) && s.unansweredSince != 0 {
+		// A session without credit may have sent nothing but the address request.
+		fault.silence = max(fault.silence, min(e.getSilence(now), now.Sub(s.unansweredSince)))
 	}
 	// The next gateway's attaches have measured the round trip, which explains the silence if the link is only slow.
 	hasNewAddress := fault.address.IsValid() && address.IsValid() && address != fault.address
