@@ -21,6 +21,8 @@ type CellSummary struct {
 	Impaired bool
 	// LacksRelays means that the cell or its region has under half of the relays that it needs, or that its load depends on distant ones.
 	LacksRelays bool
+	// Spare means that the gateway stays without users and relays, because its region has too few relays for a further cell.
+	Spare bool `json:",omitzero"`
 	// Pressure is the number of backlogged sessions, divided by that at which the cell is saturated.
 	Pressure float64
 	// Delay is placement.Usage.Delay.
@@ -43,7 +45,7 @@ func (s *CellSummary) GetState() placement.State {
 	switch {
 	case s.Draining:
 		return placement.StateDraining
-	case s.RelayCount == 0:
+	case s.RelayCount == 0, s.Spare:
 		return placement.StateEmpty
 	case s.Weight <= 0, s.LacksRelays && s.Pressure > BacklogPressure:
 		return placement.StateFull

@@ -113,6 +113,7 @@ func addGateway(t cmdline.Table, status *daemon.GatewayStatus) {
 	addLoad(t, status.Cell)
 	t.AddRow("Saturated", status.Saturated)
 	t.AddRow("Impaired", status.Impaired)
+	t.AddRow("Spare", status.Cell.Spare)
 	t.AddField("Weight", "%.0f%%, at a delay of %.1f ms", 100*status.Cell.Weight, 1000*status.Cell.Delay.Seconds())
 	t.AddRow("Sessions", status.SessionCount)
 	t.AddField("Open flows", "%d of %d", status.FlowCount, status.MaxFlowCount)

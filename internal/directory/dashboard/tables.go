@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	readyState = "ready"
+	readyState, spareState = "ready", "spare"
 	// A cell has lost relays if one in lostRelayDivisor, and at least minLostRelayCount, have stopped being usable.
 	lostRelayDivisor, minLostRelayCount = 3, 2
 )
@@ -49,6 +49,8 @@ func describeCell(cell discovery.CellSummary, isDuplicated bool) string {
 		return "duplicate key"
 	case cell.Draining:
 		return "draining"
+	case cell.Spare:
+		return spareState
 	case cell.CountUsableRelays() == 0:
 		return "no relays"
 	case lostCount >= minLostRelayCount && lostRelayDivisor*lostCount >= expectedCount:
@@ -83,7 +85,7 @@ func buildCellTable(manifest *identity.Manifest, status directory.Status) (_ Tab
 			strconv.Itoa(cell.UserCount), strconv.Itoa(cell.FlowCount), config.FormatRate(cell.Load), config.FormatRate(cell.Capacity),
 			fmt.Sprintf("%.0f%%", 100*cell.Weight),
 		}
-		if state == readyState {
+		if state == readyState || state == spareState {
 			ready = append(ready, row)
 		} else {
 			notReady = append(notReady, row)

@@ -21,11 +21,11 @@ var (
 	fleetSeed         = flag.Uint("fleet-seed", 1, "seed of those tests, up to 255")
 )
 
-func startFleet(t *testing.T) *registrytest.Network {
+func startFleet(t *testing.T, relayCount int) *registrytest.Network {
 	t.Parallel()
 	n := registrytest.NewNetwork(t, byte(*fleetSeed), *fleetGatewayCount, false)
-	startRelays(n, *fleetRelayCount, link.Config{Delay: 30 * time.Millisecond})
-	startUsers(n, 15**fleetRelayCount/4)
+	startRelays(n, relayCount, link.Config{Delay: 30 * time.Millisecond})
+	startUsers(n, 15*relayCount/4)
 	n.RunFor(10 * time.Second)
 	return n
 }
@@ -35,8 +35,10 @@ func countListedRelays(n *registrytest.Network, g *registrytest.Gateway) int {
 }
 
 func TestRestartedGatewayReceivesItsShareOfRelays(t *testing.T) {
-	n := startFleet(t)
-	restarted, meanCount := n.Gateways[0], *fleetRelayCount / *fleetGatewayCount
+	// Beside smaller cells, the restarted gateway would be spare.
+	meanCount := max(*fleetRelayCount / *fleetGatewayCount, 60)
+	n := startFleet(t, meanCount**fleetGatewayCount)
+	restarted := n.Gateways[0]
 	restarted.Process.Kill()
 	n.RunFor(12 * time.Second)
 	restarted.Restart()
@@ -55,7 +57,7 @@ func TestRelaysRegisterAfterHalfOfTheGatewaysFail(t *testing.T) {
 	t.Parallel()
 	for _, isDirectoryDown := range []bool{false, true} {
 		t.Run(fmt.Sprint("isDirectoryDown=", isDirectoryDown), func(t *testing.T) {
-			n := startFleet(t)
+			n := startFleet(t, *fleetRelayCount)
 			n.IsDirectoryDown = isDirectoryDown
 			for _, g := range n.Gateways[:len(n.Gateways)/2] {
 				g.Process.Kill()

@@ -124,7 +124,7 @@ func (n *network) fillGateway(g *deployment.Gateway, flowCount int) {
 func TestRefusedUsersReachAGatewayWithFreeFlows(t *testing.T) {
 	const maxFlowCount = 64
 	config := networkConfig{gatewayCount: *fleetGatewayCount, regionCount: 1, limits: gateway.Limits{MaxFlowCount: maxFlowCount}}
-	runFleetTest(t, config, 32, 10, func(n *network) {
+	runFleetTest(t, config, 60, 10, func(n *network) {
 		users := slices.Clone(n.users)
 		full := n.deployment.Gateways[:config.gatewayCount*3/4]
 		for _, g := range full {
