@@ -42,18 +42,22 @@ func (r *Registry) probePeers(now machine.Time) {
 			c.probe.unansweredSince = now
 		}
 		for _, address := range c.addresses {
-			sendPacket(r.host, address, relaywire.Packet{Type: relaywire.TypeHello, Token: f.probeSecret ^ relaywire.Token(c.Gateway), Version: wire.RelayProtocolVersion})
+			sendPacket(r.host, address, f.buildPeerHello(c, 0))
 		}
 	}
 }
 
-// handlePeerCookie reports whether cookie answers a Hello of probePeers.
-func (r *Registry) handlePeerCookie(source netip.AddrPort, cookie relaywire.Packet) bool {
-	id := cookie.Token ^ r.fleet.probeSecret
-	c := r.fleet.findCell(wire.GatewayID(id))
-	if c == nil || relaywire.Token(c.Gateway) != id || !slices.Contains(c.addresses, source) {
+// handlePeerCookie reports whether cookie answers a Hello of buildPeerHello.
+func (r *Registry) handlePeerCookie(now machine.Time, source netip.AddrPort, cookie relaywire.Packet) bool {
+	token := cookie.Token ^ r.fleet.probeSecret
+	c, sequence := r.fleet.findCell(wire.GatewayID(token)), uint32(token>>32)
+	switch {
+	case c == nil || !slices.Contains(c.addresses, source):
 		return false
+	case sequence == 0:
+		c.probe = peerProbe{hasAnswered: true}
+	default:
+		c.link.recordAnswer(now, sequence)
 	}
-	c.probe = peerProbe{hasAnswered: true}
 	return true
 }

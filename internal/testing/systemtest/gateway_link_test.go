@@ -22,6 +22,16 @@ type gatewayUplink struct {
 	sentCount, overflowCount int
 }
 
+func (uplink *gatewayUplink) sendDatagram(n *network, source, destination netip.AddrPort, datagram []byte) {
+	now := n.world.Now()
+	if uplink.sentCount++; uplink.busyUntil.Sub(now) > uplink.queueDuration {
+		uplink.overflowCount++
+	} else if uplink.busyUntil = max(uplink.busyUntil, now).Add(uplink.rate.GetDuration(len(datagram) + wire.IPOverhead)); !n.drawChance(uplink.lossFraction) {
+		uplink.lastArrival = max(uplink.lastArrival+1, uplink.busyUntil.Add(drawBetween(n, 0, uplink.jitter)))
+		n.injectLater(uplink.lastArrival.Sub(now), source, destination, datagram)
+	}
+}
+
 // newCellBehindUplink returns a network with connected users.
 func newCellBehindUplink(t *testing.T, seed uint64, userCount int, uplink *gatewayUplink) *network {
 	n := newNetwork(t, networkConfig{seed: 2 * seed})
@@ -29,13 +39,7 @@ func newCellBehindUplink(t *testing.T, seed uint64, userCount int, uplink *gatew
 		if getRole(source) != roleGateway {
 			return true
 		}
-		now := n.world.Now()
-		if uplink.sentCount++; uplink.busyUntil.Sub(now) > uplink.queueDuration {
-			uplink.overflowCount++
-		} else if uplink.busyUntil = max(uplink.busyUntil, now).Add(uplink.rate.GetDuration(len(datagram) + wire.IPOverhead)); !n.drawChance(uplink.lossFraction) {
-			uplink.lastArrival = max(uplink.lastArrival+1, uplink.busyUntil.Add(drawBetween(n, 0, uplink.jitter)))
-			n.injectLater(uplink.lastArrival.Sub(now), source, destination, datagram)
-		}
+		uplink.sendDatagram(n, source, destination, datagram)
 		return false
 	}
 	n.populateCell(userCount, 2*wire.Mbit, link.Config{Delay: 20 * time.Millisecond, DownlinkRate: 10 * wire.Mbit, QueueDuration: 200 * time.Millisecond})
