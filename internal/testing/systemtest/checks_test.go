@@ -74,6 +74,7 @@ var overloadTests = []string{
 	"TestFullRegionSpillsToTheNext",
 	"TestMemoryReserveAdmitsUsersWithoutBuffers",
 	"TestOpensWaitAtTheFlowLimitOnlyWhileFlowsEnd",
+	"TestOverloadedDirectoriesRefuseNewUsersAtOnce",
 	"TestRandomFaultsWithEarlyDataAndLittleMemory",
 	"TestRefusalsEndWhileUsersFillTheirOwnLinks",
 	"TestRefusedUsersWaitWithoutLookups",
