@@ -72,8 +72,7 @@ The builds differ, because the changes of this file were made between the runs. 
 | | 106 | Yes | 0 | **6.3 s** | 3.1 s | 2.8 s | 2.1 s |
 | | 107 | Yes | **0.04%**, as in the 8 s before the upgrade | **5.2 s** | 2.9 s | 2.4 s | 2.4 s |
 
-**The upgrade's target of 3 s is missed in both valid runs.** The window after an upgrade also counts stalls with other causes, and I have not traced these two.
-The simulation of the same seeds stalls for at most 2.5 s, and every session and flow has resumed after 1.9 s, so the cause is probably outside the protocol: CPU time, or the TCP connections at either end.
+Both valid runs missed the upgrade's target of 3 s. [A later trace](restart-stalls.md) found the causes.
 
 A profile of the gateway at peak load attributes 0.7% of its CPU time to the flows' records and 1.5% to those of the sessions and paths. Of that, 1.2% was one cache miss, which is now prefetched. I did not profile it again.
 
