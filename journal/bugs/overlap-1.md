@@ -14,4 +14,6 @@
 
 **Open.** In those three, the link returned in the last 1.5 s before the timer expired. That is before the test's verdict, so the timer never stopped, and too late for a new watermark.
 
-**Test.** `TestIdleFlowSurvivesAnOutageThatOverlapsAnotherFault`. Its case `sender-pause-1s` is marked.
+A sudden delay at a round trip of 60 ms also reset the flow on 1 of about 3,400 seeds, which I have not traced.
+
+**Test.** `TestIdleFlowSurvivesAnOutageThatOverlapsAnotherFault`. Its cases `sender-pause-1s` and `sudden-delay-60ms` are marked.

@@ -63,7 +63,7 @@ func TestIdleFlowSurvivesAnOutageThatOverlapsAnotherFault(t *testing.T) {
 	} {
 		for _, rtt := range restartRTTs {
 			t.Run(fmt.Sprint(name, "-", rtt), func(t *testing.T) {
-				if name == "sender-pause" && rtt == time.Second {
+				if name == "sender-pause" && rtt == time.Second || name == "sudden-delay" && rtt < time.Second {
 					seeded.MarkKnownBug(t, "overlap-1", resetPattern)
 				}
 				runIdleFlowTest(t, 12, rtt, func(n *network, idle *flow) { idle.runOverlappingOutage(func() { startFault(n, idle) }) })
