@@ -17,7 +17,7 @@ const (
 	// holdSpareCredit repairs a short burst of loss without a wait.
 	holdSpareCredit = 2
 	// A sender's hold ends early enough for its link tests, and for searchRoundTripCount round trips after them.
-	maxHoldWatermarkAge  = flows.WatermarkTimeout - linkSilenceTimeout - linkReturnDelay
+	maxHoldWatermarkAge  = flows.WatermarkTimeout - linkTestDuration - linkReturnDelay
 	searchRoundTripCount = 4
 )
 
@@ -34,8 +34,8 @@ type creditHold struct {
 }
 
 // getHoldEnd implements role.
-func (s *SenderSession) getHoldEnd(machine.Time) machine.Time {
-	return s.liveness.getTimerStart().Add(maxHoldWatermarkAge - searchRoundTripCount*s.GetBaseRTT())
+func (s *SenderSession) getHoldEnd(now machine.Time) machine.Time {
+	return min(now.Add(holdTimeout+linkTestDuration), s.liveness.getTimerStart().Add(maxHoldWatermarkAge)).Add(-searchRoundTripCount * s.GetBaseRTT())
 }
 
 // getHoldEnd implements role. The sender's polls find the end of an outage.
@@ -50,7 +50,9 @@ func (s *Session) recordLatePacket(now machine.Time, path *Path, sendTime machin
 	// A link that has just returned is more likely to be down again, and a hold would postpone the test that stops the flows' timer.
 	followsOutage := s.traits.testsOwnLink && now.Sub(s.monitor.outageEndedAt) < linkSilenceTimeout
 	if hold.latePath != path.ID && hold.lateSendTime >= confirmedSendTime && s.monitor.outageSince == 0 && !followsOutage {
-		s.startHold(now)
+		if s.startHold(now); s.traits.testsOwnLink && s.progress.dueAt == machine.Never {
+			s.holdCredit(now, reservedCredit) // An idle sender has nothing to repair.
+		}
 	}
 	hold.latePath, hold.lateSendTime = path.ID, sendTime
 }
@@ -60,6 +62,9 @@ func (s *Session) recordAckAge(now machine.Time, previousRTT time.Duration) {
 	hold, age, rtt := &s.rate.hold, s.getAckAge(now), s.rate.commonRTT.latest
 	if age > min(previousRTT+minCommonQueue, maxDelayVariation) {
 		s.startHold(now)
+	}
+	if s.isBehindLongQueue(now) {
+		s.holdCredit(now, 1) // One packet for each confirmed one would keep the queue's length.
 	}
 	isLate, isMeasured := age > s.GetBaseRTT()+minCommonQueue, s.monitor.confirmedSendTime >= hold.startAt
 	// A session may have nothing left to send, and its next message must not wait.
@@ -80,6 +85,11 @@ func (s *Session) getAckAge(now machine.Time) time.Duration {
 	return now.Sub(max(s.peer.ackSentAt, s.Host.GetLastPause().End))
 }
 
+// isBehindLongQueue reports whether the acknowledgment that has just arrived confirms the cause of a hold.
+func (s *Session) isBehindLongQueue(now machine.Time) bool {
+	return s.loop.credit.isHeld && s.getAckAge(now) > s.GetBaseRTT()+minOutageQueue
+}
+
 // startHold omits a session on a long route, whose flows have no time to spare.
 func (s *Session) startHold(now machine.Time) {
 	hold, credit, endAt := &s.rate.hold, &s.loop.credit, s.role.getHoldEnd(now)
@@ -87,8 +97,17 @@ func (s *Session) startHold(now machine.Time) {
 		return
 	}
 	hold.startAt, hold.endAt, hold.releaseAt, hold.rtt = now, endAt, endAt, s.rate.commonRTT.latest
-	hold.amount, hold.step, credit.isHeld = max(credit.get(now)-reservedCredit-holdSpareCredit, 0), 1, true
-	credit.add(now, -hold.amount)
+	hold.amount, hold.step, credit.isHeld = 0, 1, true
+	s.holdCredit(now, reservedCredit+holdSpareCredit)
+}
+
+// holdCredit adds the credit beyond remainingAmount to the current hold, if there is one.
+func (s *Session) holdCredit(now machine.Time, remainingAmount float64) {
+	if credit := &s.loop.credit; credit.isHeld {
+		amount := max(credit.get(now)-remainingAmount, 0)
+		s.rate.hold.amount = min(s.rate.hold.amount+amount, maxCredit)
+		credit.add(now, -amount)
+	}
 }
 
 // getFaultPollTime returns when to poll after a path has become suspect. In a fade of the link all paths do

@@ -59,3 +59,65 @@ func TestSuspectPathsPollAtIntervalsOnlyDuringAHold(t *testing.T) {
 		}
 	}
 }
+
+// prepareSenderForHold gives the pair's sender the measured round trip and the fresh watermark that a hold needs.
+func prepareSenderForHold(pair *testPair) *SenderSession {
+	session := pair.sender.session.role.(*SenderSession)
+	session.rate.commonRTT, session.liveness.watermark = commonRTT{}, pair.now
+	session.rate.commonRTT.addSample(pair.now, 1, pair.now, 10*time.Millisecond)
+	return session
+}
+
+func TestLatePacketsStartNoHoldAtASenderRightAfterAnOutage(t *testing.T) {
+	for _, c := range []struct {
+		isSender  bool
+		outageAge time.Duration
+		isHeld    bool
+	}{{true, linkSilenceTimeout - time.Millisecond, false}, {true, linkSilenceTimeout, true}, {false, 0, true}} {
+		pair := newIdlePair(t)
+		session := pair.gateway.session
+		if c.isSender {
+			session = &prepareSenderForHold(pair).Session
+		}
+		session.monitor.outageEndedAt = pair.now.Add(-c.outageAge)
+		session.recordLatePacket(pair.now, &Path{ID: 1}, pair.now)
+		session.recordLatePacket(pair.now, &Path{ID: 2}, pair.now)
+		if isHeld := session.loop.credit.isHeld; isHeld != c.isHeld {
+			t.Errorf("%+v: isHeld = %t", c, isHeld)
+		}
+	}
+}
+
+func TestOnlyAnAcknowledgmentFromALongQueueHoldsTheLastCredits(t *testing.T) {
+	for queueDelay, expectedCredit := range map[time.Duration]float64{minOutageQueue / 2: reservedCredit + holdSpareCredit, 2 * minOutageQueue: 1} {
+		pair := newIdlePair(t)
+		session := pair.gateway.session
+		session.loop.credit, session.peer.ackSentAt = credit{}, pair.now.Add(-queueDelay)
+		session.recordAckAge(pair.now, session.GetBaseRTT())
+		if amount := session.loop.credit.get(pair.now); amount != expectedCredit {
+			t.Errorf("queueDelay = %v: the credit is %.2f, expected %.0f", queueDelay, amount, expectedCredit)
+		}
+		session.releaseCredit(pair.now, maxCredit)
+		if amount := session.loop.credit.get(pair.now); amount != maxCredit {
+			t.Errorf("queueDelay = %v: the credit is %.2f after the hold, expected %d", queueDelay, amount, maxCredit)
+		}
+	}
+}
+
+func TestOnlyAPromptAnswerToARequestOfTheHoldFreesTheSignals(t *testing.T) {
+	for _, c := range []struct {
+		sendOffset, rtt time.Duration
+		isCongested     bool
+	}{{-time.Millisecond, 10 * time.Millisecond, true}, {0, 2 * minOutageQueue, true}, {2 * time.Second, 10 * time.Millisecond, false}} {
+		pair := newIdlePair(t)
+		session := prepareSenderForHold(pair)
+		session.startHold(pair.now)
+		sendTime := pair.now.Add(c.sendOffset)
+		now := sendTime.Add(c.rtt)
+		session.RecordPromptAnswer(now, sendTime)
+		session.RecordLocalLink(now)
+		if session.advanceRole(now); session.IsLinkCongested() != c.isCongested {
+			t.Errorf("%+v: IsLinkCongested() = %t", c, !c.isCongested)
+		}
+	}
+}

@@ -40,6 +40,11 @@ func (c *Credit) Earn(now machine.Time, signalCount int) { (*credit)(c).add(now,
 // Silence is then no sign that the sender's link is down, and more signals would prolong it.
 func (s *SenderSession) IsLinkCongested() bool { return s.liveness.isCongested || s.liveness.isHolding }
 
+// IsHoldingOutage reports whether a hold explains the current outage, and no prompt answer has ruled out a queue on the sender's link.
+func (s *SenderSession) IsHoldingOutage() bool {
+	return s.liveness.isHolding && s.monitor.outageSince != 0
+}
+
 // GetHoldStart returns since when a shared queue may explain the gateway's silence, or machine.Never.
 func (s *SenderSession) GetHoldStart(now machine.Time) machine.Time {
 	if now < s.rate.hold.endAt {
@@ -66,19 +71,32 @@ func (s *SenderSession) RecordSignalDelay(now, sentAt machine.Time) {
 	case queueDelay > 2*maxDelayVariation:
 		s.liveness.isCongested, s.liveness.congestedUntil = true, machine.Never
 		s.recordLongQueue(now)
-	case queueDelay < minOutageQueue/2:
+	case s.RecordPromptAnswer(now, sentAt):
 		s.liveness.isCongested, s.liveness.congestedUntil = false, min(s.liveness.congestedUntil, max(now, s.getHoldEnd(now)))
 	}
+}
+
+// RecordPromptAnswer reports whether the answer to a request of sentAt has met no long queue. A hold then no longer restrains the signals.
+func (s *SenderSession) RecordPromptAnswer(now, sentAt machine.Time) bool {
+	l, isPrompt := &s.liveness, now.Sub(max(sentAt, s.Host.GetLastPause().End))-s.GetBaseRTT() < minOutageQueue/2
+	if isPrompt {
+		l.promptSentAt, l.isHolding = max(l.promptSentAt, sentAt), l.isHolding && sentAt < s.rate.hold.startAt
+	}
+	return isPrompt
 }
 
 // GetLinkTestInterval returns the time between the link tests of a silent outage, and between its polls while the link counts as down.
 // At first they are so many that no ordinary burst of loss imitates a failure of the link. They then slow down
 // for as long as a queue may be the cause and could still deliver within the stall bound.
 func (s *SenderSession) GetLinkTestInterval(now machine.Time) time.Duration {
-	if s.liveness.state == sessionLinkDown && now.Sub(s.monitor.outageSince) < flows.WatermarkTimeout {
+	switch isDown := s.liveness.state == sessionLinkDown; {
+	case isDown && now.Sub(s.monitor.outageSince) < flows.WatermarkTimeout:
 		return outageTimeout
+	case !isDown && now.Sub(s.getQuietEnd()) < linkTestDuration:
+		return linkTestDuration / linkTestCount
+	default:
+		return outageTimeout / 2
 	}
-	return outageTimeout / 2
 }
 
 // recordAckDelay follows each acknowledgment.

@@ -54,6 +54,9 @@ func (w *Window) refillCredit() {
 // RecordAnswer lets the answer of a relay or directory pay for waiting attaches.
 // That ends when a search has lasted so long that the gateway is the likely fault.
 func (w *Window) RecordAnswer(now machine.Time) {
+	if w.isReconnecting() {
+		w.deadline = now
+	}
 	if waitingCount := w.countMembers((*member).isWaitingForCredit); waitingCount > 0 && w.GetReconnectDuration(now) < gatewayFaultLookupDelay {
 		w.earnCredit(now, min(waitingCount, searchGain))
 		w.deadline = now
