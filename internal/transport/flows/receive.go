@@ -214,6 +214,8 @@ func (f *Flow) grantCredit(now machine.Time) {
 	case !receive.isWritable && freedBytes >= minWindow/4 && now.Sub(receive.creditAt) > slowCreditInterval:
 		change = -min(freedBytes/8, int(receive.window)-minWindow)
 		receive.pauseFlags &^= wire.FlowSuspended // pauseIfBlocked decides again.
+	case f.hasLongGap() && f.getWindowGrowth(0) > 0:
+		change = f.getWindowGrowth(0)
 	case receive.pauseFlags != 0 || freedBytes < int(receive.window)/4:
 		return
 	default:
@@ -223,6 +225,13 @@ func (f *Flow) grantCredit(now machine.Time) {
 	receive.window += int32(change)
 	receive.creditOffset, receive.creditAt = drainedOffset+wire.Offset(receive.window), now
 	f.queueState(now.Add(wire.GapAckDelay))
+}
+
+// hasLongGap reports whether a sender's reader waits for a late packet while the bytes behind that use up the window.
+// A gateway's window grows only with progress, because a user could leave a gap to take its memory.
+func (f *Flow) hasLongGap() bool {
+	receive := &f.receive
+	return !f.table.traits.SendsResponses && receive.isWritable && int(receive.buffer.GetHighestEnd()-receive.buffer.GetDrainedOffset()) > int(receive.window)/3
 }
 
 // getWindowGrowth adapts the window to a reader that has taken a quarter of it in interval.
