@@ -117,6 +117,7 @@ func (r *Recipient) TakeOffer(now machine.Time, pool *Pool, session Session, nee
 	}
 	r.buckets[need].Take(now, offerLimits[need], 1)
 	r.unansweredWait = 0
+	offer.Candidates = make([]discovery.Candidate, 0, len(selected))
 	for _, entry := range selected {
 		offer.Candidates = append(offer.Candidates, entry.candidate)
 		r.pending = append(r.pending, pendingOffer{entry.candidate.ID, now, entry.isCharged})
