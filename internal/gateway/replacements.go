@@ -18,20 +18,23 @@ const minReplacementInterval = 2 * time.Second
 type replacementState struct {
 	nextAt    machine.Time
 	pathCount int32
-	// isNeeded is set once the window has lost a member, or has tried a candidate in vain.
-	isNeeded bool
+	// neededCount rises by one for each member that the window has lost, and to the most for a candidate that it has tried in vain.
+	neededCount uint8
 	// needsTraversable is set from a traversal, which uses up a candidate, until the gateway has found others.
 	needsTraversable bool
 }
 
 func (r *replacementState) recordPathCount(count int) {
-	r.isNeeded, r.pathCount = r.isNeeded || int32(count) < r.pathCount, int32(count)
+	lostCount := max(r.pathCount-int32(count), 0)
+	r.neededCount, r.pathCount = uint8(min(int32(r.neededCount)+lostCount, candidatesPerMessage)), int32(count)
 }
 
-// sendReplacements sends a few candidates, drawn like those of a directory.
+// sendReplacements sends a few candidates, drawn like those of a directory. It precedes the session's Advance,
+// so they share a packet with the notice of the loss, and the sender uses them at once.
 func (s *session) sendReplacements(now machine.Time) {
 	state := &s.offers.replacements
-	if !state.isNeeded && !state.needsTraversable || now < state.nextAt || s.HasBottleneck() || s.GetOutageStart() != 0 {
+	state.recordPathCount(s.CountPaths())
+	if state.neededCount == 0 && !state.needsTraversable || now < state.nextAt || state.pathCount == 0 || s.HasBottleneck() || s.GetOutageStart() != 0 {
 		return
 	}
 	classes, isReported := s.offers.GetClasses()
@@ -47,14 +50,14 @@ func (s *session) sendReplacements(now machine.Time) {
 	}
 	for candidate := range sampler.IterateSample(s.getViewer(), request, s.Random) {
 		if classes.CanReach(wire.ClassPair{candidate.FindEndpoint(wire.IPv4).Reachability, candidate.FindEndpoint(wire.IPv6).Reachability}) {
-			if state.isNeeded && len(reachable) < candidatesPerMessage && isNew(candidate) {
+			if len(reachable) < int(state.neededCount) && isNew(candidate) {
 				reachable = append(reachable, *candidate)
 			}
 		} else if len(traversable) < candidatesPerMessage && isNew(candidate) && s.mayTraverse(now, s.shard.gateway.registry.FindByID(candidate.ID)) {
 			traversable = append(traversable, *candidate)
 		}
 	}
-	state.isNeeded, state.needsTraversable, state.nextAt = false, state.needsTraversable && len(traversable) == 0, now.Add(minReplacementInterval)
+	state.neededCount, state.needsTraversable, state.nextAt = 0, state.needsTraversable && len(traversable) == 0, now.Add(minReplacementInterval)
 	s.sendCandidates(now, wire.Message{Kind: wire.MessageReplacements}, append(reachable, traversable...))
 }
 
