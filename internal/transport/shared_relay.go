@@ -37,8 +37,8 @@ type SharedRelay interface {
 	// RecordExcessDelay stores the queueing delay that no pacer predicted.
 	RecordExcessDelay(delay time.Duration)
 	ReportOutcomes(now machine.Time)
-	ReportConfirmation()
-	ReportTimeout(now machine.Time)
+	ReportConfirmation(sendTime machine.Time)
+	ReportTimeout(now, sendTime machine.Time)
 	RecordUpload(missingCount int) bool
 	GetUploadLoss() (loss float32, isMeasured bool)
 	ReportUploads(now machine.Time, baselineLoss float32)

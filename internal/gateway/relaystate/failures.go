@@ -2,6 +2,7 @@ package relaystate
 
 import (
 	"math/bits"
+	"slices"
 	"sync"
 	"time"
 
@@ -96,21 +97,23 @@ func (r *Relay) exclude(now machine.Time) {
 	}
 }
 
-// ReportTimeout records that a data packet of this user is overdue.
-func (a *Attachment) ReportTimeout(now machine.Time) {
+// ReportTimeout records that this user's data packet from sendTime is overdue.
+func (a *Attachment) ReportTimeout(now, sendTime machine.Time) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.timeouts.removeExpired(now, timeoutLifetime)
-	a.timeouts.add(now, a.user.ID, struct{}{}, minReporterCount)
+	a.timeouts.add(now, a.user.ID, sendTime, minReporterCount)
 	a.timeoutCount.Store(int32(len(a.timeouts)))
 }
 
-// ReportConfirmation records that a user confirmed a packet of the size of data.
-func (r *Relay) ReportConfirmation() {
+// ReportConfirmation records that a user confirmed a packet of the size of data. It refutes only the timeouts of packets
+// from before sendTime: a relay that starts to drop also drops acknowledgments, so its last deliveries are confirmed late.
+func (r *Relay) ReportConfirmation(sendTime machine.Time) {
 	if r.timeoutCount.Load() > 0 {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
-		r.clearTimeouts()
+		r.timeouts = slices.DeleteFunc(r.timeouts, func(report userReport[machine.Time]) bool { return report.value <= sendTime })
+		r.timeoutCount.Store(int32(len(r.timeouts)))
 	}
 }
 
@@ -118,13 +121,9 @@ func (r *Relay) ReportConfirmation() {
 // then need not lose a window each before the reports arrive. It is no reason, so a pause does not excuse it.
 func (r *Relay) isSuspect() bool { return r.timeoutCount.Load() >= minReporterCount }
 
-func (r *Relay) clearTimeouts() {
-	r.timeouts = r.timeouts[:0]
-	r.timeoutCount.Store(0)
-}
-
 func (r *Relay) ageTimeouts(now machine.Time) {
 	if count := len(r.timeouts); count > 0 && now.Sub(r.timeouts[count-1].time) > timeoutLifetime {
-		r.clearTimeouts()
+		r.timeouts = r.timeouts[:0]
+		r.timeoutCount.Store(0)
 	}
 }

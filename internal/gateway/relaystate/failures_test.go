@@ -117,12 +117,12 @@ func TestManyReportersExcludeAMinorityOfRelaysTemporarily(t *testing.T) {
 	}
 }
 
-func TestTimeoutsOfSeveralUsersStopDataUntilAConfirmation(t *testing.T) {
+func TestTimeoutsOfSeveralUsersStopDataUntilLaterDataIsConfirmed(t *testing.T) {
 	c := newTestCell(4*wire.Mbit, 4)
 	expectAdmission := func(expected bool, timeoutUserIndexes ...int) {
 		t.Helper()
 		for _, index := range timeoutUserIndexes {
-			c.attachments[index].ReportTimeout(c.now)
+			c.attachments[index].ReportTimeout(c.now, c.now)
 		}
 		if isAdmitted := c.attachments[3].IsAdmitted(c.now); isAdmitted != expected || c.relays[0].GetCloseReason(c.now) != wire.PathOpen {
 			t.Errorf("IsAdmitted = %t after timeouts of users %v, expected %t and no verdict", isAdmitted, timeoutUserIndexes, expected)
@@ -130,7 +130,9 @@ func TestTimeoutsOfSeveralUsersStopDataUntilAConfirmation(t *testing.T) {
 	}
 	expectAdmission(true, 0, 1, 0, 1)
 	expectAdmission(false, 2)
-	c.relays[0].ReportConfirmation()
+	c.relays[0].ReportConfirmation(c.now - 1)
+	expectAdmission(false)
+	c.relays[0].ReportConfirmation(c.now)
 	expectAdmission(true, 0, 1)
 	expectAdmission(false, 2)
 	c.runFor(3*time.Second, func() {})

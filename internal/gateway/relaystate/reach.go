@@ -18,6 +18,8 @@ const (
 	failedLossFraction = 0.5
 	// lossWitnessAge is the age up to which a report without loss contradicts that of a path that fails.
 	lossWitnessAge = time.Second
+	// Among busyAttachmentCount users, one for whom the relay works soon confirms data. Fewer may all be idle.
+	busyAttachmentCount = 64
 )
 
 // failedPathLimit bounds the relays whose weight one user lowers. Its burst covers the loss of a whole window.
@@ -69,6 +71,9 @@ func (r *Relay) updateReach(now machine.Time) {
 // countUncontradictedReports returns the number of failure reports that have no witness. A witness must have confirmed more
 // packets than the reporter, because a relay may drop each user's data only after some volume.
 func (r *Relay) countUncontradictedReports(now machine.Time) (count int) {
+	if r.isSuspect() && r.attachmentCount.Load() >= busyAttachmentCount {
+		return len(r.failures.reports) // The relay has stopped delivering since its witnesses' last data.
+	}
 	var witnessedCount int32
 	for _, user := range r.attachedUsers {
 		if user.pathCount > 0 && now.Sub(user.deliveredAt) < lossReportLifetime && !r.failures.reports.hasUser(user.ID) {

@@ -136,3 +136,27 @@ func TestContradictedReportsSuspendTheProofOfDelivery(t *testing.T) {
 	c.runFor(time.Minute, confirmPackets)
 	expectProof("90 s after the reports", true)
 }
+
+func TestIdleWitnessDoesNotProtectABusyRelayThatHasStoppedDelivering(t *testing.T) {
+	for _, test := range []struct {
+		userCount                int
+		hasLaterData, isExcluded bool
+	}{{100, false, true}, {100, true, false}, {20, false, false}} {
+		c := newTestCell(4*wire.Mbit, test.userCount)
+		c.runFor(10*time.Second, func() {})
+		c.reportOutcomes(0, relaystate.Outcomes{ConfirmedCount: 1000})
+		c.runFor(3*time.Second, func() {})
+		for index := 1; index < 10; index++ {
+			c.attachments[index].ReportTimeout(c.now, c.now)
+		}
+		if test.hasLaterData {
+			c.relays[0].ReportConfirmation(c.now)
+		}
+		for index := 1; index < 10; index++ {
+			c.relays[0].ReportFailure(c.now, c.users[index])
+		}
+		if isExcluded := c.relays[0].GetSnapshot(c.now).Excluded; isExcluded != test.isExcluded {
+			t.Errorf("%+v: Excluded = %t", test, isExcluded)
+		}
+	}
+}
