@@ -92,6 +92,30 @@ A restart first waited a second for a directory, and then 0.4 s for its entry re
 With the front and only TCP port 443, a restart opens its first flow after 3.3 s instead of 3.8 s. Its download ends after 4.3 to 4.8 s in ten of twelve runs and after 5.1 and 5.2 s in two, instead of 4.6 to 5.1 s. First starts take 4.2 to 4.6 s.
 The machine had two to four runnable threads per core. Racing the carriers with the first probes would gain as much, but would cost a contact at each restart whose relays still run.
 
+### The round trips of a blocked restart
+
+A trace of the frames, with the front and only TCP port 443, at a round trip of 200 ms:
+
+| Step | Before (s) | Now (s) |
+|---|---|---|
+| Wait for a directory | 0.5 | **0.25** |
+| Wait for the stored relays | 0.4 | 0.4 |
+| The contact: three round trips to the front, and its own to the directory | 0.75 | 0.75 |
+| TCP and TLS to the new relays | 0.4 | 0.4 |
+| The relay's challenge | 0.2 | 0.2 |
+| The Attach that returns the cookie | 0.2 | **With the handshake** |
+| The handshake, the first probe and the open | 0.75 | 0.75 |
+| The download of 50 kB | 1.1 to 1.7 | 1.0 to 1.7 |
+
+In twelve alternating runs each, on three cores that a sweep kept busy, restarts took 3.9 to 4.3 s instead of 4.3 to 4.9 s, and first starts 3.9 to 4.2 s instead of 4.2 to 4.6 s.
+Six earlier restarts of the new code, beside a compiler, took 3.8 to 4.5 s.
+
+The shorter wait costs a needless contact at a round trip from 0.65 s instead of 0.9 s, or without UDP from about 0.3 s instead of 0.45 s. That is computed, not measured.
+Over UDP the handshake still follows the attach, whose padded second request tests the MTU.
+
+The download takes four to seven round trips, because the relays dropped 29 of its first 38 packets: a new connection admits one frame, and [two reset flows on slow links](bugs/core-1.md).
+Skipping the challenge over TCP would save another round trip, but an entry probe would then create an attachment.
+
 ### Relays as carriers
 
 | Decision | Reason |
@@ -157,6 +181,28 @@ The price is paid against colluders. Swallowed bytes in `scenarios/hostile` at s
 | `mixed-victims` | 1.04% | 1.24% | | 1.22% |
 
 Fifteen colluders on a relay that fails everyone else look exactly like fifteen users outside a filter, so some of that price cannot be avoided.
+
+### Relays that turn hostile together
+
+At `88884f97`, `hostile/start-time` at scale 0.3 swallowed 1.40% of the bytes, against 0.76% at `de06272`, and its eviction p99 was 3.5 s instead of 2.7 s. A trace showed two causes.
+
+- **Idle witnesses.** A heavy user who had finished before the relay turned contradicted all reports for 15 s. `de06272` excluded nine relays after 2.7 s; now five were excluded, after 7 to 11 s.
+- **Late confirmations.** The relay also drops acknowledgments, so its last deliveries were confirmed seconds later. Each ended the pooled timeouts, and further sessions then lost first windows of up to 100 packets.
+
+| A shortened run of 20 s, seeds 8401 to 8403 | Swallowed | Eviction p99 (s) |
+|---|---|---|
+| `de06272` | 1.9, 1.4, 1.7% | 2.7, 2.7, 2.7 |
+| Before (first seed) | 3.7% | 3.5 |
+| A confirmation ends only the timeouts of earlier packets (first seed) | 3.2% | 3.5 |
+| No witness counts while a relay with 64 attached users has pooled timeouts | 2.7, 2.6, 2.1% | 2.7, 2.8, 2.8 |
+| **Both** | 2.1, 1.9, 1.8% | 2.7, 2.8, 2.8 |
+
+The whole scenario then swallowed 0.89%. `liars` went from 0.116 to 0.084%, and its eviction p99 from 3.13 to 2.83 s (seed 8401). The rest of the difference to `de06272` was not traced.
+A relay with fewer users keeps its witnesses, because they may all be idle while filtered users time out.
+`peak.toml` at scale 0.1, seeds 201 to 203, had a probe p99 of 0.861, 0.896 and 0.887 s before, and 0.844, 0.905 and 0.923 s after. The median rose by 0 to 7 ms.
+
+We had first blamed the colluders, whose confirmations also end the timeouts. Without them the shortened run still swallowed 2.9%, against 1.8%.
+Requiring three confirming users gave 2.7% alone. It was not kept: two users behind no filter could no longer protect a relay.
 
 ## Wrong guesses
 

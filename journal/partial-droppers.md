@@ -46,9 +46,42 @@ Nine relays with delays of 5 to 30 ms, three of them dropping. Seeds of 20 over 
 
 With the smaller delays, still none of 300 seeds of the light user and none of 120 with responses of 3 and 50 kB exceeded the allowance. The last row ran without the doubt's passage to a relay's next path.
 
-## What remains
+## Drops in one direction
 
-A transfer that needs all relays passes 20 packets through an intermittent relay between two of its outages, and stops at the first loss of each. That relay then drops far less than a fifth of what it gets, like one behind a fading radio link, and keeps its traffic.
+The deliveries of the clean direction paid the debt of the other. Now only an end's own confirmed packets, acknowledgments included, end a doubt from the loss of its own.
+That fails no path. `peak.toml` at scale 0.1, seeds 201 to 203, had a probe p99 of 0.878, 0.896 and 0.861 s before, and 0.861, 0.896 and 0.869 s after.
+
+Three of nine relays drop 30% or 50% at random. The user echoes 3 kB twice a second, or exchanges 3 kB for 50 kB once a second. Each cell gives the share of seeds over the allowance, from the best to the worst case, with 50 or 100 seeds per case.
+
+| The relay drops | Counted traffic | `de06272` | Before | Now |
+|---|---|---|---|---|
+| Both directions | Both | 68 to 96% | | 0 |
+| One direction | That direction | 28 to 98% | 0 to 32% | 0 to 2%; 2 of 1,827 further seeds |
+| One direction, which carries at least as much data as the other | Both | 88 to 98% | 0 to 3% | 0 to 2% |
+| The direction of the 3 kB and the acknowledgments | Both | 94 to 98% | 70 to 92% | **76 to 90%** |
+
+### Why the last row is an inherent limit
+
+Such a relay goes on getting the large direction, and delivers all of it. To take that away within 15 s, an end must judge from the packets of the small direction.
+In 54 traces, the relay got a median of 10 of those in the 15 s from its first drop, and a tenth of the relays got 3 or fewer.
+
+| Rule | A relay that drops 30% escapes, with 10 or 3 packets | An honest relay that loses 1.2% is avoided |
+|---|---|---|
+| Avoid it after one loss | Never | After every loss: once in 83 packets |
+| After a second loss | 0.7^9 = 4%, or 0.7^2 = 49% | After 10% of its losses |
+
+An escape in 1 of 1,000 needs 20 further packets within the 15 s. The fifth and sixth attempts added them, and evicted honest relays or broke flows.
+[Sending the existing acknowledgments on the doubted path](prototypes/acks-on-doubted-paths.patch) adds none, and left 12 to 13% of the seeds instead of 85 to 91%. In one traced failure the relay passed the 8 packets that followed its drop.
+It was not kept: it closes nothing, and moves acknowledgments off the fastest paths after every honest loss.
+
+## What else remains
+
+A relay that drops for 1.5 s of every 3 s, beside a user who downloads 500 kB every 5 s, passes a whole burst of over 20 packets in about every other download, which ends its doubt.
+In 40 seeds, 23 of 120 such relays exceeded the allowance, and they dropped 47% of what they got after the 15 s. We had guessed, wrongly, that it was far less than a fifth.
+
+That user samples the relay three times in 15 s. A quarter of such relays pass the second and the third sample, and have then shown one outage of 1.5 s, as an honest phone does.
+The bound would thus need the avoidance of every relay after one fade. A debt that grows with the lost packets would end such traffic later than 15 s; it was not tried, and would lengthen the doubts of honest relays whose queues overflow.
+
 No test of single packets can be certain either: a relay that drops 30% passes 20 in a row with a chance of 1 in 1,250.
 
 ## Rejected by reasoning

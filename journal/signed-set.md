@@ -29,7 +29,7 @@ A repeated rotation with only the used `next-root.key` cannot be accepted as a n
 
 ## Wrong guesses
 
-- The design study estimated 1,200 lines fewer. Without tests, the three packages have about 770 more. They have lost the fork code, and gained the readers of old snapshots,
+- The design study estimated 1,200 lines fewer. Without tests, the publication has 870 more. It has lost the fork code, and gained the readers of old snapshots,
   the user database, the list of invitations, the merge of manifests and the senders' differences.
 - The first version let `publish` succeed although a checkpoint at the directory discarded its records. 25 of 1,500 random histories failed. `publish` now compares the directory's first epoch.
 - The checkpoint was only a record. A gateway that a thief had removed could fetch the forced rotation's manifest, but kept the removal. A ported test found it, and the manifest now has the checkpoint too.
@@ -38,13 +38,27 @@ A repeated rotation with only the used `next-root.key` cannot be accepted as a n
 
 ## Why a sender's first download stays whole
 
-A manifest with 40 gateways and 3 directories has 4.7 kB with gzip, and grows by 100 bytes per gateway. That is less than one lookup's response, once per installation.
+With 3 directories and one command per gateway, a real directory sent 1.0 kB for 3 gateways, 4.9 kB for 40 and 12.6 kB for 114. That is 104 bytes per gateway, of which the two keys are 64, so no encoding ends the growth.
+At 114 it equals two lookups' responses, or 1.6 s at 64 kbit/s, once per installation.
 A sender that took only its three gateways' entries would need a Merkle proof for each, about 0.9 kB in every lookup, and new proofs at each revision to notice a removal.
 Concurrent manifests merge field by field and those of earlier releases have no tree, so the whole download would have to stay beside it. A blocked sender also tries any listed gateway at a relay that has changed its cell.
 It would pay from several hundred gateways on, and was not built.
 
-A search for the missing 1,000 lines found no repeated logic in the three packages, and three functions of 11 lines that only tests and instruments call.
-What names earlier releases reads their stored files, except for 13 lines with which a directory lists gateways of `de06272` during a rolling upgrade.
+## Why the code did not shrink
+
+Without tests, the three packages went from 6,969 lines at `de06272` to 9,622.
+
+| Subject | Lines |
+|---|---|
+| Blocked networks: carriers, entry relays, forwarding and views | +1,535 |
+| The directories' feeds and the health reports | +248 |
+| **Publication** | **+870** |
+
+The publication's files lost 1,229 lines and gained 2,099. Of those, 1,031 do what the old code did not: the merge of concurrent manifests (378), the user database (238),
+the differences of records and manifests (185), the readers of old snapshots (142) and the list of invitations (88). Even without all of them the packages would be only 160 lines smaller.
+
+`deadcode -test` finds nothing in the module, and a search for repeated runs of five lines finds only declarations in these packages. Two functions that only tests called have left them.
+What names earlier releases reads their stored files, except for 13 lines with which a directory lists gateways of `de06272` during a rolling upgrade. Without those, upgraded gateways got no relays.
 
 ## Results
 

@@ -35,4 +35,4 @@ We had guessed that avoidance after one loss would leave only a few seeds. It wa
 
 **Fix.** [The eighth attempt](../partial-droppers.md) ranks such a path last at both ends, and withholds its large probes.
 
-**Test.** `TestPartialDroppersStayWithinTheAllowance`.
+**Tests.** `TestPartialDroppersStayWithinTheAllowance`, `TestOneWayDroppersStayWithinTheAllowanceInThatDirection`.
