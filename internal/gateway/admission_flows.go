@@ -30,15 +30,17 @@ const (
 	// maxLockout is the time after which a user has an isolated open, however heavy it is and however often it retries.
 	maxLockout       = 10 * time.Second
 	minRetryInterval = 500 * time.Millisecond
-	minOpenRate      = 1
-	minOpenBurst     = 16
+	// burstDuration covers the opens of one page. Only the first of them may use the last token of isolatedOpenLimit.
+	burstDuration = 250 * time.Millisecond
+	minOpenRate   = 1
+	minOpenBurst  = 16
 )
 
 var (
 	// An open within isolatedOpenLimit is admitted beyond the cell's limit. Refused opens use it up too, so retries gain nothing.
-	isolatedOpenLimit = machine.RateLimit{PerSecond: 0.5, Burst: 2}
+	isolatedOpenLimit = machine.RateLimit{PerSecond: 0.5, Burst: 3}
 	// idleOpenLimit replaces it for a user with less than nominalFlowBytes of recent traffic, whose flows have proved small.
-	idleOpenLimit = machine.RateLimit{PerSecond: 2, Burst: 2}
+	idleOpenLimit = machine.RateLimit{PerSecond: 2, Burst: 3}
 )
 
 // openAccount is one user's record of opens. The mutex of the overloadController guards it.
@@ -49,6 +51,8 @@ type openAccount struct {
 	admittedAt machine.Time
 	// refusedAt is the first of the refusals within one maxLockout.
 	refusedAt machine.Time
+	// burstEnd is burstDuration after the last open that was outside the cell's limit and began a burst.
+	burstEnd machine.Time
 }
 
 func (a *openAccount) getOpenCount(now machine.Time) float64 {
@@ -146,6 +150,11 @@ func (a *flowAdmission) takeIsolatedOpen(now machine.Time, open openAttempt) boo
 	account, limit, isIdle := open.account, isolatedOpenLimit, open.userBytes < nominalFlowBytes+smallFlowBytes*open.account.getOpenCount(now)
 	if isIdle {
 		limit = idleOpenLimit
+	}
+	if now >= account.burstEnd {
+		account.burstEnd = now.Add(burstDuration)
+	} else if now < account.isolatedOpens.GetAvailableTime(limit, 2) {
+		return false
 	}
 	if now < account.isolatedOpens.GetAvailableTime(limit, 1) && !account.isLockedOut(now) {
 		account.isolatedOpens.Add(limit, -1)

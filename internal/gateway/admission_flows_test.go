@@ -134,3 +134,19 @@ func TestRefusalsEndWhenTheRelaysReturn(t *testing.T) {
 		t.Errorf("%d opens were refused 5 to 8 s after the relays' return", refusedCount)
 	}
 }
+
+func TestRequestAfterARefusedPageIsAdmitted(t *testing.T) {
+	model := newCrowdModel(1, slowResponses)
+	model.runSteps(time.Minute, func() { model.loadHeavyPages() })
+	model.users[10].userBytes = 200 << 20
+	for range 20 {
+		if refusedCount := model.openFlows(10, 100); refusedCount < 50 {
+			t.Fatalf("%d of a page's 100 opens were refused, expected at least 50", refusedCount)
+		}
+		model.runSteps(500*time.Millisecond, func() { model.openFlows(0, 100) })
+		if model.openFlows(10, 1) != 0 {
+			t.Fatal("a single open was refused 500 ms after a page")
+		}
+		model.runSteps(6*time.Second, func() { model.openFlows(0, 100) })
+	}
+}
