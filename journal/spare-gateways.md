@@ -17,7 +17,7 @@ The share of failed requests, whose limit is 0.1%, and the probe p99 over the id
 | A cell with a fiber relay gives away all but three others | 0.09%; 1.39 | 0.11%; 1.21 |
 | **Four cells (chosen)** | 0.03%; 1.23 | 0; 1.09 |
 
-The third row would also let one volunteer be nearly all of a cell. With four cells, the new seeds 1111 to 1113 failed no request, at 1.11 to 1.20 times the ideal.
+The third row would also let one volunteer be nearly all of a cell. With four cells, the new seeds 1111 to 1113 and 1171 to 1173 failed no request, at 1.09 to 1.20 times the ideal.
 
 ## The rule
 
