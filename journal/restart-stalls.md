@@ -49,6 +49,12 @@ The probes' p99 in the 10 s after the upgrade fell from 2.0 to 2.8 s to 1.5 to 2
 
 Only seed 107 fails requests: 0.036% before and now, and 0.031% in the control. **No restart can bring that seed to zero.**
 
+## The table's cost
+
+The same scenario without events at scale 0.75, seconds 25 to 55, on `0dc8be86`, beside a build whose `openTable` returns nil. Both ran at once on eight cores each, and swapped cores between runs.
+In 12 pairs, the table lowered the goodput per core by **1.8%**, with a standard error of 0.3 points. Single pairs gave 0.0 to 3.9%, and the limit is 3%.
+21 of the 24 runs were invalid. Their CPU use was at most 67%, so I infer the harness's lag, which I did not print. The one valid pair gave 0.0%.
+
 ## The other findings of the independent check
 
 | Finding | Result |
