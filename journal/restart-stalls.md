@@ -71,3 +71,8 @@ In 12 pairs, the table lowered the goodput per core by **1.8%**, with a standard
 - The earlier entry blamed CPU time or the TCP connections for the longest stalls. No stall that I read had any time in the origin's connection, and CPU time explains only the shorter ones.
 - My first test of the probe budget passed without the fix. The common check counts only what a relay drops, and the excess is in the probes that it forwards.
 - The run of seed 106 that stalled for 6.3 s did not recur in three runs, so its cause is inferred from seed 107.
+
+## Real kills
+
+At `90de4db2`, four simultaneous runs of `TestFlowsSurviveCrashesAndUpgrades` with `-restart-count 280` made 1,064 crashes and 112 upgrades. They verified 88,685 flows and 1.5 GB without a failure, and the longest pause was 1.3 s.
+An earlier single run of 1,120 restarts gave no verdict: I had allowed it 25 minutes, and it was still restarting.
