@@ -89,7 +89,7 @@ func (r *Relay) exclude(now machine.Time) {
 	}
 	duration := initialExclusion << min(r.failures.exclusionCount, maxExclusionDoublings)
 	r.failures = failureHistory{exclusionCount: r.failures.exclusionCount}
-	if r.GetCloseReason(now) == wire.PathOpen && r.cell.exclusionQuota.Add(-1) >= 0 {
+	if !r.isExcluded(now) && r.cell.exclusionQuota.Add(-1) >= 0 {
 		r.failures.exclusionCount++
 		r.excludedUntil.Store(int64(now.Add(duration)))
 		// An exclusion must not refill the time for which silence excuses the relay.
