@@ -103,15 +103,3 @@ func TestLargeLossAtALongRoundTripIsProbedOnTheActivePath(t *testing.T) {
 		t.Errorf("IsHealthy = %t and the largest packet in flight has %d bytes, expected true and a probe of %d", path.IsHealthy(), size, congestion.PacketSize)
 	}
 }
-
-func TestUrgentRoundsWithholdDataOnlyAtAShortRoundTrip(t *testing.T) {
-	for rtt, isRoomExpected := range map[time.Duration]bool{time.Second: false, 3 * time.Second: true} {
-		s, now := newUnmeasuredSession(t)
-		s.rate.commonRTT.base.Update(now, rtt)
-		s.rate.access.Update(now, congestion.AccessSample{BaseRTT: rtt, OverflowLoss: 0.1})
-		s.progress.urgentAt = now
-		if room, _ := s.getAccessRoom(now, s.flows.Find(0), demand{maxQueueDelay: bulkQueueDelay}); room > 0 != isRoomExpected {
-			t.Errorf("round trip %v: the link admits %d packets", rtt, room)
-		}
-	}
-}

@@ -174,9 +174,6 @@ func (a *AccessLink) GetBulkQueueLimit(now machine.Time, maxLimit time.Duration)
 	return a.GetQueueLimit(now, maxLimit)
 }
 
-// GetOverflowTime returns when the link's queue last overflowed, or zero.
-func (a *AccessLink) GetOverflowTime() machine.Time { return a.overflowAt }
-
 // GetPauseEnd returns the time until which bulk data must wait for a measurement.
 func (a *AccessLink) GetPauseEnd() machine.Time { return a.measurement.getPauseEnd() }
 

@@ -111,9 +111,6 @@ func (s *AccessSampler) Restart() { s.interval, s.meanRate = accessInterval{}, 0
 // IgnoreLoss ignores the loss of the packets that were sent before end.
 func (s *AccessSampler) IgnoreLoss(end machine.Time) { s.overflow.restart(end) }
 
-// HasHeavyRandomLoss reports loss without an overflow beyond what relays usually have.
-func (s *AccessSampler) HasHeavyRandomLoss() bool { return s.overflow.randomLoss > 2*initialRandomLoss }
-
 // AddDelivery records one path's part of an acknowledgment.
 func (s *AccessSampler) AddDelivery(delivery Delivery) {
 	s.interval.confirmedBytes += int64(delivery.ConfirmedBytes)
