@@ -31,6 +31,8 @@ type creditHold struct {
 	// lateSendTime and latePath describe the last late packet that no confirmed one had overtaken.
 	lateSendTime machine.Time
 	latePath     wire.PathID
+	// wasLong is set once the round trip has exceeded maxDelayVariation.
+	wasLong bool
 }
 
 // getHoldEnd implements role.
@@ -65,6 +67,7 @@ func (s *Session) recordAckAge(now machine.Time, previousRTT time.Duration) {
 	}
 	if s.isBehindLongQueue(now) {
 		s.holdCredit(now, 1) // One packet for each confirmed one would keep the queue's length.
+		hold.wasLong = hold.wasLong || s.GetCongestedRTT(now) > maxDelayVariation
 	}
 	isLate, isMeasured := age > s.GetBaseRTT()+minCommonQueue, s.monitor.confirmedSendTime >= hold.startAt
 	// A session may have nothing left to send, and its next message must not wait.
@@ -72,7 +75,9 @@ func (s *Session) recordAckAge(now machine.Time, previousRTT time.Duration) {
 	switch {
 	case !s.loop.credit.isHeld:
 	case wasSpurious || isMeasured && rtt <= hold.rtt+minOutageQueue && age <= hold.rtt+minOutageQueue:
-		hold.endAt = now
+		if hold.endAt = now; hold.wasLong && s.scheduler.backloggedSince != 0 && rtt < s.GetBaseRTT()+2*minOutageQueue {
+			hold.amount = 0 // The queue has drained, and a transfer would refill it at its old rate.
+		}
 		s.releaseCredit(now, maxCredit)
 	case isLate && (!isMeasured || rtt > maxDelayVariation || s.HasBottleneck()):
 		// Any other delay is a longer route or other traffic.
@@ -97,7 +102,7 @@ func (s *Session) startHold(now machine.Time) {
 		return
 	}
 	hold.startAt, hold.endAt, hold.releaseAt, hold.rtt = now, endAt, endAt, s.rate.commonRTT.latest
-	hold.amount, hold.step, credit.isHeld = 0, 1, true
+	hold.amount, hold.step, hold.wasLong, credit.isHeld = 0, 1, false, true
 	s.holdCredit(now, reservedCredit+holdSpareCredit)
 }
 

@@ -104,6 +104,26 @@ func TestOnlyAnAcknowledgmentFromALongQueueHoldsTheLastCredits(t *testing.T) {
 	}
 }
 
+func TestOnlyATransferMustEarnItsCreditAfterALongQueueHasDrained(t *testing.T) {
+	const longRTT, shortRTT = 2 * maxDelayVariation, 100 * time.Millisecond
+	for _, isBacklogged := range []bool{false, true} {
+		pair := newIdlePair(t)
+		session, start := pair.gateway.session, pair.now
+		if session.scheduler.backloggedSince = 0; isBacklogged {
+			session.scheduler.backloggedSince = start
+		}
+		session.startHold(start)
+		for _, rtt := range []time.Duration{longRTT, shortRTT} {
+			session.SetInitialRTT(rtt)
+			session.monitor.confirmedSendTime, session.peer.ackSentAt = start, start.Add(longRTT-rtt/2)
+			session.recordAckAge(start.Add(longRTT), rtt)
+		}
+		if credit := &session.loop.credit; credit.isHeld || credit.isLow(start.Add(longRTT)) != isBacklogged {
+			t.Errorf("isBacklogged = %t: isHeld = %t and the credit is %.2f", isBacklogged, credit.isHeld, credit.get(start.Add(longRTT)))
+		}
+	}
+}
+
 func TestOnlyAPromptAnswerToARequestOfTheHoldFreesTheSignals(t *testing.T) {
 	for _, c := range []struct {
 		sendOffset, rtt time.Duration
