@@ -97,7 +97,8 @@ On seeds 201 to 203 it needs over 60% of what relays of four times the rate woul
 
 ## Overload
 
-Goodput over capacity at 4.5 times the arrivals, scale 0.15, seconds 25 to 70:
+The whole scenario at scale 0.2 gives 85.3, 79.1, 80.7 and 82.3% of the capacity on seeds 201 to 204, against a target of 84%. Phones are then 81, 62, 62 and 74% utilized.
+A shorter form with the same arrivals, at scale 0.15 and from second 25 to 70, shows why:
 
 | | Seed 201 | Seed 202 |
 |---|---|---|
@@ -105,9 +106,9 @@ Goodput over capacity at 4.5 times the arrivals, scale 0.15, seconds 25 to 70:
 | No relay behind a symmetric NAT | 82.5% | 84.5% |
 | 20% of the mobile and 60% of the broadband users' cone NATs grant a port mapping | 82.6% | 84.4% |
 
-Routers and fiber relays are 98 to 99% utilized, and the gateway keeps the other cone relays at 95% of their estimated rates or more. The wire ratio is 1.17, so full use of every relay would give about 85.5%.
+Routers and fiber relays are 98 to 99% utilized, and the gateway keeps the other cone relays at 95% of their estimated rates or more. They forward 1.15 bytes per byte of goodput, so full use of every relay would give 87%.
 Headers are about 6 points of that ratio. The largest other parts of the bytes are resends and copies (3.3%), acknowledgments (1.5%), flow states (1.3%) and probes (1.3%).
-The target thus needs both the symmetric relays, which senders reach where their routers map ports, and luck with the estimates of the wireless relays.
+The target thus needs 97% of the whole cell, including the symmetric relays, which few senders reach unless their routers map ports. Even that does not suffice on every seed.
 
 ## A symmetric sender's NAT entries
 
