@@ -16,6 +16,9 @@ Earlier testers left 151 scripts, one per bug, and 18 cases on emulated links. A
 **Three further scripts passed without testing anything**, because they paused the gateway's main process, which no longer serves. With `serving_pid`, two hold.
 The third, stream-11, fails as it does at `de06272`. The mock user now exits unless the gateway answers its packets, so that the next change of the wire cannot pass unnoticed.
 
+A later run of the adapted set and six further scripts had the four old failures, and one of `requests-beside-tcp`: a p99 of 1.40 s, where half of cubic's 2.30 s is allowed.
+That reference varies. Eight runs of each program, side by side, gave 1.02 to 1.42 s at `de06272` and 1.04 to 1.45 s now, and cubic 2.7 to 3.4 s. The case is unchanged.
+
 ### Blocked uploads drain more slowly
 
 The script starts 1,000 uploads to an origin that reads nothing, and opens further flows 15 s later. It failed 2 of 16 runs, and 0 of 10 at `de06272`.
