@@ -96,6 +96,14 @@ func (a *Attachment) RecordOutcome(isConfirmed bool, backlog time.Duration) {
 // RecordExcessDelay sets Outcomes.Excess.
 func (a *Attachment) RecordExcessDelay(delay time.Duration) { a.Outcomes.Excess = delay }
 
+// GetCloseReason is that of the relay, except that a witness keeps an excluded one.
+func (a *Attachment) GetCloseReason(now machine.Time) wire.PathCloseReason {
+	if reason := a.Relay.GetCloseReason(now); reason != wire.PathExcluded || a.confirmedCount < a.witnessPacketCount.Load() {
+		return reason
+	}
+	return wire.PathOpen
+}
+
 // IsAdmitted reports whether the relay is not suspect and its limit on active users lets this user send data.
 func (a *Attachment) IsAdmitted(now machine.Time) bool {
 	return !a.isSuspect() && (!a.hasFlag(flagCrowded) || a.user.isActive(now))

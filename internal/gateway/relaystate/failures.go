@@ -62,13 +62,17 @@ func (r *Relay) ReportFailure(now machine.Time, user *User) {
 	r.failures.reports.removeExpired(now, failureReportLifetime)
 	r.failures.reports.add(now, user.ID, confirmedCount, maxReporterCount)
 	requiredCount := min(max(int(r.attachmentCount.Load())/attachmentsPerReporter, minReporterCount), maxReporterCount)
-	if r.countUncontradictedReports(now) >= requiredCount {
-		r.exclude(now)
-	} else if len(r.failures.reports) >= requiredCount {
-		// The witnesses may collude with the relay, so it loses what deliveries have earned it: large first windows and frequent offers.
-		r.unprovenUntil, r.largestTotals = now.Add(initialExclusion), [minReporterCount]confirmedTotal{}
-		r.provenPacketCount.Store(0)
+	if len(r.failures.reports) < requiredCount {
+		return
 	}
+	witnessCount, minPacketCount := r.countWitnesses(now, requiredCount)
+	if witnessCount == 0 || r.isBusy() && len(r.failures.reports) >= reportsPerWitness*witnessCount {
+		r.exclude(now, minPacketCount)
+		return
+	}
+	// The witnesses may collude with the relay, so it loses what deliveries have earned it: large first windows and frequent offers.
+	r.unprovenUntil, r.largestTotals = now.Add(initialExclusion), [minReporterCount]confirmedTotal{}
+	r.provenPacketCount.Store(0)
 }
 
 // isFailureExplained counts the cell's congestion only for a relay through which packets reach the gateway.
@@ -83,7 +87,8 @@ func (r *Relay) isOverloaded(now machine.Time) bool {
 		now < machine.Time(r.cell.surgeUntil.Load()) && r.attachmentCount.Load() >= minReporterCount
 }
 
-func (r *Relay) exclude(now machine.Time) {
+// exclude closes the paths that have confirmed fewer than witnessPacketCount packets, and admits no new ones.
+func (r *Relay) exclude(now machine.Time, witnessPacketCount int32) {
 	if now.Sub(machine.Time(r.excludedUntil.Load())) > initialExclusion<<maxExclusionDoublings {
 		r.failures.exclusionCount = 0
 	}
@@ -91,6 +96,7 @@ func (r *Relay) exclude(now machine.Time) {
 	r.failures = failureHistory{exclusionCount: r.failures.exclusionCount}
 	if !r.isExcluded(now) && r.cell.exclusionQuota.Add(-1) >= 0 {
 		r.failures.exclusionCount++
+		r.witnessPacketCount.Store(witnessPacketCount)
 		r.excludedUntil.Store(int64(now.Add(duration)))
 		// An exclusion must not refill the time for which silence excuses the relay.
 		r.silenceBudget.Take(now.Add(duration), silenceLimit, silenceLimit.Burst)

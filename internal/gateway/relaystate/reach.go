@@ -1,6 +1,7 @@
 package relaystate
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -17,9 +18,10 @@ const (
 	// failedLossFraction separates the loss report of a path that fails from that of a path that works.
 	failedLossFraction = 0.5
 	// lossWitnessAge is the age up to which a report without loss contradicts that of a path that fails.
-	lossWitnessAge = time.Second
-	// Among busyAttachmentCount users, one for whom the relay works soon confirms data. Fewer may all be idle.
-	busyAttachmentCount = 64
+	lossWitnessAge                             = time.Second
+	busyAttachmentCount, minBusyWitnessPackets = 64, 32
+	// From reportsPerWitness on, a busy relay fails for most of its users, and only the witnesses keep it.
+	reportsPerWitness = 2
 )
 
 // failedPathLimit bounds the relays whose weight one user lowers. Its burst covers the loss of a whole window.
@@ -53,12 +55,7 @@ func (r *Relay) updateReach(now machine.Time) {
 	if r.reach = 1; len(r.failedUsers) < minReporterCount {
 		return
 	}
-	counts := make([]int32, 0, maxFailedUserCount)
-	for _, failed := range r.failedUsers {
-		counts = append(counts, failed.value)
-	}
-	slices.Sort(counts)
-	servedCount := 0.5
+	counts, servedCount := sortPacketCounts(r.failedUsers), 0.5
 	for _, user := range r.attachedUsers {
 		if user.pathCount > 0 && user.confirmedCount >= counts[len(counts)/2] {
 			servedCount++
@@ -68,32 +65,48 @@ func (r *Relay) updateReach(now machine.Time) {
 	r.reach = ratio * ratio * ratio
 }
 
-// countUncontradictedReports returns the number of failure reports that have no witness. A witness must have confirmed more
-// packets than the reporter, because a relay may drop each user's data only after some volume.
-func (r *Relay) countUncontradictedReports(now machine.Time) (count int) {
-	if r.isSuspect() && r.attachmentCount.Load() >= busyAttachmentCount {
-		return len(r.failures.reports) // The relay has stopped delivering since its witnesses' last data.
+// isBusy reports whether the relay has so many users that, if it works, several confirm much data at any time.
+func (r *Relay) isBusy() bool { return r.attachmentCount.Load() >= busyAttachmentCount }
+
+// getMinWitnessPackets is above zero for a busy relay, on which some light user has no loss whatever the relay drops.
+func (r *Relay) getMinWitnessPackets() int32 {
+	if r.isBusy() {
+		return minBusyWitnessPackets
 	}
-	var witnessedCount int32
+	return 0
+}
+
+// countWitnesses returns the number of users who leave fewer than requiredCount reports uncontradicted, and the packets that they have
+// confirmed at least. A witness must have confirmed more than the reporter, because a relay may drop each user's data only after some volume.
+func (r *Relay) countWitnesses(now machine.Time, requiredCount int) (count int, minPacketCount int32) {
+	counts := sortPacketCounts(r.failures.reports)
+	minPacketCount = min(max(counts[len(counts)-requiredCount]*3/2+lossSamplePackets, r.getMinWitnessPackets()), maxConfirmedCount)
 	for _, user := range r.attachedUsers {
-		if user.pathCount > 0 && now.Sub(user.deliveredAt) < lossReportLifetime && !r.failures.reports.hasUser(user.ID) {
-			witnessedCount = max(witnessedCount, user.confirmedCount)
-		}
-	}
-	for _, report := range r.failures.reports {
-		if witnessedCount < min(report.value*3/2+lossSamplePackets, maxConfirmedCount) {
+		if user.pathCount > 0 && now.Sub(user.deliveredAt) < lossReportLifetime && user.confirmedCount >= minPacketCount && !r.failures.reports.hasUser(user.ID) {
 			count++
 		}
 	}
-	return count
+	// A suspect relay has stopped delivering since its witnesses' last data.
+	if count == 0 || r.isSuspect() && r.isBusy() {
+		return 0, math.MaxInt32
+	}
+	return count, minPacketCount
 }
 
-// hasWitness reports whether a user other than reporter has just confirmed packets without loss.
-func (e *lossReports) hasWitness(now machine.Time, reporter wire.UserID) bool {
-	for _, report := range e.reports.getSince(now.Add(-lossWitnessAge)) {
-		if report.user != reporter && report.value.LostCount == 0 {
-			return true
-		}
+func sortPacketCounts(reports userReports[int32]) []int32 {
+	counts := make([]int32, 0, len(reports))
+	for _, report := range reports {
+		counts = append(counts, report.value)
 	}
-	return false
+	slices.Sort(counts)
+	return counts
+}
+
+// hasLossWitness reports whether a user other than reporter has just confirmed more packets than outcomes covers, without loss.
+// A relay that drops bursts or throttles its users passes all packets of a light one.
+func (r *Relay) hasLossWitness(now machine.Time, reporter wire.UserID, outcomes Outcomes) bool {
+	minCount := max(outcomes.ConfirmedCount+outcomes.LostCount+lossSamplePackets, r.getMinWitnessPackets())
+	return slices.ContainsFunc(r.loss.reports.getSince(now.Add(-lossWitnessAge)), func(report userReport[Outcomes]) bool {
+		return report.user != reporter && report.value.LostCount == 0 && report.value.ConfirmedCount >= minCount
+	})
 }

@@ -137,14 +137,16 @@ func TestContradictedReportsSuspendTheProofOfDelivery(t *testing.T) {
 	expectProof("90 s after the reports", true)
 }
 
-func TestIdleWitnessDoesNotProtectABusyRelayThatHasStoppedDelivering(t *testing.T) {
+func TestIdleWitnessesDoNotProtectABusyRelayThatHasStoppedDelivering(t *testing.T) {
 	for _, test := range []struct {
 		userCount                int
 		hasLaterData, isExcluded bool
 	}{{100, false, true}, {100, true, false}, {20, false, false}} {
 		c := newTestCell(4*wire.Mbit, test.userCount)
 		c.runFor(10*time.Second, func() {})
-		c.reportOutcomes(0, relaystate.Outcomes{ConfirmedCount: 1000})
+		for index := 10; index < 20; index++ {
+			c.reportOutcomes(index, relaystate.Outcomes{ConfirmedCount: 1000})
+		}
 		c.runFor(3*time.Second, func() {})
 		for index := 1; index < 10; index++ {
 			c.attachments[index].ReportTimeout(c.now, c.now)
@@ -157,6 +159,43 @@ func TestIdleWitnessDoesNotProtectABusyRelayThatHasStoppedDelivering(t *testing.
 		}
 		if isExcluded := c.relays[0].GetSnapshot(c.now).Excluded; isExcluded != test.isExcluded {
 			t.Errorf("%+v: Excluded = %t", test, isExcluded)
+		}
+	}
+}
+
+func TestOnlyWitnessesKeepABusyRelayThatFailsMostUsers(t *testing.T) {
+	const reporterCount = 12
+	for _, test := range []struct {
+		userCount, witnessCount int
+		packetCount             int32
+		isExcluded, isKept      bool
+	}{{100, 2, 200, true, true}, {100, 20, 200, false, true}, {100, 20, 8, true, false}, {40, 2, 200, false, true}} {
+		c := newTestCell(4*wire.Mbit, test.userCount)
+		c.runFor(10*time.Second, func() {})
+		for index := range test.witnessCount {
+			c.reportOutcomes(reporterCount+index, relaystate.Outcomes{ConfirmedCount: test.packetCount})
+		}
+		for _, user := range c.users[:reporterCount] {
+			c.relays[0].ReportFailure(c.now, user)
+		}
+		isKept, isOtherClosed := c.attachments[reporterCount].GetCloseReason(c.now) == wire.PathOpen, c.attachments[test.userCount-1].GetCloseReason(c.now) == wire.PathExcluded
+		if isKept != test.isKept || isOtherClosed != test.isExcluded {
+			t.Errorf("%+v: the witness's path is open: %t; an idle user's is closed: %t", test, isKept, isOtherClosed)
+		}
+	}
+}
+
+func TestLightUserDoesNotHideTheLossOfBursts(t *testing.T) {
+	for userCount, lightPacketCount := range map[int]int32{9: 4, 100: 20} {
+		c := newTestCell(4*wire.Mbit, userCount)
+		c.runFor(10*time.Second, func() {
+			c.reportOutcomes(0, relaystate.Outcomes{ConfirmedCount: lightPacketCount})
+			for index := 1; index < 9; index++ {
+				c.reportOutcomes(index, relaystate.Outcomes{ConfirmedCount: 1, LostCount: 8})
+			}
+		})
+		if loss := c.relays[0].GetLossFraction(); loss < 0.5 {
+			t.Errorf("with %d users, the pooled loss is %v, expected at least 0.5", userCount, loss)
 		}
 	}
 }
