@@ -204,6 +204,45 @@ A relay with fewer users keeps its witnesses, because they may all be idle while
 We had first blamed the colluders, whose confirmations also end the timeouts. Without them the shortened run still swallowed 2.9%, against 1.8%.
 Requiring three confirming users gave 2.7% alone. It was not kept: two users behind no filter could no longer protect a relay.
 
+### Witnesses shielded hostile relays
+
+The other files of `scenarios/hostile` had not been run since the witnesses were added. Ablations in runs of 40 s at scale 0.15, seed 8401, gave these swallowed shares:
+
+| Rule | `drop-bursts` | `throttle` | `mixed-blackhole` |
+|---|---|---|---|
+| `de06272` | 0.14% | 0.32% | 0.81% |
+| With witnesses | 2.7% | 1.6% | 3.0% |
+| No witness for loss | 0.17% | 0.12% | 2.5% |
+| No witness for exclusions | 2.6% | 1.5% | 0.59% |
+| A witness for loss needs more packets than the report covers | 0.20% | 0.53% | |
+| Also, a contradicted relay gets data only from its witnesses, but stays open | | | 2.0 to 2.7% |
+| **Instead, on a relay with 64 users, a witness needs 32 packets, and two reports per witness exclude it for everyone else** | 0.18% | 0.20% | 1.0% |
+
+Any loss-free report of four packets had voided all reports of heavy loss for a second, and such relays pass a light user's packets. One colluder had prevented any exclusion.
+The last row's first two figures are with three reports per witness, which gave 1.4% in `mixed-blackhole`; one gave 1.0%. Leaving the relay open failed, probably because probes, uploads and waiting sessions still use it.
+
+| Scale 0.3, seed 8401, one run each (%) | `de06272` | `88884f97` | Now |
+|---|---|---|---|
+| `drop-bursts` | 0.12 | 9.6 | 0.21 |
+| `throttle` | 0.19 | 2.4 | 0.15 |
+| `start-after-bytes` | 0.23 | 1.8 | 0.16 |
+| `heartbeat-gap` | 0.07 | 1.2 | 0.12 |
+| `min-size` | 0.04 | 0.53 | 0.06 |
+| `fraction-50` | 0.08 | 0.51 | 0.07 |
+| `fraction-20` | 0.10 | 0.34 | **0.40** |
+| `intermittent` | 0.18 | 0.75 | **0.58** |
+| `start-time` | 0.76 | 1.4 | **0.84** |
+| `mixed-victims` | 1.08 | 0.79 | **0.81** |
+| `mixed-blackhole` | 0.18 | 5.4 | **2.3** |
+
+The limit is 0.3%. The eviction p99 also stays above its 3 s in `start-after-bytes`, `heartbeat-gap`, `min-size` and `mixed-blackhole`, at 3.7 to 4.9 s. These remainders were not traced.
+Offers are not the cause in `mixed-blackhole`: without any for capacity, two seeds gave 1.0 and 0.7%, as with them.
+
+`hostile-new-users` passes, and so does `blocked-relays` at scale 0.2 with seeds 1 and 2. At scale 0.1 the latter failed 0.101% of its requests against a limit of 0.1%, and 0.056 and 0.065% on two earlier commits.
+`TestRelaysThatDropBurstsSwallowLittle` guards the rule for loss.
+
+The price: where filtered users are twice the heavy unfiltered ones of a busy relay, the other unfiltered users lose it for the exclusion's duration. No scenario measures that.
+
 ## Wrong guesses
 
 - **A search that ends needs no lookup.** Behind a filter that resets connections, the direct lookups had failed before the session existed, and the window had enough entry relays never to ask again. The sender had no standby and did not know that it was blocked.
