@@ -104,6 +104,8 @@ But `TestRateDropBehindDeepQueuesBreaksNoFlow` then failed 4 of 400 seeds instea
 
 ## What stands in the way
 
+[Later work](sudden-queues.md) addressed points 2 and 4, and separated the seven rules.
+
 1. **The first second.** Data in flight, keepalives and one round of resends are about 25 packets per user. At 15% behind a deep queue that is 3 to 6 s, and 7 to 25% of the flows are reset.
 2. **Link tests.** A burst of 32 lost answers must not count as an outage, so about five seconds into a silence a sender sends over ten datagrams per second. Behind a queue of over 3 s that few users share, those keep it growing: 4% of the users lost nearly all flows behind 60 s.
 3. **The floor.** At 5% between a gateway and most of its relays, heartbeats and one poll per second exceed the link, and the queue reached 43 s in 30 s (60 s before).
