@@ -67,7 +67,7 @@ Mean cores in the steady state:
 
 Ten of the eleven listed stalls outside the hop were uploads of which the origin had counted no byte. A congested session delivers a waiting flow's bytes one or two at a time, and the harness needs four to identify a flow.
 Without a proxy it counted such bytes as progress, and behind one it did not. Two bytes after 2 s and a reset 9.4 s later give exactly the 11.4 s. It now counts them. That these flows had such progress is inferred, because the run did not record it.
-The eleventh was a push of 10.04 s, on a worker whose proxies' clocks were uncertain by more than that excess.
+The eleventh was a push of 10.04 s, on the slowest worker. Its tunnel never had a short round trip, which makes the conversion of a proxy's clock uncertain, but nothing shows that this was the cause.
 
 ## A network of over 256 machines
 
