@@ -14,8 +14,10 @@ Each file records one design decision: the problem, every option with its measur
 - [Why slow machines failed requests](slow-machines.md)
 - [One rate for a shared bottleneck](gateway-rate.md)
 - [What fills a sudden shared queue, and the hold of the credit](credit-hold.md)
+- [What refills a sudden queue](sudden-queues.md)
 - [Serving short flows first, and admitting sessions](surges.md)
 - [Keeping messages and short requests working in a crisis](crisis.md)
+- [The ten broken flows of the crisis, and the surge scenarios](window-loss.md)
 - [Replacements from the gateway, a relay's NAT entries, and port mapping at senders](replacements-and-nat-entries.md)
 - [Relays that drop a part of the packets](partial-droppers.md)
 - [A move from cellular to Wi-Fi](address-moves.md)
@@ -49,6 +51,7 @@ Each file records one design decision: the problem, every option with its measur
 - [The flows' package](flows-package.md)
 - [Flows that survive a gateway's restart](gateway-restarts.md)
 - [Sessions continue through a gateway's restart](session-restarts.md)
+- [The longest stall of an upgrade](restart-stalls.md)
 - [Early data and fast opens](early-replies.md)
 - [Flow buffers and resets](flow-buffers.md)
 - [Closing connections and sessions](closing-connections.md)
@@ -58,6 +61,7 @@ Each file records one design decision: the problem, every option with its measur
 ## Speed: the window, scheduler and rate control
 
 - [A relay window that follows demand](demand-window.md)
+- [What limits downloads, pages and the other targets of the demand window](download-limits.md)
 - [The relay window and the three failures at scale](relay-window.md)
 - [A fast relay in every window](fast-relays.md)
 - [Pooled relay state and the rate estimator](pooled-relay-state.md)
@@ -78,12 +82,16 @@ Each file records one design decision: the problem, every option with its measur
 - [The gateway CPU prototype](gateway-cpu-prototype.md)
 - [A gateway's CPU time by event, and its saturation](gateway-cpu-by-events.md)
 - [Datagrams by purpose, shorter masks, and prefetches](datagram-budget.md)
+- [The gateway's profile beside that of `de06272`](gateway-cpu-profile.md)
 - [Growth of a worker's memory](sender-memory.md)
 
 ## Placement and the directory
 
 - [Users follow machines, and relays follow load](users-follow-machines.md)
 - [Weights that noise does not move](stable-weights.md)
+- [A rate lowers the weight only if the gateway's own link shows it](own-link.md)
+- [Gateways stay spare while their region has few relays](spare-gateways.md)
+- [The placement's targets, and what bounds the two that it misses](placement-targets.md)
 - [Failing over without a lookup](failover-without-lookups.md)
 - [One owner for cell placement](cell-assignment.md)
 - [Placing relays in cells](cell-placement.md)
@@ -131,6 +139,7 @@ Each file records one design decision: the problem, every option with its measur
 - [Checks that could not fail, and one benchmark command](instruments.md)
 - [The fault benchmark and the MPTCP comparison](fault-benchmark.md)
 - [The independent check](independent-check.md)
+- [What changed for users of `de06272`](upgrade-from-de06272.md)
 - [Review of changes to fault tests](test-changes.md)
 
 ## Comparisons and other records
