@@ -11,7 +11,6 @@ func TestRelaysThatDropBurstsSwallowLittle(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the scenario has 700 hosts")
 	}
-	t.Parallel()
 	// The scenario's own limit of 0.3% applies to a larger and longer run.
 	const startS, endS, maxSwallowedFraction = 15, 30, 0.008
 	seeded.Run(t, 1, func(t *testing.T, seed uint64) {
