@@ -96,9 +96,9 @@ func (a *Attachment) RecordOutcome(isConfirmed bool, backlog time.Duration) {
 // RecordExcessDelay sets Outcomes.Excess.
 func (a *Attachment) RecordExcessDelay(delay time.Duration) { a.Outcomes.Excess = delay }
 
-// GetCloseReason is that of the relay, except that a witness keeps an excluded one.
+// GetCloseReason is that of the relay, except that a witness keeps one that failure reports have excluded.
 func (a *Attachment) GetCloseReason(now machine.Time) wire.PathCloseReason {
-	if reason := a.Relay.GetCloseReason(now); reason != wire.PathExcluded || a.confirmedCount < a.witnessPacketCount.Load() {
+	if reason := a.Relay.GetCloseReason(now); reason != wire.PathExcluded || a.delay.isUnusable.Load() || a.confirmedCount < a.witnessPacketCount.Load() {
 		return reason
 	}
 	return wire.PathOpen

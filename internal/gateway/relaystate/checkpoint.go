@@ -2,6 +2,7 @@ package relaystate
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"lirra.example/lirra/internal/machine"
@@ -42,6 +43,7 @@ func (r *Relay) RestoreCheckpoint(now machine.Time, reader *wire.Reader) {
 	r.users.limit = max(float32(reader.ReadVarint()), minUserLimit)
 	r.failures.confirmingUsers, r.failures.exclusionCount = reader.ReadVarint(), int(uint16(reader.ReadVarint()))
 	if remaining := time.Duration(reader.ReadVarint()); remaining > 0 {
+		r.witnessPacketCount.Store(math.MaxInt32) // The witnesses' counts are lost.
 		r.excludedUntil.Store(int64(now.Add(remaining)))
 	}
 	// A cell without load would give its relays to other cells, and offer them to every user.
