@@ -20,7 +20,7 @@ groups:
         annotations:
           summary: "The serving process of {{ $labels.instance }} has crashed and was replaced; its log has the cause."
       - alert: LirraCellHasFewRelays
-        expr: lirra_gateway_relays - lirra_gateway_excluded_relays < 8
+        expr: lirra_gateway_relays - lirra_gateway_excluded_relays < 8 unless lirra_gateway_spare == 1
         for: 10m
         labels: {severity: critical}
         annotations:

@@ -79,6 +79,7 @@ func (s *GatewayStatus) CollectMetrics(samples admin.Samples) {
 	samples.AddGauge("delay_microseconds", s.Cell.Delay.Microseconds(), "Mean delay that the gateway's own machine or link adds.")
 	samples.AddGauge("weight_percent", int64(math.Round(100*s.Cell.Weight)), "Share of the users, relative to that of a healthy gateway.")
 	samples.AddBoolean("draining", s.Draining, "1 during a drain.")
+	samples.AddBoolean("spare", s.Cell.Spare, "1 while the gateway stays without users and relays, because its region has few relays.")
 	samples.AddCounter("handshakes", s.HandshakeCount, "Session handshakes.")
 	samples.AddCounter("blackholes", s.BlackholeCount, "Blackhole verdicts on relays.")
 	samples.AddGauge("silent_relays", int64(s.Cell.Health.SilentRelayCount), "Relays that are still listed, but whose heartbeats have stopped.")
