@@ -51,7 +51,7 @@ A regression with terms for the seed and the cores gives each effect and its sta
 | Prefetch a turn's paths, records and first segment | +0.6% |
 | No change | -0.2%, -0.3% |
 
-We had guessed that each iteration's data evicts the code from the cache, which would explain a flat profile. The first row refutes that.
+We had guessed that each iteration's data evicts the code from the cache, which would explain a flat profile. The first row does not support that.
 An insertion sort in `selectView` equalled the binary search. Huge pages for the program's code worked on one machine, but not on the idle one, so they were not measured.
 
 ## Why 1.25 times is out of reach
@@ -69,7 +69,7 @@ From 0.95, the target needs 24 points less. Without any collection, 19 remain, w
 
 The cost follows events and not bytes. The regression of the experimental build gives 16 to 22 µs per sent message, 17 µs per received datagram, and under 1 µs per further datagram in a message.
 A gateway has about 27,000 messages and 28,000 received datagrams per second, and [fewer of them cost latency](gateway-cpu-by-events.md#what-failed).
-A quarter of its 40,000 calls of `Advance` per second follow a timer and send nothing. By the fourth row above, they cost at most 2%.
+A quarter of its 40,000 calls of `Advance` per second follow a timer and send nothing. The fifth of them whose timer was early cost at most 0.4%, so all cost about 2% at most.
 Even one loop with `--coalesce-interval 8ms`, which halves the CPU limit and lengthens the probes, reaches only 1.05 times `de06272` in the table below.
 
 ## Whole runs
@@ -84,6 +84,12 @@ Three builds ran side by side as above, and exchanged their cores between eight 
 | The same with one loop and 8 ms | 4 | 1.05 (1.03 to 1.09) | 1.03 | 1.04 (1.01 to 1.06) | 263; 234 | 1.19 |
 
 `489c81b0` also has other changes of the same period. Over `88884f97` it gained 2.2, 5.9, 5.8 and 4.0%.
+
+Alternating on all 32 cores, seconds 20 to 50, `851de611` gave 0.79, 0.72 and 0.75 Gbit/s per core against 0.81, 0.78 and 0.76, while the host withheld some CPU time.
+The probes' p99 was 0.88, 0.84 and 0.87 s against 0.85, 0.82 and 0.89, and the RSS 256 to 264 MiB against 193 to 211.
+
+In three runs of `cost-scaling` on that machine, one loop carried 2.0 Gbit/s (1.6 to 2.4), four 9.2 (8.8 to 9.5), and eight 16.3 (16.2 to 17.8) in 7.2 cores.
+Our time limit ended those runs before their 16 loops, which [one machine cannot saturate](datagram-budget.md#saturation).
 
 ## Memory
 
