@@ -480,3 +480,26 @@ A model that wrote none of the changes compared the test functions of `de06272` 
 | `transport/lag_test.go` | Two tests moved to `drain_test.go`. Those of false delays, pauses, lasting lag and a minimum rate have successors in `congestion/bottleneck_test.go` and `vote_test.go`, by reading |
 
 `TestUnblockedSenderUsesNoCarrier` tells the invitation's version with `--entry-relays=false`, because relays now also give it version 3. Its assertions remain, and it has one more.
+
+## Changes after `88884f97`
+
+A model that wrote none of them read every changed test, checker and failure rate. No recorded rate rose, and no limit or seed changed.
+
+| Change | Verdict |
+|---|---|
+| The harness counts a partial tag as progress behind the origin proxy | As strict. A flow stays announced until its reports end, so a prefix with one match belongs to that flow. Progress counts no byte, and each byte of a tag now has its own drain time, so an overcount is judged as for any other byte |
+| The same commit: a slow dial no longer makes a run invalid | Accepted. A worker waits for every flow that would otherwise be a stall or an overcount, and reports that violation if the dial comes too late. A dial that is refused after the shutdown is abandoned, so **its bytes are not compared**, and a second connect among such dials is not counted. That was an invalid run before |
+| `TestRefusedUsersReachAGatewayWithFreeFlows`: 60 relays per gateway instead of 32 | The limits remain, but **nothing filled the gateways of a network with few relays**. `TestRefusedUsersReachAGatewayThatWasSpare` has the 32 relays again, and fills every serving gateway |
+| `TestRestartedGatewayReceivesItsShareOfRelays`: 60 instead of 40 | The limits remain, but **nothing checked the restart among 40**. `TestRestartedGatewayReceivesItsShareOnceRelaysArrive` requires that the gateway stays spare, that no relay is lost, and that it meets the same limits when relays arrive |
+| `TestUrgentRoundsWithholdDataOnlyAtAShortRoundTrip` | Removed with its rule. The seeded cases on slow and lossy links keep their rates |
+| `TestTimeoutsOfSeveralUsersStopDataUntilLaterDataIsConfirmed` | Renamed, with one more assertion |
+| `TestGCPercentFollowsTheTraffic` | Its rates are halved, because the headroom is doubled |
+| Four tests of the directory's limits accept any certificate | Accepted. They test the server's limits and not the pinned key |
+| Three tests share `closedport`; two share their setup with new tests | The same inputs and assertions |
+| New cases that are marked as known bugs | [origin-1](bugs/origin-1.md) and [overlap-1](bugs/overlap-1.md). No existing case got a mark |
+
+**The tests of exclusions checked the relay and not its paths**, and so missed one fault. A witness's required packet count was zero unless failure reports had set it,
+so every path stayed open behind a long queue, and through an exclusion that a restart had restored. The witnesses and the long queues were separate changes, and each passed its own test.
+`TestLongQueueClosesThePathOfEveryUser` and `TestRestoredExclusionClosesNewPaths` failed before the fix.
+
+`TestRestartMakesNoUsedGatewaySpare` checks a suspicion that proved wrong: that a gateway looks unused between its restart and the return of its sessions.
