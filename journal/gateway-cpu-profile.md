@@ -89,7 +89,7 @@ Alternating on all 32 cores, seconds 20 to 50, `851de611` gave 0.79, 0.72 and 0.
 The probes' p99 was 0.88, 0.84 and 0.87 s against 0.85, 0.82 and 0.89, and the RSS 256 to 264 MiB against 193 to 211.
 
 In three runs of `cost-scaling` on that machine, one loop carried 2.0 Gbit/s (1.6 to 2.4), four 9.2 (8.8 to 9.5), and eight 16.3 (16.2 to 17.8) in 7.2 cores.
-Our time limit ended those runs before their 16 loops, which [one machine cannot saturate](datagram-budget.md#saturation).
+Our time limit ended those runs before their 16 loops. A fourth gave 2.0, 8.8 and 14.0, and 12.9 with 16 loops in 6.4 cores: [one machine cannot saturate those](datagram-budget.md#saturation).
 
 ## Memory
 
