@@ -66,7 +66,8 @@ A protected relay's rate hint allows about one packet per second. That packet ma
 | Before | 60, 53 | 61, 68 | 17, 11 |
 | Now | 0, 0 | 73, 78 | 4.1, 4.4 |
 
-Refusals still last about 7 s after that overload, until the clients' retries have halved.
+The whole scenario at scale 0.3, seed 8401, has no collapse either, and still fails: its goodput rose from 59 to 73% (limit 75), and its failures afterwards fell from 26 to 3.9% (limit 0.1).
+In the short run, refusals last about 7 s after the overload, until the clients' retries have halved.
 
 ## The surge scenarios
 
