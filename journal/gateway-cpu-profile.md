@@ -28,13 +28,13 @@ A regression with terms for the seed and the cores gives each effect and its sta
 |---|---|---|---|
 | The heap's headroom at 400 instead of 150 ms of traffic | +2.1±0.4% | +20 MiB | 300 ms adopted, which by calculation gives +1.7% for 12 MiB |
 | Huge pages for the table of flows | +0.8±0.5% | None | Adopted |
-| A busy loop yields before its preemption (`runtime.goyield`) | +0.7±0.4% | -1 MiB | Adopted |
+| A busy loop yields before its preemption (`runtime.goyield`) | +0.7±0.4% | -1 MiB | Built in `0e0d8e1`, and then removed |
 | Profile-guided optimization | -0.7±0.4% | +2 MiB | Rejected for the third time |
 
 - Only half of the table stayed in huge pages, because a trim released buffers from every segment and split them. It now releases by address, and 40 to 50 of 60 MiB stay. That step's gain was not resolved.
 - The yield also lowered the probes' p50 by 3.6±0.4% and their p99 by 2.5±1.2%. **That is the harness's gain, and not the gateway's**: its link emulators run on the same loop.
-  With separate switches, the p50 changed by -1.6±0.7% for the harness and by +0.7±1.4% for the gateway. Only four of those ten runs were valid. Latencies on real sockets do not compare across this change.
-- The yield needs `go:linkname`, for which it was rejected before. The runtime's source promises to keep that function's name and signature.
+  With separate switches, the p50 changed by -1.6±0.7% for the harness and by +0.7±1.4% for the gateway. Only four of those ten runs were valid.
+- The yield needs `go:linkname`, for which it was rejected before. That gain does not pay for a link to the runtime's internals, and latencies on real sockets would no longer have compared with earlier releases.
 - Fewer copies and allocations in samples, pushes and round-trip queries, and a prefetch for repair symbols, were in all fleets. In two profiles, collections fell from 4.4 to 2.8%, which is about one collection fewer in 20 s, and replacements from 1.6 to 1.5%.
 
 ## What failed
@@ -95,3 +95,8 @@ Our time limit ended those runs before their 16 loops. A fourth gave 2.0, 8.8 an
 
 The additional 66 MiB of PSS are mostly in use. A heap profile at half scale gives, for scale 1, 22 MiB of paths and 8 of attachments, which the larger windows need, and 11 of packet records, of which 3 are idle.
 The collector's headroom is about 28 MiB, and the supervisor's two processes take 10. Smaller origin reads would only move downloads from the table to the kernel's buffers, so they were not tried.
+
+## The assembly is removed
+
+The prefetch instruction of [the datagram budget](datagram-budget.md#prefetches) needed 30 lines of assembly, because Go exports no such intrinsic. Lirra is to be written in Go even where another language is faster, so it is removed again, with the prefetches that pay only as true hints.
+They had saved about 6% of a loop's time. `e30f3ef` has them. **The figures above include them and the yield**, and [the performance page](../docs/performance.md#peak-load) has those without.

@@ -4,12 +4,11 @@ import (
 	"net/netip"
 
 	"lirra.example/lirra/internal/machine"
-	"lirra.example/lirra/internal/prefetch"
 	"lirra.example/lirra/internal/transport"
 	"lirra.example/lirra/internal/wire"
 )
 
-// prefetchBatchSize is the number of datagrams or sessions whose state is loaded together.
+// prefetchBatchSize is the number of datagrams whose state is loaded together.
 const prefetchBatchSize = 16
 
 var _ machine.Prefetcher = (*shard)(nil)
@@ -33,29 +32,4 @@ func (s *shard) PrefetchState(now machine.Time, sources []netip.AddrPort, datagr
 	}
 	transport.PrefetchForPackets(now, arrivals)
 	s.gateway.registry.PrefetchRelays(relays)
-}
-
-// prefetchForAdvance precedes the Advance of sessions[index].
-func prefetchForAdvance(now machine.Time, sessions []*session, index int) {
-	const batchSize = prefetchBatchSize / 2
-	if index%batchSize != 0 {
-		return
-	}
-	batch, transports := sessions[index:min(index+batchSize, len(sessions))], make([]*transport.Session, 0, batchSize)
-	for _, owner := range batch {
-		prefetch.LoadValue(owner)
-	}
-	for _, owner := range batch {
-		transports = append(transports, owner.Session)
-	}
-	transport.PrefetchForAdvance(now, transports)
-}
-
-// prefetchForHousekeeping precedes the housekeeping of sessions[index].
-func prefetchForHousekeeping(sessions []*session, index int) {
-	if index+2 < len(sessions) {
-		prefetch.LoadValue(sessions[index+2])
-		prefetch.LoadValue(sessions[index+1].user)
-		prefetch.LoadValue(sessions[index+1].Session)
-	}
 }

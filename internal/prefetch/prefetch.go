@@ -1,10 +1,10 @@
 // Package prefetch loads memory into the cache ahead of its use. A gateway and a large simulation
 // are bound by cache misses, which overlap only if a batch is prefetched before it is processed.
-// No function waits for the memory, or reads it in a way that another goroutine could disturb.
 package prefetch
 
 import (
 	"reflect"
+	"runtime"
 	"unsafe"
 )
 
@@ -15,11 +15,8 @@ func LoadValue[T any](value *T) {
 	}
 }
 
-// LoadLine prefetches the cache line at which *value starts.
-func LoadLine[T any](value *T) { loadRange(unsafe.Pointer(value), 1) }
-
-// LoadPrefix prefetches the first byteCount bytes of *value.
-func LoadPrefix[T any](value *T, byteCount uintptr) { loadRange(unsafe.Pointer(value), byteCount) }
+// LoadLine prefetches the cache line at which *value starts. value must not be nil.
+func LoadLine[T any](value *T) { loadByte(unsafe.Pointer(value)) }
 
 // LoadPointee is LoadValue for a pointer whose type is not exported. It ignores other values.
 func LoadPointee(pointer any) {
@@ -29,9 +26,10 @@ func LoadPointee(pointer any) {
 }
 
 // LoadInterfaceLine is LoadLine for the pointer in the interface *value, and ignores a nil interface.
+// Package reflect or a method would need a call, which costs a gateway 2% of its CPU time.
 func LoadInterfaceLine[Interface any](value *Interface) {
 	if pointer := (*[2]unsafe.Pointer)(unsafe.Pointer(value))[1]; pointer != nil {
-		loadRange(pointer, 1)
+		loadByte(pointer)
 	}
 }
 
@@ -46,3 +44,16 @@ func LoadElements[T any](data []T) {
 func GetBytes[T any](value *T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(value)), unsafe.Sizeof(*value))
 }
+
+func loadRange(address unsafe.Pointer, byteCount uintptr) {
+	const cacheLineSize = 64
+	for offset := uintptr(0); offset < byteCount; offset += cacheLineSize {
+		loadByte(unsafe.Add(address, offset))
+	}
+}
+
+// loadByte is an ordinary load, which the processor overlaps with others if it is inlined. KeepAlive
+// only keeps the compiler from removing it, so a concurrent write to address is harmless.
+//
+//go:norace
+func loadByte(address unsafe.Pointer) { runtime.KeepAlive(*(*byte)(address)) }

@@ -1,24 +1,14 @@
 package transport
 
 import (
-	"cmp"
-	"unsafe"
-
 	"lirra.example/lirra/internal/machine"
 	"lirra.example/lirra/internal/prefetch"
-	"lirra.example/lirra/internal/transport/flows"
 	"lirra.example/lirra/internal/wire"
 )
 
 // A gateway's sessions are rarely in the CPU cache, and a miss that waits for another costs about
 // ten times as much as one of many independent misses. This file loads state ahead of its use, one
 // level of pointers at a time (journal/gateway-cpu.md).
-
-// Scheduling and the timers read these prefixes of a Path.
-const (
-	schedulingFieldsSize = unsafe.Offsetof(Path{}.ID)
-	timerFieldsSize      = unsafe.Offsetof(Path{}.delay)
-)
 
 // Arrival is a packet that Session has not handled yet.
 type Arrival struct {
@@ -58,56 +48,9 @@ func PrefetchForPackets(now machine.Time, arrivals []Arrival) {
 			arrival.path.shared.PrefetchForCharge(now)
 		}
 		for path := range arrival.Session.iteratePaths(arrival.confirmable) {
-			prefetch.LoadLine(path.record)
 			if oldest := path.getOldest(); oldest != nil {
 				prefetch.LoadValue(oldest)
 				prefetch.LoadInterfaceLine(&path.shared)
-			}
-		}
-	}
-	for _, arrival := range arrivals {
-		arrival.Session.prefetchConfirmations(arrival.confirmable)
-	}
-}
-
-// prefetchConfirmations follows the prefetch of the oldest packet of each of paths.
-func (t *pathTable) prefetchConfirmations(paths pathSet) {
-	const typicalBurstSize = 4
-	var flow *flows.Flow
-	for path := range t.iteratePaths(paths) {
-		oldest := path.getOldest()
-		if prefetch.LoadValue(path.record); oldest == nil {
-			continue
-		}
-		if oldest.flow != flow {
-			flow = oldest.flow
-			prefetch.LoadValue(flow)
-		}
-		if oldest.next != nil {
-			prefetch.LoadPrefix(oldest.next, (typicalBurstSize-1)*unsafe.Sizeof(*oldest))
-		}
-		prefetch.LoadLine(oldest.slab)
-		prefetch.LoadLine(path.pacer)
-	}
-}
-
-// PrefetchForAdvance loads what a call of Advance at now reads first of each session.
-func PrefetchForAdvance(now machine.Time, sessions []*Session) {
-	for _, s := range sessions {
-		prefetch.LoadValue(s)
-	}
-	for _, s := range sessions {
-		prefetch.LoadValue(s.rate)
-		prefetch.LoadElements(s.paths)
-		prefetch.LoadElements(s.sendCiphers)
-	}
-	for _, s := range sessions {
-		if now >= min(s.transmitAt, s.acks.dueAt, s.controlAt) {
-			prefetch.LoadValue(cmp.Or(s.scheduler.shortQueue.GetHead(), s.scheduler.bulkQueue.GetHead()))
-			s.prefetchPaths()
-		} else if now >= s.monitor.timerAt {
-			for path := range s.iteratePaths(s.busyPaths) {
-				prefetch.LoadPrefix(path, timerFieldsSize)
 			}
 		}
 	}
@@ -122,7 +65,8 @@ func (c cipherCache) prefetchNewest() {
 // prefetchPaths loads the scheduling fields of every path.
 func (s *Session) prefetchPaths() {
 	for _, path := range s.paths {
-		prefetch.LoadPrefix(path, schedulingFieldsSize)
+		prefetch.LoadLine(path)
+		prefetch.LoadLine(&path.inFlightBytes)
 	}
 }
 
@@ -145,7 +89,9 @@ func (t *pathTable) prefetchLeases() {
 // prefetchTimers loads what checkPaths reads.
 func (t *pathTable) prefetchTimers() {
 	for path := range t.iteratePaths(t.busyPaths) {
-		prefetch.LoadPrefix(path, timerFieldsSize)
+		prefetch.LoadLine(path)
+		prefetch.LoadLine(&path.inFlightBytes)
+		prefetch.LoadLine(&path.outstanding)
 	}
 	for path := range t.iteratePaths(t.busyPaths) {
 		if oldest := path.getOldest(); oldest != nil {

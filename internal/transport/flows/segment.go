@@ -79,6 +79,5 @@ func (f *Flow) AppendSegment(packet []byte, data stream.Range) []byte {
 	packet = wire.AppendSegmentHeader(packet, frameType, f.id, data.Start)
 	size := len(packet) + data.Len()
 	f.send.buffer.CopyTo(packet[len(packet):size], data.Start)
-	f.send.buffer.PrefetchSegment(f.send.nextOffset) // It arrives while this packet is encrypted.
 	return packet[:size]
 }
