@@ -83,3 +83,7 @@ In 503,000 flows there was no wrong byte, silent truncation or overcount. The lo
 
 **Why the last were last.** In the kill, the last worker held that gateway's users. Without the fiber relays, one gateway's machine lost 40% of its CPU time to other tenants, and its weight fell to 1%.
 It was still there 100 s after its delay had returned to 2 ms.
+
+## The crisis again
+
+**Question.** A window that is left with one relay now [replaces the others at once](window-loss.md), which is our best explanation of the ten broken flows. Only a run across machines broke any. Does the same run on the same sizes of machines still break one?
