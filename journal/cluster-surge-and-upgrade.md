@@ -87,3 +87,8 @@ It was still there 100 s after its delay had returned to 2 ms.
 ## The crisis again
 
 **Question.** A window that is left with one relay now [replaces the others at once](window-loss.md), which is our best explanation of the ten broken flows. Only a run across machines broke any. Does the same run on the same sizes of machines still break one?
+
+**Answer.** At `ce5911b`, **none of 212,416 flows broke**, and the longest stall was 5.2 s. One run cannot prove the explanation. The run is valid, and **fails** two other criteria: from 30 s after the relays' return, 0.47% of the requests failed (limit 0.1), and the probes' p99 was 3.1 times the ideal (1.5).
+Both belong to one worker, which had 53% of its CPU time stolen and failed 4.7% of its requests. The other nine failed 0 to 0.1%, with a p99 of 1.0 to 1.3 s.
+
+A 16 s run of `peak.toml` on each worker beforehand had cost that one and two others 85 to 96 CPU seconds, stolen time included, and the rest 23 to 42. We had replaced none.
