@@ -235,8 +235,8 @@ The last row's first two figures are with three reports per witness, which gave 
 | `mixed-victims` | 1.08 | 0.79 | **0.81** |
 | `mixed-blackhole` | 0.18 | 5.4 | **2.3** |
 
-The limit is 0.3%. The eviction p99 also stays above its 3 s in `start-after-bytes`, `heartbeat-gap`, `min-size` and `mixed-blackhole`, at 3.7 to 4.9 s. These remainders were not traced.
-Offers are not the cause in `mixed-blackhole`: without any for capacity, two seeds gave 1.0 and 0.7%, as with them.
+The limit is 0.3%. The eviction p99 also stays above its 3 s in `start-after-bytes`, `heartbeat-gap`, `min-size` and `mixed-blackhole`, at 3.7 to 4.9 s.
+Offers alone are not the cause in `mixed-blackhole`: without any for capacity, two seeds gave 1.0 and 0.7%, as with them. [New identities](new-identities.md) traces it to offers and replacements together.
 
 `hostile-new-users` passes, and so does `blocked-relays` at scale 0.2 with seeds 1 and 2. At scale 0.1 the latter failed 0.101% of its requests against a limit of 0.1%, and 0.056 and 0.065% on two earlier commits.
 `TestRelaysThatDropBurstsSwallowLittle` guards the rule for loss.
