@@ -10,6 +10,7 @@ Each file records one design decision: the problem, every option with its measur
 - [The launch run after the control loop, the placement and the demand window](launch-run-281441b.md)
 - [The launch run after the stable weights](launch-run-second.md)
 - [The launch run after the hold and the continued sessions](launch-run-third.md)
+- [The launch run with two workers per cell](launch-run-fourth.md)
 - [The crisis across 30 cells, and an upgrade across machines](cluster-surge-and-upgrade.md)
 - [Why slow machines failed requests](slow-machines.md)
 - [One rate for a shared bottleneck](gateway-rate.md)
@@ -112,6 +113,7 @@ Each file records one design decision: the problem, every option with its measur
 - [The TCP fallback on slow links and small MTUs](fallback-on-slow-links.md)
 - [Falling back to TCP where UDP is impaired but not silent](impaired-udp.md)
 - [Strategies against the defenses](hostile-strategies.md)
+- [Hostile relays that keep changing their identities](new-identities.md)
 - [Packaging for routers, laptops and phones](volunteer-packaging.md)
 
 ## Operators and clients
