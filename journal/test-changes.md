@@ -496,6 +496,7 @@ A model that wrote none of them read every changed test, checker and failure rat
 | `TestGCPercentFollowsTheTraffic` | Its rates are halved, because the headroom is doubled |
 | Four tests of the directory's limits accept any certificate | Accepted. They test the server's limits and not the pinned key |
 | Three tests share `closedport`; two share their setup with new tests | The same inputs and assertions |
+| `prefetch_test.go` left with the assembly | **Restored**, without the reads past a value and the nil line, which only a prefetch instruction allows. Its checks of nil values and of allocations matter more for ordinary loads. No caller passes `LoadLine` a nil pointer, by reading |
 | New cases that are marked as known bugs | [origin-1](bugs/origin-1.md) and [overlap-1](bugs/overlap-1.md). No existing case got a mark |
 
 **The tests of exclusions checked the relay and not its paths**, and so missed one fault. A witness's required packet count was zero unless failure reports had set it,
