@@ -46,6 +46,8 @@ An idle sender behind a sudden round trip of 5.2 s puts 49 datagrams into the qu
 At peak load (scale 0.12, seeds 61 to 63) the p99 of probes was 0.79 to 0.80 s against 0.80 to 0.83, and that of pages 1.09 to 1.26 s against 1.09 to 1.30.
 
 If relays share the link, their users outside it sent most of its traffic: each path cost four probes from either end, each of which crosses twice. The gateway already knew the delay from the heartbeats.
+**That change, `afdf713`, is reverted.** The independent check delayed the only three public relays of a cell by 2.2 s. The gateway closed their paths, so users on TCP or behind a symmetric NAT lost all of theirs: 26 and 29 flows were reset, against 0 and 2 without it.
+Closing such a path only in a session that has a timely one was not tried. The figures below that involve relays behind the link include the reverted change.
 
 ## The result
 

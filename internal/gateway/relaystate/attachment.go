@@ -98,7 +98,7 @@ func (a *Attachment) RecordExcessDelay(delay time.Duration) { a.Outcomes.Excess 
 
 // GetCloseReason is that of the relay, except that a witness keeps one that failure reports have excluded.
 func (a *Attachment) GetCloseReason(now machine.Time) wire.PathCloseReason {
-	if reason := a.Relay.GetCloseReason(now); reason != wire.PathExcluded || a.delay.isUnusable.Load() || a.confirmedCount < a.witnessPacketCount.Load() {
+	if reason := a.Relay.GetCloseReason(now); reason != wire.PathExcluded || a.confirmedCount < a.witnessPacketCount.Load() {
 		return reason
 	}
 	return wire.PathOpen

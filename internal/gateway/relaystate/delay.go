@@ -6,27 +6,18 @@ import (
 	"time"
 
 	"lirra.example/lirra/internal/machine"
+	"lirra.example/lirra/internal/wire"
 )
 
 // maxExcusedDelayDuration is the time from its first failure report for which one delay excuses a relay.
 const maxExcusedDelayDuration = 30 * time.Second
-
-// Behind maxUsableDelay every path of a relay fails anyway, after probes that lengthen the queue. A pause of either
-// process delays heartbeats only briefly, so they must have been late for minLateDuration.
-const maxUsableDelay, minLateDuration = 2 * time.Second, time.Second
-
-// minMedianRelayCount is the size of the smallest cell whose relays' median delay counts.
-const minMedianRelayCount = minRelayCount / 2
 
 // excusedDelayLimit bounds the delays that excuse a relay, because a blackhole can imitate them.
 var excusedDelayLimit = machine.RateLimit{PerSecond: 1.0 / 60, Burst: 3}
 
 // heartbeatDelay is a period of late heartbeats. It ends pauseGracePeriod after the last one.
 type heartbeatDelay struct {
-	// lastLateAt is the last of the consecutive late heartbeats from firstLateAt on.
-	firstLateAt, lastLateAt machine.Time
-	// isUnusable is set while a long queue that most relays do not share closes the relay's paths.
-	isUnusable atomic.Bool
+	lastLateAt machine.Time
 	// queueDelay is that of the last heartbeat and its echo.
 	queueDelay atomic.Int64
 	// excusedAt is the time of the first failure report that the current delay has excused, or zero.
@@ -43,12 +34,7 @@ func (d *heartbeatDelay) isActive(now machine.Time) bool {
 func (r *Relay) recordDelay(now machine.Time, queueDelay, routeDelay time.Duration) {
 	r.delay.queueDelay.Store(int64(queueDelay))
 	delay := queueDelay + routeDelay
-	if !r.isDelayed.Swap(delay > silenceTimeout) {
-		r.delay.firstLateAt = now
-	}
-	r.delay.isUnusable.Store(queueDelay > maxUsableDelay && now.Sub(r.delay.firstLateAt) >= minLateDuration &&
-		r.cell.relayCount.Load() >= minMedianRelayCount && r.cell.GetSharedDelay() == 0)
-	if delay > silenceTimeout {
+	if r.isDelayed.Store(delay > silenceTimeout); delay > silenceTimeout {
 		r.delay.lastLateAt = now
 		r.resumedAt.Store(int64(now))
 	} else if r.delay.excusedAt != 0 && !r.delay.isActive(now) {
@@ -61,7 +47,7 @@ func (r *Relay) recordDelay(now machine.Time, queueDelay, routeDelay time.Durati
 // excuseFailure reports whether a delay of the relay's heartbeats excuses a failure report. The caller holds the mutex.
 func (r *Relay) excuseFailure(now machine.Time) bool {
 	d := &r.delay
-	if d.excusedAt == 0 && d.isActive(now) && !r.isExcluded(now) && d.budget.Take(now, excusedDelayLimit, 1) {
+	if d.excusedAt == 0 && d.isActive(now) && r.GetCloseReason(now) == wire.PathOpen && d.budget.Take(now, excusedDelayLimit, 1) {
 		d.excusedAt = now
 	}
 	return d.excusedAt != 0 && now.Sub(d.excusedAt) < maxExcusedDelayDuration
@@ -76,7 +62,7 @@ func computeSharedDelay(relays []*Relay) time.Duration {
 			delays = append(delays, delay)
 		}
 	}
-	if len(relays) < minMedianRelayCount || 2*len(delays) <= len(relays) {
+	if len(relays) < minRelayCount/2 || 2*len(delays) <= len(relays) {
 		return 0
 	}
 	slices.Sort(delays)

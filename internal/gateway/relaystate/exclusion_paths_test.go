@@ -8,28 +8,27 @@ import (
 	"lirra.example/lirra/internal/wire"
 )
 
-// Sessions read the close reason of their Attachment, which differs from the relay's for a witness.
-func TestLongQueueClosesThePathOfEveryUser(t *testing.T) {
-	for _, hasWitnesses := range []bool{false, true} {
-		c := newTestCell(4*wire.Mbit, 100)
-		for len(c.relays) < 40 {
-			c.relays = append(c.relays, c.AddRelay(c.now, 4*wire.Mbit))
+// The delayed relays may be the only ones that a user reaches.
+func TestLongQueueInFrontOfAFewRelaysClosesNoPath(t *testing.T) {
+	const delayedCount = 3
+	c := newTestCell(4*wire.Mbit, 1)
+	for len(c.relays) < 40 {
+		c.relays = append(c.relays, c.AddRelay(c.now, 4*wire.Mbit))
+	}
+	c.runFor(10*time.Second, func() {})
+	// The delay grows, because a constant one is a longer route.
+	for delay := 2200 * time.Millisecond; delay < 3*time.Second; delay += delay / 50 {
+		c.now = c.now.Add(relaystate.UpdateInterval)
+		for index, relay := range c.relays {
+			heartbeat := relaystate.Heartbeat{SendTime: c.now}
+			if index < delayedCount {
+				heartbeat.SendTime = c.now.Add(-delay)
+			}
+			relay.HandleHeartbeat(c.now, heartbeat)
 		}
-		c.runFor(10*time.Second, func() {})
-		c.reportOutcomes(0, relaystate.Outcomes{ConfirmedCount: 200})
-		if hasWitnesses {
-			for _, user := range c.users[1:13] {
-				c.relays[0].ReportFailure(c.now, user)
-			}
-			if !c.isFirstRelayExcluded() || c.attachments[0].GetCloseReason(c.now) != wire.PathOpen {
-				t.Fatal("expected an exclusion that keeps the witness's path open")
-			}
-		}
-		c.runWithDelay(2*time.Second, 3*time.Second, 10)
-		for _, index := range []int{0, 99} {
-			if reason := c.attachments[index].GetCloseReason(c.now); reason != wire.PathExcluded {
-				t.Errorf("hasWitnesses = %t: the close reason of user %d is %v, expected PathExcluded", hasWitnesses, index, reason)
-			}
+		c.Update(c.now)
+		if reason := c.attachments[0].GetCloseReason(c.now); reason != wire.PathOpen {
+			t.Fatalf("the close reason is %v at a delay of %v, expected PathOpen", reason, delay)
 		}
 	}
 }

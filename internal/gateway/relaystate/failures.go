@@ -94,7 +94,7 @@ func (r *Relay) exclude(now machine.Time, witnessPacketCount int32) {
 	}
 	duration := initialExclusion << min(r.failures.exclusionCount, maxExclusionDoublings)
 	r.failures = failureHistory{exclusionCount: r.failures.exclusionCount}
-	if !r.isExcluded(now) && r.cell.exclusionQuota.Add(-1) >= 0 {
+	if r.GetCloseReason(now) == wire.PathOpen && r.cell.exclusionQuota.Add(-1) >= 0 {
 		r.failures.exclusionCount++
 		r.witnessPacketCount.Store(witnessPacketCount)
 		r.excludedUntil.Store(int64(now.Add(duration)))
