@@ -502,5 +502,6 @@ A model that wrote none of them read every changed test, checker and failure rat
 **The tests of exclusions checked the relay and not its paths**, and so missed one fault. A witness's required packet count was zero unless failure reports had set it,
 so every path stayed open behind a long queue, and through an exclusion that a restart had restored. The witnesses and the long queues were separate changes, and each passed its own test.
 `TestLongQueueClosesThePathOfEveryUser` and `TestRestoredExclusionClosesNewPaths` failed before the fix.
+The rule for long queues was [then removed](sudden-queues.md), with the first of these tests and its own. `TestLongQueueInFrontOfAFewRelaysClosesNoPath` requires the behavior of `88884f97` again.
 
 `TestRestartMakesNoUsedGatewaySpare` checks a suspicion that proved wrong: that a gateway looks unused between its restart and the return of its sessions.
