@@ -116,12 +116,25 @@ The earlier figure of 1,000 entries was too low for a fleet. Counting the ports 
 
 | | Median sender that traverses; 90th percentile; most | All ports | `few-public-relays` 722; `carrier-nat` 801, failed |
 |---|---|---|---|
-| Before | 1,728; 4,032; 5,568 | 268,000 | 0.69%; 0.04% earlier |
+| **No wait, as before and now** | 1,728; 4,032; 5,568 | 268,000 | 0.69%; 0.04% earlier |
 | Every traversal without a shortage of relays waits 60 ms per earlier port | 768; 1,152; 1,536 | 102,000 | **3.2%; 0.41%** |
-| **Only those of a sender that already has 0.7 Mbit/s** | 960; 2,112; 3,648 | 145,000 | 0.52%; 0.04% |
+| Only those of a sender that already has 0.7 Mbit/s (`60cc5d1f`, reverted) | 960; 2,112; 3,648 | 145,000 | 0.52%; 0.04% |
+
+The third row was merged and then reverted, because 0.7 Mbit/s is what a sender gets from its first pair, and each further pair then took about 30 s.
+The fleets' failed requests did not show that, and the seeded tests did (seeds from 100000000):
+
+| Failed seeds | With the wait | Without it |
+|---|---|---|
+| `TestBusySymmetricUserTraversesToConeRelays`: over 6 Mbit/s after a minute | 18 of 151 | 0 of 300 |
+| `TestFlowSurvivesTheLossOfOneFamily`: 20 MB within a minute | 15 of 893 | 1 of 900 |
+
+The first guess for the second test, one replacement per lost relay, was wrong. Its sender is behind a cone NAT, and has a single observation of its IPv4 address when IPv6 fails.
+On the slow seeds it then completes a traversal and concludes that it is symmetric. Traversed relays add no observation, so with one directory and no public relay that verdict stays, and every relay needs a traversal.
+The remaining failure, seed 100000711, occurs with and without the wait: the flow breaks before a relay delivers over IPv4.
+The other sections' figures were not measured again after the revert. A wait only from the fifth pair on was not tried.
 
 The earlier 400 entries cannot return. A pair needs about 64,000 combinations of ports, so a relay's 128 probes cost the sender 500 ports on average, and the second row shows that starved senders need several pairs at once.
-`symmetric-users` fails for [the same product](replacements-and-nat-entries.md#1024-nat-entries): 5.4% of the requests before and 4.1% after, on seed 1.
+`symmetric-users` fails for [the same product](replacements-and-nat-entries.md#1024-nat-entries): 5.4% of the requests before, and 4.1% after with the wait, on seed 1.
 
 ## An idle user's traffic
 
