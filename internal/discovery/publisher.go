@@ -70,6 +70,8 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 	for index, entry := range manifest.Directories {
 		queues[index] = make(chan CellTable, 1)
 		replica := NewReplica(entry, BuildGatewayAuthorization(p.Gateway, p.Key.Signing, entry.SigningKey), p.Dial)
+		// net/http allocates 32 KiB for each body that exceeds this buffer, which holds a table of about 2,000 relays.
+		replica.transport.WriteBufferSize = 128 << 10
 		group.Go(func() { p.pushTables(ctx, replica, entry.Name, queues[index]) })
 		group.Go(func() { p.answerQueries(ctx, replica) })
 		group.Go(func() { p.pollIntroductions(ctx, replica) })
@@ -91,8 +93,6 @@ func (p Publisher) runWithManifest(ctx context.Context, manifest *identity.Manif
 
 func (p Publisher) pushTables(ctx context.Context, replica *Replica, name string, tables <-chan CellTable) {
 	defer replica.Close()
-	// net/http allocates 32 KiB for each body that exceeds this buffer, which holds a table of about 2,000 relays.
-	replica.transport.WriteBufferSize = 128 << 10
 	var view PushState
 	push := repeatedCall{replica: replica}
 	for isFailing := false; ; {
