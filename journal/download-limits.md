@@ -126,7 +126,7 @@ The fleets' failed requests did not show that, and the seeded tests did (seeds f
 | Failed seeds | With the wait | Without it |
 |---|---|---|
 | `TestBusySymmetricUserTraversesToConeRelays`: over 6 Mbit/s after a minute | 18 of 151 | 0 of 300 |
-| `TestFlowSurvivesTheLossOfOneFamily`: 20 MB within a minute | 15 of 893 | 1 of 900 |
+| `TestFlowSurvivesTheLossOfOneFamily`: 20 MB within a minute | 15 of 893 | 1 of 2,700 |
 
 The first guess for the second test, one replacement per lost relay, was wrong. Its sender is behind a cone NAT, and has a single observation of its IPv4 address when IPv6 fails.
 On the slow seeds it then completes a traversal and concludes that it is symmetric. Traversed relays add no observation, so with one directory and no public relay that verdict stays, and every relay needs a traversal.
