@@ -66,7 +66,10 @@ func (s *Session) recordAckAge(now machine.Time, previousRTT time.Duration) {
 		s.startHold(now)
 	}
 	if s.isBehindLongQueue(now) {
-		s.holdCredit(now, 1) // One packet for each confirmed one would keep the queue's length.
+		// One packet for each confirmed one would keep the queue's length. Other acknowledgments earn none, and the peer's clock may only have stopped.
+		if s.monitor.confirmedAt == now {
+			s.holdCredit(now, 1)
+		}
 		hold.wasLong = hold.wasLong || s.GetCongestedRTT(now) > maxDelayVariation
 	}
 	isLate, isMeasured := age > s.GetBaseRTT()+minCommonQueue, s.monitor.confirmedSendTime >= hold.startAt
@@ -76,7 +79,8 @@ func (s *Session) recordAckAge(now machine.Time, previousRTT time.Duration) {
 	case !s.loop.credit.isHeld:
 	case wasSpurious || isMeasured && rtt <= hold.rtt+minOutageQueue && age <= hold.rtt+minOutageQueue:
 		if hold.endAt = now; hold.wasLong && s.scheduler.backloggedSince != 0 && rtt < s.GetBaseRTT()+2*minOutageQueue {
-			hold.amount = 0 // The queue has drained, and a transfer would refill it at its old rate.
+			// The queue has drained, and a transfer would refill it at its old rate. The first packets must not wait, because only they earn credit.
+			hold.amount = max(reservedCredit+holdSpareCredit-s.loop.credit.get(now), 0)
 		}
 		s.releaseCredit(now, maxCredit)
 	case isLate && (!isMeasured || rtt > maxDelayVariation || s.HasBottleneck()):

@@ -92,7 +92,7 @@ func TestOnlyAnAcknowledgmentFromALongQueueHoldsTheLastCredits(t *testing.T) {
 	for queueDelay, expectedCredit := range map[time.Duration]float64{minOutageQueue / 2: reservedCredit + holdSpareCredit, 2 * minOutageQueue: 1} {
 		pair := newIdlePair(t)
 		session := pair.gateway.session
-		session.loop.credit, session.peer.ackSentAt = credit{}, pair.now.Add(-queueDelay)
+		session.loop.credit, session.peer.ackSentAt, session.monitor.confirmedAt = credit{}, pair.now.Add(-queueDelay), pair.now
 		session.recordAckAge(pair.now, session.GetBaseRTT())
 		if amount := session.loop.credit.get(pair.now); amount != expectedCredit {
 			t.Errorf("queueDelay = %v: the credit is %.2f, expected %.0f", queueDelay, amount, expectedCredit)
@@ -101,6 +101,18 @@ func TestOnlyAnAcknowledgmentFromALongQueueHoldsTheLastCredits(t *testing.T) {
 		if amount := session.loop.credit.get(pair.now); amount != maxCredit {
 			t.Errorf("queueDelay = %v: the credit is %.2f after the hold, expected %d", queueDelay, amount, maxCredit)
 		}
+	}
+}
+
+// The first acknowledgment of a peer whose clock has stopped in a suspend seems as old as the suspend was long.
+func TestOldAcknowledgmentWithoutConfirmationLeavesCreditForData(t *testing.T) {
+	pair := newIdlePair(t)
+	session := pair.gateway.session
+	session.loop.credit, session.peer.ackSentAt = credit{}, pair.now.Add(-2*maxDelayVariation)
+	session.monitor.confirmedAt = session.peer.ackSentAt
+	session.recordAckAge(pair.now, session.GetBaseRTT())
+	if credit := &session.loop.credit; !credit.isHeld || credit.getDataRoom(pair.now) != holdSpareCredit {
+		t.Errorf("isHeld = %t and the credit admits %d data packets, expected a hold and %d", credit.isHeld, credit.getDataRoom(pair.now), holdSpareCredit)
 	}
 }
 
@@ -115,11 +127,14 @@ func TestOnlyATransferMustEarnItsCreditAfterALongQueueHasDrained(t *testing.T) {
 		session.startHold(start)
 		for _, rtt := range []time.Duration{longRTT, shortRTT} {
 			session.SetInitialRTT(rtt)
-			session.monitor.confirmedSendTime, session.peer.ackSentAt = start, start.Add(longRTT-rtt/2)
+			session.monitor.confirmedAt, session.monitor.confirmedSendTime, session.peer.ackSentAt = start.Add(longRTT), start, start.Add(longRTT-rtt/2)
 			session.recordAckAge(start.Add(longRTT), rtt)
 		}
 		if credit := &session.loop.credit; credit.isHeld || credit.isLow(start.Add(longRTT)) != isBacklogged {
 			t.Errorf("isBacklogged = %t: isHeld = %t and the credit is %.2f", isBacklogged, credit.isHeld, credit.get(start.Add(longRTT)))
+		}
+		if session.loop.credit.getDataRoom(start.Add(longRTT)) == 0 {
+			t.Errorf("isBacklogged = %t: the credit admits no data packet after the hold", isBacklogged)
 		}
 	}
 }
