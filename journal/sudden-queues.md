@@ -90,6 +90,22 @@ From then on the traffic is near or below the link's rate. In the small reproduc
 A queue of 2.5 s is a round trip of 5 s, beyond the 3 s for which the promises are designed. A trace shows why flows with pending bytes then break: a progress request repeats the first unconfirmed bytes,
 which have usually arrived, so new bytes advance only at one packet per second for all flows of a session. A request for unsent bytes would need a second segment.
 
+## A suspend looks like a queue
+
+Two of the steps raised the failures of `TestIdleFlowSurvivesSystemSuspend` from 1 of 400 seeds to 12 of 228. A sender's clock stops during a suspend, so neither end sees a pause:
+the gateway measures a round trip as long as the suspend, and takes every acknowledgment for that old until it has a new clock sample. A data packet needs four credits. The traces showed two ways to have fewer:
+
+| Cause | Change | Failed seeds |
+|---|---|---|
+| | None | 16 of 300 |
+| One waiting message counted as a transfer, so the hold ended with three credits. With nothing in flight, the fourth took a second | A transfer resumes with the five credits with which a hold starts | 9 of 400 |
+| The first acknowledgment left one credit, although it confirmed no tracked packet. The answer to the gateway's only packet then took a path whose NAT mapping had expired | Only a confirmation cuts the credit to one | **0 of 600**, and 0 of 1,400 others |
+
+So reverting the last step alone would not have been enough. The 134 cases with suspends, pauses, outages, queues, holds and fades kept their rates in 11,819 runs.
+
+`users/25/packets/25/60s` on seeds 1 to 16 reset 380 flows with both changes and 329 without. Single runs reset 0 to 76, and 7 of the 16 seeds were better, so this shows no difference but does not exclude a small one.
+The mean peak of the queue was 5.6 s against 7.3. We did not repeat the small reproduction or `launch-slow-machines.toml`, on which the cut to one credit was first measured.
+
 ## Ablations
 
 The seven rules of [the earlier ablation](credit-hold.md#ablations) failed only 3 of 900 seeds of `TestRateDropBehindDeepQueuesBreaksNoFlow` together, too few to separate.
