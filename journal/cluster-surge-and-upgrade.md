@@ -92,3 +92,5 @@ It was still there 100 s after its delay had returned to 2 ms.
 Both belong to one worker, which had 53% of its CPU time stolen and failed 4.7% of its requests. The other nine failed 0 to 0.1%, with a p99 of 1.0 to 1.3 s.
 
 A 16 s run of `peak.toml` on each worker beforehand had cost that one and two others 85 to 96 CPU seconds, stolen time included, and the rest 23 to 42. We had replaced none.
+
+**A further question.** Does the run pass on workers that were chosen by that measurement before the start, ten of fourteen? It is the last run, whatever its result.
