@@ -370,3 +370,71 @@ Both faults were also in `386328f9`. The deadline of a resuming flow was a copy 
 - Of three partial runs of `lirra-audit` with 18,014 flows, one reported a stall of 25 s. The origin reset its connection 1 ms after its write, and the user's link failed at that moment.
   The client had one write of 32 KiB and exactly 15 segments, so we infer that the origin's kernel had discarded the rest, and only the reset was pending. That is a push during the user's own outage.
   The rule takes a flow for idle only at a multiple of the write size. It is unchanged, and the run was not repeated.
+
+## After the spare gateways
+
+A tester who wrote none of the code took the promises from the brief, `README.md` and `docs/guarantees.md`, and checked them against records of real processes.
+Each host had its own network namespace behind an emulated link. The 76 recorded runs have 86,527 flows, on commits from `c937b0f8` to `8b5aa657`. Their cores were often saturated. "Before" is `88884f97`.
+**Neither they nor six whole audits had a wrong byte, an EOF before the last byte, a second connect with bytes or a stall beyond the bound.**
+
+| Promise | Check | Result |
+|---|---|---|
+| Only the far end confirms | 96,598 samples of a sender's delivered count, against the origins' kernels | No overcount |
+| In order, exactly once | Every byte, and the origins' connections | Holds |
+| Complete or reported broken | Both ends' endings | Holds |
+| A stall of at most 10 s | Every wait for written bytes | At most 9.34 s, and 9.44 s in the audits |
+| No traffic to a blackhole after 15 s | Each datagram, for 286 pairs of a user and a dropping relay | Holds for data if the relay keeps dropping. Bursts and two signals exceed it |
+| Overload drops nothing accepted | Each reset needs a documented cause | Some resets near a round trip of 3 s |
+| Failover, revocation, old and empty disks | The audit's rules, and a request per user and second | One slow failover, to spare gateways |
+
+| Subject | Faults |
+|---|---|
+| Every role | Kills, pauses and cuts, and restarts with old and empty disks, at random and in the audit's phases. The gateway's serving and main process were paused and killed separately |
+| Spare gateways | Six gateways with 36 relays: additions, drains, a rolling restart, kills of one to all, upgrades and crashes, also without directories and with all traffic between the gateways blocked |
+| Restarts | Beside slow and blocked readers, half-closes, 16 MiB of buffers and blackholes |
+| Queues | Up to 7 s in front of senders, and 4 to 13 s in front of a few or half of the relays |
+| Directories | 24 users start within a second at two lookups per second. In the run that we timed, each refusal took at most 1.1 s. The last user was served after 26 to 46 s |
+
+### Fixed
+
+`afdf7137` closed the paths of relays whose heartbeats wait for over 2 s, unless most relays share that delay. Users on TCP or behind a symmetric NAT can use only the public relays, which may be a minority.
+`a34fbfa5` reverts it. The table gives the reset flows per run of about 730, in a cell of 36 relays with three public ones.
+
+| The public relays, twice for 20 s | Before | With the rule | Without it |
+|---|---|---|---|
+| Are 2.2 s late | 0, 2, 0, 0, 0, 2 | 26, 29 | 5, 5, 1, 0, 1, 11 |
+| Share a link that falls from 20 to 0.3 Mbit/s | 14 | 34 | 1 |
+
+### Open
+
+| Finding | Seen |
+|---|---|
+| Users on TCP still lose flows when all public relays become 2.2 s late | The first row above: 23 against 4 before. We found no cause for the difference |
+| Gateways that lose their relays but reach the directories keep the spare ones waiting. They count their silent relays as supply for 20 s | New flows after 31 s in two runs with all four serving gateways cut off, and after 21 s with three. Before, 6 s. After a kill of all four it takes 8 s, and 16 s without directories |
+| A gateway that hangs for up to 3.5 s and then crashes resets flows on full links of 128 kbit/s upstream with a round trip from 0.8 s | 20 and 22 of 448 flows; 31 before. Restarts every 0.5 to 3 s reset 73, from 0.4 s on. Single restarts reset 5 in one of four runs, on saturated cores |
+| A restart during a sudden delay of up to 2.7 s resets a flow | 1 and 5 of 728; 1 before |
+| With 14 of 16 relays 2.5 s late and the other two blackholes, flows are reset | 16 of 733; 13 before |
+| A relay that drops for 2 s of every 5 s keeps its traffic, although ten honest relays have room | Up to 600 kB from one user after the 15 s; 530 kB before |
+| The eviction budget omits a symmetric sender's traversal, and the fallback's test of 1,200 bytes | In captures of `--phases no-gateway,eviction`: 27 and 37 kB with `--nat`, and 2.4 kB over the bucket with loss. Before, up to 82 and 4.9 kB |
+| Without a directory, a gateway's status repeats its last report. After an upgrade it shows no relays and a weight of 0 | Once, until the directories returned |
+| On a host without idle cores, cells of under ten relays fell from 36 to 0.5 Mbit/s of capacity ([known-39](bugs/known-39.md)) | Two runs, four at a time on two cores. Neither repetition on five cores did |
+
+Senders also evicted honest relays that were behind a queue of seconds, and a few others on busy cores.
+
+### The audit
+
+[The audit's page](../docs/audit.md#results) has the six whole runs, at `a864d761`. The later commits revert the rule above, and change the credit after a suspend, a sender's traversals and a write buffer.
+At `8b5aa657`, `--nat --phases sender,roaming` had no violation. Three runs of `--nat --http --phases no-gateway,eviction,window` had 16 reports of `survival` in one, and reports of `eviction` in the other two. Before, all three had reports of `eviction` and none of `survival`.
+In that run and in the whole one, the killed window held all 23 relays of the cell that the sender could reach, because the others were behind symmetric NATs.
+
+### The testers' scripts
+
+170 of 175 hold at `a34fbfa5`, and 170 at `8b5aa657`. Four fail in both, as at `de06272`: field-14, operator-21, stream-11 and stream-15. The fifth was stream-13 in the first run.
+In the second it was the goodput through poor relays, with 0.57 of cubic's against a limit of 0.7, on saturated cores. Three further runs per commit, side by side on freer cores, gave 0.80 to 0.90 and 0.84 to 0.88.
+
+### Reports that were no violations
+
+- One relay seemed to get 91 kB after the 15 s. It had restarted with a new key, so the emulator unmasked its packets wrongly and dropped only some. The emulator now reloads the key, and the same schedule has no report.
+- A sender with an empty disk opened its port 7.6 s after its start, while the directories were down or paused.
+- A sender that restarted while two of three directories were paused used another gateway for one second.
+- UDP became blocked at a round trip of 1.2 s with 5% of loss, which reset 15 flows, and 14 before. That is [known-17](bugs/known-17.md).
