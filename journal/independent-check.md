@@ -374,7 +374,7 @@ Both faults were also in `386328f9`. The deadline of a resuming flow was a copy 
 ## After the spare gateways
 
 A tester who wrote none of the code took the promises from the brief, `README.md` and `docs/guarantees.md`, and checked them against records of real processes.
-Each host had its own network namespace behind an emulated link. The 76 recorded runs have 86,527 flows, on commits from `c937b0f8` to `8b5aa657`. Their cores were often saturated. "Before" is `88884f97`.
+Each host had its own network namespace behind an emulated link. The 76 recorded runs have 86,527 flows, on commits from `ad50dcf3` to `8b5aa657`. Their cores were often saturated. "Before" is `88884f97`.
 **Neither they nor six whole audits had a wrong byte, an EOF before the last byte, a second connect with bytes or a stall beyond the bound.**
 
 | Promise | Check | Result |
@@ -437,4 +437,4 @@ In the second it was the goodput through poor relays, with 0.57 of cubic's again
 - One relay seemed to get 91 kB after the 15 s. It had restarted with a new key, so the emulator unmasked its packets wrongly and dropped only some. The emulator now reloads the key, and the same schedule has no report.
 - A sender with an empty disk opened its port 7.6 s after its start, while the directories were down or paused.
 - A sender that restarted while two of three directories were paused used another gateway for one second.
-- UDP became blocked at a round trip of 1.2 s with 5% of loss, which reset 15 flows, and 14 before. That is [known-17](bugs/known-17.md).
+- UDP became blocked at a round trip of 1.2 s with 5% of loss, which reset 15 flows, and 14 before. That is near the limit of known-17.
