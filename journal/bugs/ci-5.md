@@ -30,3 +30,8 @@ Six tests of `e2e` ran alone for 200 s, and now run beside the others.
 - The tests of `lirra-fleet` on real sockets need a quarter of the offered goodput. They failed in 4 of 7 runs at a load average of 100 to 180, where the worker got a twentieth of the time for which it was runnable. On five cores at a load average of 70 they passed 6 of 6 runs, with at least half of the offered goodput. `priority.Raise` has no effect against other sessions on a kernel with autogroups.
 
 **Failed attempt.** A lower priority for the simulations in the tests of `lirra-fleet` did not help the real runs beside them: the worst goodput was 4.2 to 5.1 Mbit/s with it, and 4.2 to 5.9 without.
+
+## An upgrade that started too slowly
+
+`TestGatewayAsTheFirstProcessOfANamespace` failed once at `8b5aa65`, while other jobs held the load average near 100 on 32 cores. The serving process needed 2.3 s after the crash, and over the 4 s of `upgradeStartTimeout` in the upgrade, which was then refused.
+Both delays lay between the warning about the descriptor limit and the report of the start, where the process creates its loops and binds its ports. The cause is not known. On the idle machine the test passed three times of three.
