@@ -94,3 +94,9 @@ Both belong to one worker, which had 53% of its CPU time stolen and failed 4.7% 
 A 16 s run of `peak.toml` on each worker beforehand had cost that one and two others 85 to 96 CPU seconds, stolen time included, and the rest 23 to 42. We had replaced none.
 
 **A further question.** Does the run pass on workers that were chosen by that measurement before the start, ten of fourteen? It is the last run, whatever its result.
+
+**Answer.** **No, it was worse.** At `8cb5def` the run is valid and keeps the stall bound, with 9.2 s, but **5 of 211,702 flows broke**, and four other criteria failed: a probe p95 of 3.4 s (3), a refusal p99 of 1.15 s (1), and afterwards 1.5% of failed requests and a p99 of 25 times the ideal.
+The stolen time came after the measurement. Two gateway machines lost 45% of theirs throughout, and one worker, the second best before the start, lost 58% after the relays' return. It had four of the broken flows and failed 13.5% of its requests then.
+The fifth flow broke at second 136 on a worker that lost 25%, and was not traced. The other nine workers failed 0.01 to 0.5% afterwards, so five of them missed the limit too.
+
+We guessed wrongly that a short measurement selects quiet machines. The runs also differ in their code, so a regression between the two is not excluded. A first start of this run was refused for its start time, and measured nothing.
